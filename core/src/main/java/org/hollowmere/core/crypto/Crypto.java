@@ -1,0 +1,78 @@
+package org.hollowmere.core.crypto;
+
+import org.hollowmere.core.wire.Malformed;
+
+/**
+ * The one cipher suite. An instance belongs to one thread at a time. Nothing here draws randomness: secrets and seeds
+ * come in as arguments, so that a simulation can be replayed.
+ */
+public interface Crypto {
+    int KEY = 32;
+    int TAG = 16;
+    int SIGNATURE = 64;
+    int KEM_SEED = 64;
+    int KEM_PUBLIC = 1184;
+    int KEM_CIPHERTEXT = 1088;
+
+    /** SHA-256 of the parts, joined. */
+    byte[] hash(byte[]... parts);
+
+    /** HMAC-SHA-256 of the parts, joined. */
+    byte[] hmac(byte[] key, byte[]... parts);
+
+    /**
+     * ChaCha20-Poly1305 in place, with Noise's nonce layout. The first {@code clear} bytes at {@code offset} are
+     * associated data, the next {@code length} are encrypted, and the tag is written behind them.
+     */
+    void seal(byte[] key, long nonce, byte[] buffer, int offset, int clear, int length);
+
+    /** Undoes {@link #seal}; {@code length} does not count the tag. After a failure the encrypted part is garbage. */
+    boolean open(byte[] key, long nonce, byte[] buffer, int offset, int clear, int length);
+
+    /** XORs in the very keystream that {@link #seal} encrypts with. */
+    void xorKeystream(byte[] key, long nonce, byte[] buffer, int offset, int length);
+
+    /** The X25519 public key of any 32 secret bytes. */
+    byte[] agreementPublic(byte[] secret);
+
+    /** X25519; a public key of low order is malformed. */
+    byte[] agree(byte[] secret, byte[] publicKey) throws Malformed;
+
+    /** The Ed25519 key of a 32-byte seed. */
+    Signer signer(byte[] seed);
+
+    /** The key of {@code seed} multiplied by 32 bytes of {@code factor}. Its signatures verify as plain Ed25519. */
+    Signer blindedSigner(byte[] seed, byte[] factor);
+
+    /** The public key of {@link #blindedSigner}, from the public key alone. */
+    byte[] blind(byte[] signingPublic, byte[] factor) throws Malformed;
+
+    boolean verify(byte[] signingPublic, byte[] message, byte[] signature);
+
+    /** The X25519 secret that belongs to an Ed25519 seed. */
+    byte[] agreementSecretOf(byte[] seed);
+
+    /** The X25519 public key that belongs to an Ed25519 one. */
+    byte[] agreementPublicOf(byte[] signingPublic) throws Malformed;
+
+    /** An ML-KEM-768 key pair from {@link #KEM_SEED} bytes. */
+    KemKey kemKey(byte[] seed);
+
+    /** ML-KEM-768 encapsulation, with 32 bytes of {@code seed} as its randomness. */
+    Encapsulation encapsulate(byte[] kemPublic, byte[] seed) throws Malformed;
+
+    interface Signer {
+        byte[] publicKey();
+
+        byte[] sign(byte[] message);
+    }
+
+    interface KemKey {
+        byte[] publicKey();
+
+        /** A wrong ciphertext of the right size gives a wrong secret, not an error. */
+        byte[] decapsulate(byte[] ciphertext);
+    }
+
+    record Encapsulation(byte[] ciphertext, byte[] secret) {}
+}

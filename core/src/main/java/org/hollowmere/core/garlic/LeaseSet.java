@@ -1,0 +1,15 @@
+package org.hollowmere.core.garlic;
+
+import java.util.List;
+import org.hollowmere.core.tunnel.Lease;
+
+/**
+ * How to reach a destination just now.
+ *
+ * @param version grows with every change
+ * @param incarnation random at each start of the destination; a stream is bound to one
+ * @param leases the quickest first
+ */
+public record LeaseSet(long version, long incarnation, OpeningKey openingKey, List<Lease> leases) {
+    public static final int MAX_LEASES = 32;
+}

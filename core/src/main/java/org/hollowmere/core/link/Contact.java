@@ -1,0 +1,28 @@
+package org.hollowmere.core.link;
+
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** All that it takes to dial a router. Without an early key, or with a stale one, the first frame waits a round trip. */
+public record Contact(
+        RouterId id, Endpoint endpoint, @Nullable EarlyKey earlyKey) {
+    public static final int MAX_SIZE = Id.SIZE + 19 + 1 + Id.SIZE;
+
+    public static Contact read(WireReader in) throws Malformed {
+        return new Contact(
+                new RouterId(in.bytes(Id.SIZE)), Endpoint.read(in), in.flag() ? new EarlyKey(in.bytes(Id.SIZE)) : null);
+    }
+
+    public WireWriter write(WireWriter out) {
+        endpoint.write(out.bytes(id.reveal())).flag(earlyKey != null);
+        return earlyKey == null ? out : out.bytes(earlyKey.reveal());
+    }
+
+    public Contact withoutEarlyKey() {
+        return new Contact(id, endpoint, null);
+    }
+}

@@ -1,0 +1,53 @@
+package org.hollowmere.core.link;
+
+import org.hollowmere.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An encrypted channel to one neighbour. While it lives, it delivers every frame exactly once, in any order. Only the
+ * dialled side is authenticated: a router never tells a neighbour who it is.
+ */
+public interface Link {
+    /** The longest frame. With a handshake in front of it, it fits a 1,400-byte IPv6 packet. */
+    int MAX_FRAME = 1160;
+
+    /** Who goes first when the uplink or the link's congestion window is short. */
+    enum Priority {
+        /** Control, and traffic within a reservation. */
+        PROMPT,
+        /** Traffic that borrows idle capacity; links take turns. */
+        SPARE
+    }
+
+    /** Hears once that a frame has stopped waiting: it was sent for the first time, or its link died first. */
+    @FunctionalInterface
+    interface Departure {
+        void onDeparture();
+    }
+
+    /** Copies a frame into the queue. The queue has no bound of its own: see {@link #queued()}. A dead link ignores it. */
+    void send(byte[] frame, int offset, int length, Priority priority, @Nullable Departure departure);
+
+    default void send(byte[] frame) {
+        send(frame, 0, frame.length, Priority.PROMPT, null);
+    }
+
+    /** Frames not yet acknowledged. Whoever sends at a stranger's request must keep this bounded. */
+    int queued();
+
+    /** Counts one more reason to keep the link open, and to notice within seconds if the neighbour dies. */
+    void hold();
+
+    void release();
+
+    boolean isAlive();
+
+    /** Whether the neighbour has shown that it receives at {@link #endpoint()}; early frames come before that. */
+    boolean isProven();
+
+    Endpoint endpoint();
+
+    /** The router that we dialled, or null if the neighbour dialled us. */
+    @Nullable
+    RouterId dialled();
+}

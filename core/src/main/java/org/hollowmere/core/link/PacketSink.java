@@ -1,0 +1,9 @@
+package org.hollowmere.core.link;
+
+import org.hollowmere.core.wire.Endpoint;
+
+/** Where a router's UDP packets go. The bytes are only lent for the call. */
+@FunctionalInterface
+public interface PacketSink {
+    void send(Endpoint to, byte[] packet, int length);
+}

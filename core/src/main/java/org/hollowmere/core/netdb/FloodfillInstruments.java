@@ -1,0 +1,24 @@
+package org.hollowmere.core.netdb;
+
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.wire.Malformed;
+import org.jspecify.annotations.Nullable;
+
+/** What the lab may see and change of a router's work as a floodfill, and of its tables. */
+public interface FloodfillInstruments {
+    /** A lookup request arrived, from anyone. */
+    default void onLookupRequest() {}
+
+    /** A record was stored or renewed. */
+    default void onStored(BlindedKey key, LeaseRecord record) {}
+
+    /** What to answer a lookup with. {@code held} is the fresh record, if there is one. */
+    default @Nullable LeaseRecord answer(BlindedKey key, @Nullable LeaseRecord held) {
+        return held;
+    }
+
+    /** Checks a card. Cards are immutable, so a simulation may hand many routers the same one. */
+    default RouterCard readCard(byte[] bytes, Crypto crypto) throws Malformed {
+        return RouterCard.read(bytes, crypto);
+    }
+}

@@ -1,0 +1,98 @@
+package org.hollowmere.core.netdb;
+
+import java.util.Arrays;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.wire.Base32;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/** A router's signed statement of where it is and what it offers. An instance has had its signature checked. */
+public final class RouterCard {
+    private static final int VERSION = 1;
+    private static final String PREFIX = "hollowmere:";
+    private static final byte[] LABEL = Bytes.ascii("hollowmere 1 card");
+
+    private final Contact contact;
+    private final boolean floodfill;
+    private final int upKbit;
+    private final long issuedAt;
+    private final byte[] bytes;
+
+    private RouterCard(Contact contact, boolean floodfill, int upKbit, long issuedAt, byte[] bytes) {
+        this.contact = contact;
+        this.floodfill = floodfill;
+        this.upKbit = upKbit;
+        this.issuedAt = issuedAt;
+        this.bytes = bytes;
+    }
+
+    /** A card for a bootstrap file. It says only whom to ask, never expires, and can be made while the router is off. */
+    public static RouterCard introduction(Seed identity, Endpoint endpoint, Crypto crypto) {
+        Crypto.Signer signer = crypto.signer(identity.reveal());
+        return issue(signer, new Contact(new RouterId(signer.publicKey()), endpoint, null), false, 0, 0, crypto);
+    }
+
+    static RouterCard issue(
+            Crypto.Signer signer, Contact contact, boolean floodfill, int upKbit, long now, Crypto crypto) {
+        WireWriter out = contact.write(new WireWriter().u8(VERSION))
+                .flag(floodfill)
+                .u32(upKbit)
+                .i64(now);
+        out.bytes(signer.sign(crypto.hash(LABEL, out.toBytes())));
+        return new RouterCard(contact, floodfill, upKbit, now, out.toBytes());
+    }
+
+    public static RouterCard read(byte[] bytes, Crypto crypto) throws Malformed {
+        var in = new WireReader(bytes);
+        if (in.u8() != VERSION) throw new Malformed("it is of a version that this router does not know");
+        var card = new RouterCard(
+                Contact.read(in), in.flag(), (int) Math.min(in.u32(), Integer.MAX_VALUE), in.i64(), bytes);
+        byte[] signature = in.end(in.bytes(Crypto.SIGNATURE));
+        byte[] signed = Arrays.copyOf(bytes, bytes.length - Crypto.SIGNATURE);
+        if (!crypto.verify(card.id().reveal(), crypto.hash(LABEL, signed), signature)) {
+            throw new Malformed("its signature is wrong, so it was changed or miscopied");
+        }
+        return card;
+    }
+
+    /** Reads a line of a bootstrap file. The error's message is fit to show people. */
+    public static RouterCard parse(String line, Crypto crypto) throws Malformed {
+        if (!line.startsWith(PREFIX)) throw new Malformed("a card starts with " + PREFIX);
+        return read(Base32.decode(line.substring(PREFIX.length())), crypto);
+    }
+
+    public String revealText() {
+        return PREFIX + Base32.encode(bytes);
+    }
+
+    public Contact contact() {
+        return contact;
+    }
+
+    public RouterId id() {
+        return contact.id();
+    }
+
+    public boolean isFloodfill() {
+        return floodfill;
+    }
+
+    /** What the router claims that it can send. */
+    public int upKbit() {
+        return upKbit;
+    }
+
+    public long issuedAt() {
+        return issuedAt;
+    }
+
+    WireWriter write(WireWriter out) {
+        return out.blob(bytes);
+    }
+}

@@ -1,0 +1,19 @@
+package org.hollowmere.core.router;
+
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.netdb.FloodfillInstruments;
+import org.hollowmere.core.netdb.LookupObserver;
+import org.hollowmere.core.tunnel.RelayInstruments;
+import org.hollowmere.core.tunnel.TunnelObserver;
+
+/** The lab's way in: to watch a router, and to make it misbehave. A shipped router runs with {@link #NONE}. */
+public interface Instruments extends RelayInstruments, FloodfillInstruments {
+    Instruments NONE = new Instruments() {};
+
+    /** Asked once for each destination that opens. */
+    default OfDestination destination(Address address) {
+        return new OfDestination() {};
+    }
+
+    interface OfDestination extends TunnelObserver, LookupObserver {}
+}

@@ -1,0 +1,46 @@
+package org.hollowmere.core.router;
+
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.wire.Endpoint;
+
+/**
+ * One router, with no socket, thread, clock or file of its own. Its driver works in turns, on one thread:
+ * {@link #advance} the time, make any other calls (on destinations and streams too), then {@link #finishTurn}.
+ */
+public interface Router {
+    static Router start(RouterSetup setup, long now, long wallClock) {
+        throw new UnsupportedOperationException("the layers below come first");
+    }
+
+    /** Starts a turn. {@code now} is monotonic milliseconds from any origin, {@code wallClock} Unix milliseconds. */
+    void advance(long now, long wallClock);
+
+    /** Takes a UDP packet, whose bytes it may change but does not keep. */
+    void receive(Endpoint from, byte[] packet, int length);
+
+    /** Does what is due, sends what is waiting, and says by when the next turn must come. */
+    long finishTurn();
+
+    /** Refuses with NO_CAPACITY past the operator's ceiling on tunnels. */
+    Destination open(Seed keys, boolean publish, Destination.Listener listener) throws Refused;
+
+    /** Says how far behind the driver is running, about once a second. A router short of CPU refuses builds. */
+    void reportLag(long millis);
+
+    /** Refuses new tunnels from now on, and tells the owners of those that it carries to move. */
+    void drain();
+
+    /** Asks for one tunnel that nobody needs, outside any budget, as a hostile router would. For the lab. */
+    void buildUnneededTunnel();
+
+    RouterStatus status();
+
+    /** Guards and known routers, to be saved now and then and handed back at the next start. */
+    byte[] savedPeers();
+
+    /** Everything held as a relay or floodfill, keys aside. Values are strings, numbers and booleans. */
+    List<Map<String, Object>> relayRecords();
+}

@@ -1,0 +1,16 @@
+package org.hollowmere.core.router;
+
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+
+/**
+ * What the operator chooses.
+ *
+ * @param endpoint where the router listens; if strangers could not dial that, it learns its address from its peers
+ * @param upKbit the most that it may send
+ * @param maxTunnels the ceiling on its own destinations' tunnels; each needs four
+ */
+public record RouterConfig(Endpoint endpoint, Internet internet, boolean floodfill, int upKbit, int maxTunnels) {
+    public static final int DEFAULT_UP_KBIT = 8_000;
+    public static final int DEFAULT_MAX_TUNNELS = 256;
+}

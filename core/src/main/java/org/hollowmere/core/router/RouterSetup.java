@@ -1,0 +1,25 @@
+package org.hollowmere.core.router;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.netdb.RouterCard;
+
+/**
+ * Everything that a driver gives a router.
+ *
+ * @param savedPeers an earlier {@link Router#savedPeers()}, or no bytes; damaged ones are ignored
+ * @param random must be a secure generator, except in a simulation
+ * @param instruments {@link Instruments#NONE}, except in the lab
+ */
+public record RouterSetup(
+        RouterConfig config,
+        Seed identity,
+        List<RouterCard> bootstrap,
+        byte[] savedPeers,
+        Crypto crypto,
+        RandomGenerator random,
+        PacketSink network,
+        Instruments instruments) {}

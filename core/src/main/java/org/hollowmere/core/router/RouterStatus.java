@@ -1,0 +1,30 @@
+package org.hollowmere.core.router;
+
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.netdb.Reachability;
+
+/**
+ * A router's health, with nothing in it that names an address or a path.
+ *
+ * @param ready whether it knows the time and enough routers to build tunnels
+ * @param wallClockErrorMillis how far the machine's clock is ahead of the network's
+ * @param counters totals since the start, by their names in the application interface
+ */
+public record RouterStatus(
+        boolean ready,
+        Reachability reachability,
+        boolean floodfill,
+        boolean clockSure,
+        long wallClockErrorMillis,
+        int knownRelays,
+        int knownFloodfills,
+        int links,
+        int relayedTunnels,
+        double reservedShare,
+        int storedRecords,
+        List<OfDestination> destinations,
+        Map<String, Long> counters) {
+
+    public record OfDestination(boolean ready, int inboundTunnels, int outboundTunnels, int streams) {}
+}

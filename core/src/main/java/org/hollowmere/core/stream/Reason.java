@@ -1,0 +1,20 @@
+package org.hollowmere.core.stream;
+
+import java.util.Locale;
+
+/** Why something was refused, failed or closed. The codes are part of the application interface. */
+public enum Reason {
+    BAD_ADDRESS,
+    TOO_LARGE,
+    NOT_FOUND,
+    NOT_READY,
+    NO_CAPACITY,
+    TIMEOUT,
+    PEER_RESTARTED,
+    PEER_FULL,
+    STREAM_CLOSED;
+
+    public String code() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

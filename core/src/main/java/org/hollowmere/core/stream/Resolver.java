@@ -1,0 +1,21 @@
+package org.hollowmere.core.stream;
+
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.LeaseSet;
+
+/** Finds lease sets. */
+public interface Resolver {
+    /**
+     * Answers exactly once, within about ten seconds, and never from inside this call. The lease set is fresh at the
+     * moment of the answer and no longer, and has at least one lease. A cached one is used only if its version is above
+     * {@code newerThan}; otherwise floodfills are asked, and their answer may be the same version again.
+     */
+    void resolve(Address address, long newerThan, Answer answer);
+
+    interface Answer {
+        void onFound(LeaseSet leaseSet);
+
+        /** NOT_FOUND if several floodfills said so; TIMEOUT or NOT_READY settle nothing. */
+        void onFailed(Reason reason);
+    }
+}

@@ -1,0 +1,26 @@
+package org.hollowmere.core.stream;
+
+import org.hollowmere.core.crypto.Address;
+
+/** A two-way conversation with one incarnation of one destination. Each direction numbers its messages from 0. */
+public interface Stream {
+    /** Every accepted message is delivered or has failed by then. */
+    long OUTCOME_WITHIN_MILLIS = 60_000;
+
+    Address peer();
+
+    /** False while the window is full; {@link StreamListener#onRoom} then follows, unless the stream closes. */
+    boolean hasRoom();
+
+    /** Accepts a message, whose bytes must not change later, and returns its number. A full window is NO_CAPACITY. */
+    long send(Message message) throws Refused;
+
+    /** Says that the application has every message up to and including {@code seq}; only that makes them delivered. */
+    void ack(long seq);
+
+    /** Accepts nothing more, and ends the stream in both directions once what was accepted has its outcome. */
+    void close();
+
+    /** Ends the stream at once, and tells the peer why. What has no outcome yet fails. */
+    void abort(Reason reason);
+}

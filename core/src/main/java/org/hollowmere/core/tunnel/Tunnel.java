@@ -1,0 +1,32 @@
+package org.hollowmere.core.tunnel;
+
+import org.hollowmere.core.link.RouterId;
+
+/** One of a destination's own tunnels. */
+public interface Tunnel {
+    boolean hasHop(RouterId router);
+
+    /** There and back along its three links, when idle. */
+    long roundTripMillis();
+
+    /** False once it has died or been retired. */
+    boolean isInService();
+
+    /** Says that something sent this way went unanswered, so that the tunnel is tested soon. Cheap to repeat. */
+    void suspect();
+
+    interface Outbound extends Tunnel {
+        /** The longest parcel. Shorter ones that are sent in the same turn share a cell. */
+        int MAX_PARCEL = 976;
+
+        /** Sends to another destination, whose gateway must not be one of our hops. The parcel must not change later. */
+        void send(Lease to, byte[] parcel);
+
+        /** Whether the first hop would take a cell now. If not, parcels wait here, up to a bound, and are then lost. */
+        boolean hasRoom();
+    }
+
+    interface Inbound extends Tunnel {
+        Lease lease();
+    }
+}

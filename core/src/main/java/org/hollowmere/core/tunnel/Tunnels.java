@@ -1,0 +1,27 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.List;
+import org.hollowmere.core.link.RouterId;
+
+/** A destination's tunnels in service, as its users see them. Lists are immutable, and the quickest comes first. */
+public interface Tunnels {
+    List<Tunnel.Outbound> outbound();
+
+    List<Tunnel.Inbound> inbound();
+
+    /** Says that {@code router} is a hop of every tunnel in some direction and must be sent to; one will be replaced. */
+    void makeWayFor(RouterId router);
+
+    interface Listener {
+        void onParcel(byte[] parcel);
+
+        /** {@code target} is the lease's id, or for a floodfill the prefix of its own. */
+        void onBounce(long target, Bounce bounce);
+
+        /** A tunnel came into service or left it. */
+        void onTunnelsChanged();
+
+        /** An outbound tunnel that had no room has some again. */
+        void onRoom();
+    }
+}

@@ -1,0 +1,42 @@
+package org.hollowmere.core.wire;
+
+/** An IP address and a UDP port. IPv4 is held in its IPv6-mapped form. It does not print itself. */
+public record Endpoint(long high, long low, int port) {
+    private static final long MAPPED = 0xffffL << 32;
+
+    public static Endpoint ipv4(int address, int port) {
+        return new Endpoint(0, MAPPED | Integer.toUnsignedLong(address), port);
+    }
+
+    /** From an address of 4 or 16 bytes. */
+    public static Endpoint of(byte[] address, int port) {
+        return address.length == 4
+                ? ipv4(Bytes.i32(address, 0), port)
+                : new Endpoint(Bytes.i64(address, 0), Bytes.i64(address, 8), port);
+    }
+
+    public static Endpoint read(WireReader in) throws Malformed {
+        return in.flag() ? new Endpoint(in.i64(), in.i64(), in.u16()) : ipv4((int) in.u32(), in.u16());
+    }
+
+    public WireWriter write(WireWriter out) {
+        return (isIpv4() ? out.flag(false).u32(low) : out.flag(true).i64(high).i64(low)).u16(port);
+    }
+
+    public boolean isIpv4() {
+        return high == 0 && low >>> 32 == 0xffff;
+    }
+
+    /** The address, in 4 or 16 bytes. */
+    public byte[] revealAddress() {
+        return (isIpv4()
+                        ? new WireWriter(4).u32(low)
+                        : new WireWriter(16).i64(high).i64(low))
+                .toBytes();
+    }
+
+    @Override
+    public String toString() {
+        return "Endpoint[hidden]";
+    }
+}

@@ -1,0 +1,61 @@
+package org.hollowmere.core.wire;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Thirty-two bytes that name something. Each kind has its own class, so that two cannot be confused, and none prints
+ * itself: revealing one takes a call that can be searched for. They are comparable, so that a hash table stays fast
+ * even when a peer chooses colliding keys.
+ */
+public abstract class Id implements Comparable<Id> {
+    public static final int SIZE = 32;
+
+    private final long first;
+    private final long second;
+    private final long third;
+    private final long fourth;
+
+    protected Id(byte[] bytes) {
+        if (bytes.length != SIZE) throw new IllegalArgumentException("expected 32 bytes");
+        first = Bytes.i64(bytes, 0);
+        second = Bytes.i64(bytes, 8);
+        third = Bytes.i64(bytes, 16);
+        fourth = Bytes.i64(bytes, 24);
+    }
+
+    public final byte[] reveal() {
+        byte[] bytes = new byte[SIZE];
+        Bytes.putI64(bytes, 0, first);
+        Bytes.putI64(bytes, 8, second);
+        Bytes.putI64(bytes, 16, third);
+        Bytes.putI64(bytes, 24, fourth);
+        return bytes;
+    }
+
+    /** The first eight bytes: enough to point at one among a few that both sides already know. */
+    public final long revealPrefix() {
+        return first;
+    }
+
+    @Override
+    public final int compareTo(Id other) {
+        if (first != other.first) return Long.compare(first, other.first);
+        if (second != other.second) return Long.compare(second, other.second);
+        return third != other.third ? Long.compare(third, other.third) : Long.compare(fourth, other.fourth);
+    }
+
+    @Override
+    public final boolean equals(@Nullable Object other) {
+        return other instanceof Id id && compareTo(id) == 0 && id.getClass() == getClass();
+    }
+
+    @Override
+    public final int hashCode() {
+        return Long.hashCode(first);
+    }
+
+    @Override
+    public final String toString() {
+        return getClass().getSimpleName() + "[hidden]";
+    }
+}

@@ -1,0 +1,10 @@
+package org.hollowmere.core.wire;
+
+/** Bytes or text from outside that do not parse. The message never quotes the input. */
+public final class Malformed extends Exception {
+    private static final long serialVersionUID = 1;
+
+    public Malformed(String problem) {
+        super(problem, null, false, false); // Strangers can cause these at will, so no stack trace is paid for.
+    }
+}

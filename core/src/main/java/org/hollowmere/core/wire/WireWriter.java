@@ -1,0 +1,79 @@
+package org.hollowmere.core.wire;
+
+import java.util.Arrays;
+
+/** Writes what {@link WireReader} reads. */
+public final class WireWriter {
+    private byte[] buffer;
+    private int length;
+
+    public WireWriter() {
+        this(128);
+    }
+
+    public WireWriter(int expectedLength) {
+        buffer = new byte[expectedLength];
+    }
+
+    public int length() {
+        return length;
+    }
+
+    public WireWriter u8(int value) {
+        int at = claim(1);
+        buffer[at] = (byte) value;
+        return this;
+    }
+
+    public WireWriter flag(boolean value) {
+        return u8(value ? 1 : 0);
+    }
+
+    public WireWriter u16(int value) {
+        int at = claim(2);
+        Bytes.putU16(buffer, at, value);
+        return this;
+    }
+
+    public WireWriter u32(long value) {
+        int at = claim(4);
+        Bytes.putI32(buffer, at, (int) value);
+        return this;
+    }
+
+    public WireWriter i64(long value) {
+        int at = claim(8);
+        Bytes.putI64(buffer, at, value);
+        return this;
+    }
+
+    public WireWriter bytes(byte[] source) {
+        return bytes(source, 0, source.length);
+    }
+
+    public WireWriter bytes(byte[] source, int offset, int count) {
+        int at = claim(count);
+        System.arraycopy(source, offset, buffer, at, count);
+        return this;
+    }
+
+    /** Bytes behind a 16-bit length. */
+    public WireWriter blob(byte[] source) {
+        return u16(source.length).bytes(source);
+    }
+
+    public WireWriter zeros(int count) {
+        claim(count);
+        return this;
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(buffer, length);
+    }
+
+    private int claim(int count) {
+        if (length + count > buffer.length) buffer = Arrays.copyOf(buffer, Math.max(length + count, 2 * length));
+        length += count;
+        return length - count;
+    }
+}

@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.hollowmere</groupId>
+    <artifactId>hollowmere</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>hollowmere-daemon</artifactId>
+  <description>One router as one process, and the command line.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.hollowmere</groupId>
+      <artifactId>hollowmere-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hollowmere</groupId>
+      <artifactId>hollowmere-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+      <version>4.7.7</version>
+    </dependency>
+  </dependencies>
+</project>
