@@ -19,6 +19,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <jackson.version>2.23.0</jackson.version>
     <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+    <!-- Empty means the system's own. The profiles below name a bundled build where there is one. -->
+    <libsodium></libsodium>
+    <native>${maven.multiModuleProjectDirectory}/core/target/native</native>
   </properties>
 
   <dependencies>
@@ -60,6 +63,11 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
+        <configuration>
+          <systemPropertyVariables>
+            <hollowmere.libsodium>${libsodium}</hollowmere.libsodium>
+          </systemPropertyVariables>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -113,6 +121,42 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <profile>
+      <id>linux-x86-64</id>
+      <activation>
+        <os>
+          <name>linux</name>
+          <arch>amd64</arch>
+        </os>
+      </activation>
+      <properties>
+        <libsodium>${native}/linux64/libsodium.so</libsodium>
+      </properties>
+    </profile>
+    <profile>
+      <id>linux-arm64</id>
+      <activation>
+        <os>
+          <name>linux</name>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <libsodium>${native}/arm64/libsodium.so</libsodium>
+      </properties>
+    </profile>
+    <profile>
+      <id>mac-arm64</id>
+      <activation>
+        <os>
+          <name>mac os x</name>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <libsodium>${native}/mac_arm/libsodium.dylib</libsodium>
+      </properties>
     </profile>
   </profiles>
 </project>

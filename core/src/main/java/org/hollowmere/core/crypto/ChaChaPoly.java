@@ -1,0 +1,121 @@
+package org.hollowmere.core.crypto;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.hollowmere.core.crypto.Crypto.KEY;
+import static org.hollowmere.core.crypto.Crypto.TAG;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
+import org.hollowmere.core.wire.Bytes;
+
+/**
+ * RFC 8439 without allocation. A pointer into the caller's array would take a new segment object for every call, so
+ * the bytes pass through arrays whose segments are made once; the copies cost far less than the cipher.
+ */
+final class ChaChaPoly {
+    private static final MethodHandle ENCRYPT = Sodium.function(
+            "crypto_aead_chacha20poly1305_ietf_encrypt",
+            ADDRESS,
+            ADDRESS,
+            ADDRESS,
+            JAVA_LONG,
+            ADDRESS,
+            JAVA_LONG,
+            ADDRESS,
+            ADDRESS,
+            ADDRESS);
+    private static final MethodHandle DECRYPT = Sodium.function(
+            "crypto_aead_chacha20poly1305_ietf_decrypt",
+            ADDRESS,
+            ADDRESS,
+            ADDRESS,
+            ADDRESS,
+            JAVA_LONG,
+            ADDRESS,
+            JAVA_LONG,
+            ADDRESS,
+            ADDRESS);
+    private static final MethodHandle XOR = Sodium.function(
+            "crypto_stream_chacha20_ietf_xor_ic", ADDRESS, ADDRESS, JAVA_LONG, ADDRESS, JAVA_INT, ADDRESS);
+    private static final MemorySegment NONE = MemorySegment.NULL;
+
+    /** Block 0 makes the Poly1305 key. */
+    private static final int FIRST_TEXT_BLOCK = 1;
+
+    private final Scratch key = new Scratch(KEY);
+    private final Scratch nonce = new Scratch(12);
+    private final Scratch associated = new Scratch(64);
+    private final Scratch text = new Scratch(1536);
+
+    void seal(byte[] secret, long counter, byte[] buffer, int offset, int clear, int length) {
+        MemorySegment data = associated.load(buffer, offset, clear, 0);
+        MemorySegment body = text.load(buffer, offset + clear, length, TAG);
+        prepare(secret, counter);
+        try {
+            int _ = (int) ENCRYPT.invokeExact(
+                    body, NONE, body, (long) length, data, (long) clear, NONE, nonce.segment, key.segment);
+        } catch (Throwable cause) {
+            throw Sodium.broken(cause);
+        }
+        finish(buffer, offset + clear, length + TAG);
+    }
+
+    boolean open(byte[] secret, long counter, byte[] buffer, int offset, int clear, int length) {
+        if (length < 0) return false;
+        MemorySegment data = associated.load(buffer, offset, clear, 0);
+        MemorySegment body = text.load(buffer, offset + clear, length + TAG, 0);
+        prepare(secret, counter);
+        int status;
+        try {
+            status = (int) DECRYPT.invokeExact(
+                    body, NONE, NONE, body, (long) length + TAG, data, (long) clear, nonce.segment, key.segment);
+        } catch (Throwable cause) {
+            throw Sodium.broken(cause);
+        }
+        finish(buffer, offset + clear, length);
+        return status == 0;
+    }
+
+    void xorKeystream(byte[] secret, long counter, byte[] buffer, int offset, int length) {
+        MemorySegment body = text.load(buffer, offset, length, 0);
+        prepare(secret, counter);
+        try {
+            int _ = (int) XOR.invokeExact(body, body, (long) length, nonce.segment, FIRST_TEXT_BLOCK, key.segment);
+        } catch (Throwable cause) {
+            throw Sodium.broken(cause);
+        }
+        finish(buffer, offset, length);
+    }
+
+    private void prepare(byte[] secret, long counter) {
+        System.arraycopy(Sodium.sized(secret, KEY), 0, key.bytes, 0, KEY);
+        Bytes.putI64(nonce.bytes, 4, Long.reverseBytes(counter));
+    }
+
+    private void finish(byte[] buffer, int offset, int length) {
+        Arrays.fill(key.bytes, (byte) 0);
+        System.arraycopy(text.bytes, 0, buffer, offset, length);
+    }
+
+    private static final class Scratch {
+        byte[] bytes;
+        MemorySegment segment;
+
+        Scratch(int size) {
+            bytes = new byte[size];
+            segment = MemorySegment.ofArray(bytes);
+        }
+
+        MemorySegment load(byte[] source, int offset, int length, int spare) {
+            if (length + spare > bytes.length) {
+                bytes = new byte[length + spare];
+                segment = MemorySegment.ofArray(bytes);
+            }
+            System.arraycopy(source, offset, bytes, 0, length);
+            return segment;
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package org.hollowmere.core.crypto;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.hollowmere.core.crypto.Crypto.KEY;
+import static org.hollowmere.core.crypto.Crypto.SIGNATURE;
+import static org.hollowmere.core.crypto.Sodium.call;
+import static org.hollowmere.core.crypto.Sodium.sized;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
+import org.hollowmere.core.crypto.Crypto.Signer;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+
+/** RFC 8032 signatures, and the key blinding of Tor's onion services. */
+final class Ed25519 {
+    private static final MethodHandle KEY_PAIR = Sodium.function("crypto_sign_seed_keypair", ADDRESS, ADDRESS, ADDRESS);
+    private static final MethodHandle SIGN =
+            Sodium.function("crypto_sign_detached", ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS);
+    private static final MethodHandle VERIFY =
+            Sodium.function("crypto_sign_verify_detached", ADDRESS, ADDRESS, JAVA_LONG, ADDRESS);
+    private static final MethodHandle TO_MONTGOMERY =
+            Sodium.function("crypto_sign_ed25519_pk_to_curve25519", ADDRESS, ADDRESS);
+    private static final MethodHandle TIMES_POINT =
+            Sodium.function("crypto_scalarmult_ed25519_noclamp", ADDRESS, ADDRESS, ADDRESS);
+    private static final MethodHandle TIMES_BASE =
+            Sodium.function("crypto_scalarmult_ed25519_base_noclamp", ADDRESS, ADDRESS);
+    private static final MethodHandle REDUCE = Sodium.procedure("crypto_core_ed25519_scalar_reduce", ADDRESS, ADDRESS);
+    private static final MethodHandle MULTIPLY =
+            Sodium.procedure("crypto_core_ed25519_scalar_mul", ADDRESS, ADDRESS, ADDRESS);
+    private static final MethodHandle ADD =
+            Sodium.procedure("crypto_core_ed25519_scalar_add", ADDRESS, ADDRESS, ADDRESS);
+
+    private Ed25519() {}
+
+    static Signer signer(byte[] seed) {
+        byte[] publicKey = new byte[KEY];
+        byte[] secret = new byte[2 * KEY];
+        call(KEY_PAIR, publicKey, secret, sized(seed, KEY));
+        return new Plain(publicKey, secret);
+    }
+
+    static Signer blindedSigner(byte[] seed, byte[] factor) {
+        byte[] scalar = combine(MULTIPLY, blindingScalar(factor), reduce(secretScalar(seed)));
+        // Unlike Tor's, the nonce key depends on the factor: one nonce under two blindings would reveal the secret.
+        byte[] nonceKey = Arrays.copyOfRange(Sha2.sha512(seed), KEY, 2 * KEY);
+        return new Blinded(
+                timesBase(scalar),
+                scalar,
+                Arrays.copyOf(Sha2.sha512(Bytes.ascii("hollowmere blinded nonce"), nonceKey, factor), KEY));
+    }
+
+    static byte[] blind(byte[] publicKey, byte[] factor) throws Malformed {
+        byte[] blinded = new byte[KEY];
+        if (publicKey.length != KEY || call(TIMES_POINT, blinded, blindingScalar(factor), publicKey) != 0) {
+            throw new Malformed("not a signing key");
+        }
+        return blinded;
+    }
+
+    static boolean verify(byte[] publicKey, byte[] message, byte[] signature) {
+        return publicKey.length == KEY
+                && signature.length == SIGNATURE
+                && call(VERIFY, signature, message, (long) message.length, publicKey) == 0;
+    }
+
+    static byte[] secretScalar(byte[] seed) {
+        return clamp(Sha2.sha512(sized(seed, KEY)));
+    }
+
+    static byte[] toMontgomery(byte[] publicKey) throws Malformed {
+        byte[] converted = new byte[KEY];
+        if (publicKey.length != KEY || call(TO_MONTGOMERY, converted, publicKey) != 0) {
+            throw new Malformed("not a signing key");
+        }
+        return converted;
+    }
+
+    private static byte[] blindingScalar(byte[] factor) {
+        return reduce(clamp(sized(factor, KEY)));
+    }
+
+    private static byte[] clamp(byte[] bytes) {
+        byte[] scalar = Arrays.copyOf(bytes, KEY);
+        scalar[0] &= (byte) 248;
+        scalar[31] = (byte) ((scalar[31] & 63) | 64);
+        return scalar;
+    }
+
+    private static byte[] reduce(byte[] number) {
+        byte[] scalar = new byte[KEY];
+        call(REDUCE, scalar, Arrays.copyOf(number, 2 * KEY));
+        return scalar;
+    }
+
+    private static byte[] combine(MethodHandle operation, byte[] left, byte[] right) {
+        byte[] scalar = new byte[KEY];
+        call(operation, scalar, left, right);
+        return scalar;
+    }
+
+    private static byte[] timesBase(byte[] scalar) {
+        byte[] point = new byte[KEY];
+        if (call(TIMES_BASE, point, scalar) != 0) throw new IllegalStateException("a hash came out as zero");
+        return point;
+    }
+
+    private record Plain(byte[] point, byte[] secret) implements Signer {
+        @Override
+        public byte[] publicKey() {
+            return point.clone();
+        }
+
+        @Override
+        public byte[] sign(byte[] message) {
+            byte[] signature = new byte[SIGNATURE];
+            call(SIGN, signature, MemorySegment.NULL, message, (long) message.length, secret);
+            return signature;
+        }
+    }
+
+    /** Section 5.1.6 of RFC 8032 from step 2 on, since a blinded scalar has no seed to hand to libsodium. */
+    private record Blinded(byte[] point, byte[] scalar, byte[] nonceKey) implements Signer {
+        @Override
+        public byte[] publicKey() {
+            return point.clone();
+        }
+
+        @Override
+        public byte[] sign(byte[] message) {
+            byte[] nonce = reduce(Sha2.sha512(nonceKey, message));
+            byte[] commitment = timesBase(nonce);
+            byte[] challenge = reduce(Sha2.sha512(commitment, point, message));
+            byte[] signature = Arrays.copyOf(commitment, SIGNATURE);
+            System.arraycopy(combine(ADD, nonce, combine(MULTIPLY, challenge, scalar)), 0, signature, KEY, KEY);
+            return signature;
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package org.hollowmere.core.crypto;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+
+import java.lang.invoke.MethodHandle;
+import org.hollowmere.core.wire.Malformed;
+
+/**
+ * The real cipher suite: libsodium, and the JDK for ML-KEM. The system property {@code hollowmere.libsodium} names the
+ * library's file; without it, the system's own is used.
+ */
+public final class SodiumCrypto implements Crypto {
+    private static final MethodHandle X25519_BASE = Sodium.function("crypto_scalarmult_base", ADDRESS, ADDRESS);
+    private static final MethodHandle X25519 = Sodium.function("crypto_scalarmult", ADDRESS, ADDRESS, ADDRESS);
+
+    private final ChaChaPoly cipher = new ChaChaPoly();
+
+    @Override
+    public byte[] hash(byte[]... parts) {
+        return Sha2.sha256(parts);
+    }
+
+    @Override
+    public byte[] hmac(byte[] key, byte[]... parts) {
+        return Sha2.hmac(key, parts);
+    }
+
+    @Override
+    public void seal(byte[] key, long nonce, byte[] buffer, int offset, int clear, int length) {
+        cipher.seal(key, nonce, buffer, offset, clear, length);
+    }
+
+    @Override
+    public boolean open(byte[] key, long nonce, byte[] buffer, int offset, int clear, int length) {
+        return cipher.open(key, nonce, buffer, offset, clear, length);
+    }
+
+    @Override
+    public void xorKeystream(byte[] key, long nonce, byte[] buffer, int offset, int length) {
+        cipher.xorKeystream(key, nonce, buffer, offset, length);
+    }
+
+    @Override
+    public byte[] agreementPublic(byte[] secret) {
+        byte[] publicKey = new byte[KEY];
+        Sodium.call(X25519_BASE, publicKey, Sodium.sized(secret, KEY));
+        return publicKey;
+    }
+
+    @Override
+    public byte[] agree(byte[] secret, byte[] publicKey) throws Malformed {
+        byte[] shared = new byte[KEY];
+        if (publicKey.length != KEY || Sodium.call(X25519, shared, Sodium.sized(secret, KEY), publicKey) != 0) {
+            throw new Malformed("not an agreement key");
+        }
+        return shared;
+    }
+
+    @Override
+    public Signer signer(byte[] seed) {
+        return Ed25519.signer(seed);
+    }
+
+    @Override
+    public Signer blindedSigner(byte[] seed, byte[] factor) {
+        return Ed25519.blindedSigner(seed, factor);
+    }
+
+    @Override
+    public byte[] blind(byte[] signingPublic, byte[] factor) throws Malformed {
+        return Ed25519.blind(signingPublic, factor);
+    }
+
+    @Override
+    public boolean verify(byte[] signingPublic, byte[] message, byte[] signature) {
+        return Ed25519.verify(signingPublic, message, signature);
+    }
+
+    @Override
+    public byte[] agreementSecretOf(byte[] seed) {
+        return Ed25519.secretScalar(seed);
+    }
+
+    @Override
+    public byte[] agreementPublicOf(byte[] signingPublic) throws Malformed {
+        return Ed25519.toMontgomery(signingPublic);
+    }
+
+    @Override
+    public KemKey kemKey(byte[] seed) {
+        return MlKem.key(seed);
+    }
+
+    @Override
+    public Encapsulation encapsulate(byte[] kemPublic, byte[] seed) throws Malformed {
+        return MlKem.encapsulate(kemPublic, seed);
+    }
+}
