@@ -1,0 +1,124 @@
+package org.hollowmere.lab.history;
+
+import static org.hollowmere.lab.history.HistoryWriter.NOBODY;
+import static org.hollowmere.lab.history.HistoryWriter.bit;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.router.Instruments;
+import org.hollowmere.core.tunnel.Lease;
+import org.jspecify.annotations.Nullable;
+
+/** Records the tunnels, publications and lookups of one life of one destination. */
+final class DestinationRecorder implements Instruments.OfDestination {
+    /** A tunnel may still be used, or named in a lease set, for a while after it has left service. */
+    private static final long REMEMBER_MS = 90_000;
+
+    private final int destination;
+    private final HistoryWriter history;
+    private final Names names;
+    private final Timebase time;
+    private final Runnable countParcel;
+    private final List<Path> paths = new ArrayList<>(6);
+
+    private static final class Path {
+        final int tunnel;
+        final int[] hops;
+        long leaseId;
+        long forgetAt = Long.MAX_VALUE;
+
+        Path(int tunnel, int[] hops) {
+            this.tunnel = tunnel;
+            this.hops = hops;
+        }
+    }
+
+    DestinationRecorder(int destination, HistoryWriter history, Names names, Timebase time, Runnable countParcel) {
+        this.destination = destination;
+        this.history = history;
+        this.names = names;
+        this.time = time;
+        this.countParcel = countParcel;
+    }
+
+    @Override
+    public void onNeeded() {
+        history.add(Kind.NEEDED, destination, now());
+    }
+
+    @Override
+    public void onBuildStarted(int tunnel, boolean inbound, List<Contact> contacts) {
+        long now = now();
+        paths.removeIf(path -> path.forgetAt < now);
+        int[] hops = {NOBODY, NOBODY, NOBODY};
+        for (int i = 0; i < contacts.size(); i++)
+            hops[i] = names.router(contacts.get(i).endpoint());
+        paths.add(new Path(tunnel, hops));
+        history.add(Kind.BUILD_STARTED, destination, now, tunnel, bit(inbound), hops[0], hops[1], hops[2]);
+    }
+
+    @Override
+    public void onBuildEnded(int tunnel, BuildResult result) {
+        if (result != BuildResult.BUILT) paths.remove(path(tunnel));
+        history.add(Kind.BUILD_ENDED, destination, now(), tunnel, result.ordinal());
+    }
+
+    @Override
+    public void onInService(int tunnel, long leaseId) {
+        Path path = path(tunnel);
+        if (path != null) path.leaseId = leaseId;
+        history.add(Kind.IN_SERVICE, destination, now(), tunnel);
+    }
+
+    @Override
+    public void onOutOfService(int tunnel, Ending ending) {
+        Path path = path(tunnel);
+        if (path != null) path.forgetAt = now() + REMEMBER_MS;
+        history.add(Kind.OUT_OF_SERVICE, destination, now(), tunnel, ending.ordinal());
+    }
+
+    /** Of the many parcels, only those for a hop of the very tunnel that carries them are worth a line each. */
+    @Override
+    public void onSent(int tunnel, Contact to) {
+        countParcel.run();
+        Path path = path(tunnel);
+        if (path == null) return;
+        int receiver = names.router(to.endpoint());
+        for (int hop = 0; hop < path.hops.length; hop++) {
+            if (path.hops[hop] == receiver) history.add(Kind.SHOWN_TO_HOP, destination, now(), tunnel, hop);
+        }
+    }
+
+    @Override
+    public void onPublishing(LeaseSet leaseSet) {
+        for (Lease lease : leaseSet.leases()) {
+            int tunnel = NOBODY;
+            for (Path path : paths) if (path.leaseId == lease.id()) tunnel = path.tunnel;
+            long expires = lease.expiresAt() - time.unixZero();
+            history.add(Kind.LEASE, destination, now(), leaseSet.version(), tunnel, expires);
+        }
+    }
+
+    @Override
+    public void onResolved(Address address, LeaseSet leaseSet, long requestedAt, boolean cached) {
+        int target = names.destination(address);
+        if (target == NOBODY) return;
+        long firstExpiry = Long.MAX_VALUE;
+        for (Lease lease : leaseSet.leases()) firstExpiry = Math.min(firstExpiry, lease.expiresAt() - time.unixZero());
+        long now = now();
+        long took = Math.max(0, now - (requestedAt - time.monotonicZero()));
+        history.add(Kind.RESOLVED, target, now, destination, took, bit(cached), leaseSet.version(), firstExpiry);
+    }
+
+    private @Nullable Path path(int tunnel) {
+        for (Path path : paths) if (path.tunnel == tunnel) return path;
+        return null;
+    }
+
+    private long now() {
+        return time.now().getAsLong();
+    }
+}

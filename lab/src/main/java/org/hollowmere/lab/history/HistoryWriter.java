@@ -1,0 +1,148 @@
+package org.hollowmere.lab.history;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+
+/**
+ * Where one thread of a driver writes what it does and sees. A run may have any number of writers, and it does not
+ * matter which one takes an event or in what order: the history is sorted before it is checked.
+ *
+ * <p>Times are milliseconds since the start of the traffic. Routers, destinations and conversations are numbered from
+ * 0, and a router keeps its number when it restarts, whatever its disk. What routers do inside is the {@link
+ * Recorder}'s business.
+ */
+public final class HistoryWriter implements AutoCloseable {
+    /** The target of a conversation with an address that nobody hosts, and any other unknown party. */
+    public static final int NOBODY = -1;
+
+    private final Spool spool;
+
+    /** @param out the run's output directory */
+    public HistoryWriter(Path out, String name) throws IOException {
+        spool = new Spool(History.spoolDirectory(out), name);
+    }
+
+    /** Once for every router of the run, later arrivals included. */
+    public void router(int router, int region, int line, boolean floodfill) {
+        add(Kind.ROUTER, router, 0, region, line, bit(floodfill));
+    }
+
+    /** Once for every destination of the run. */
+    public void destination(int destination, int router, boolean hot) {
+        add(Kind.DESTINATION, destination, 0, router, bit(hot));
+    }
+
+    /** After a restart, every destination on the router must be probed. */
+    public void started(long t, int router, boolean restart) {
+        add(Kind.STARTED, router, t, bit(restart));
+    }
+
+    public void killed(long t, int router) {
+        add(Kind.KILLED, router, t);
+    }
+
+    public void paused(long t, int router, long until) {
+        add(Kind.PAUSED, router, t, until, 0);
+    }
+
+    /** The router's machine was frozen, and with it the driver that watches the router. */
+    public void machinePaused(long t, int router, long until) {
+        add(Kind.PAUSED, router, t, until, 1);
+    }
+
+    /** The router is on the small side of a partition. */
+    public void isolated(long t, int router, long until) {
+        add(Kind.ISOLATED, router, t, until);
+    }
+
+    public void betrayed(long t, int router) {
+        add(Kind.BETRAYED, router, t);
+    }
+
+    /** What the operating system charged the router's process over the last {@code overMs}. */
+    public void usage(long t, int router, long overMs, long cpuMs, long pssKb) {
+        add(Kind.USAGE, router, t, overMs, cpuMs, pssKb);
+    }
+
+    /** How far behind its schedule a machine's driver has been lately, and how busy the machine's processors. */
+    public void lateness(long t, int host, long sends, long totalMs, long worstMs, int busyPercent) {
+        add(Kind.LATENESS, host, t, sends, totalMs, worstMs, busyPercent);
+    }
+
+    public void ready(long t, int destination) {
+        add(Kind.READY, destination, t);
+    }
+
+    public void published(long t, int destination, long version) {
+        add(Kind.PUBLISHED, destination, t, version);
+    }
+
+    /** A probe from another router was delivered to the destination. Probes are not recorded as messages. */
+    public void probed(long t, int destination) {
+        add(Kind.PROBED, destination, t);
+    }
+
+    /** The destination was handed bytes that belong to no message of the run. */
+    public void garbled(long t, int destination) {
+        add(Kind.GARBLED, destination, t);
+    }
+
+    public void conversation(long t, int conversation, int sender, int target) {
+        add(Kind.CONVERSATION, conversation, t, sender, target);
+    }
+
+    /** For every message of the plan, even if its sender is down. A conversation numbers its messages from 0. */
+    public void scheduled(long t, int conversation, int message, int size) {
+        add(Kind.SCHEDULED, conversation, t, message, size);
+    }
+
+    /** @param stream 0 for the conversation's first stream, 1 for the one after that failed, and so on */
+    public void accepted(long t, int conversation, int message, int stream, long seq) {
+        add(Kind.ACCEPTED, conversation, t, message, stream, seq);
+    }
+
+    /** The router answered the request to send with an error. */
+    public void rejected(long t, int conversation, int message, Reason reason) {
+        add(Kind.REJECTED, conversation, t, message, reason.ordinal());
+    }
+
+    /**
+     * The receiving application got a message.
+     *
+     * @param seq the number that its router gave
+     * @param position how many messages the application had got on that stream before
+     * @param intact whether these are the right bytes, from the right sender, at the right destination
+     */
+    public void handed(long t, int conversation, int message, long seq, long position, boolean intact) {
+        add(Kind.HANDED, conversation, t, message, seq, position, bit(intact));
+    }
+
+    public void delivered(long t, int conversation, int message) {
+        add(Kind.DELIVERED, conversation, t, message);
+    }
+
+    public void failed(long t, int conversation, int message, Outcome outcome, Reason reason) {
+        add(Kind.FAILED, conversation, t, message, outcome.ordinal(), reason.ordinal());
+    }
+
+    /** Hands everything so far to the operating system, so that it outlives this process. */
+    public void flush() {
+        spool.flush();
+    }
+
+    @Override
+    public void close() throws IOException {
+        spool.close();
+    }
+
+    void add(Kind kind, long... row) {
+        if (row.length != kind.fields().size()) throw new IllegalArgumentException("wrong fields for " + kind);
+        spool.add(kind, row);
+    }
+
+    static int bit(boolean flag) {
+        return flag ? 1 : 0;
+    }
+}

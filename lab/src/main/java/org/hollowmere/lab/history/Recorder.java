@@ -1,0 +1,146 @@
+package org.hollowmere.lab.history;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.netdb.BlindedKey;
+import org.hollowmere.core.netdb.LeaseRecord;
+import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.core.router.Instruments;
+import org.hollowmere.core.wire.Malformed;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records one life of one router. What happens often is only counted, and written once per {@link #INTERVAL_MS}.
+ *
+ * <p>Whatever can change the router's conduct ({@code forward}, {@code answer}, {@code readCard}, and {@code onStored}
+ * for their sake) is passed on to another {@link Instruments}, which may be hostile.
+ */
+public final class Recorder implements Instruments {
+    public static final int INTERVAL_MS = 10_000;
+
+    /** A build request that has waited this long will never be of use to anyone: it was left unanswered. */
+    public static final int ANSWER_WITHIN_MS = 30_000;
+
+    private final int router;
+    private final HistoryWriter history;
+    private final Names names;
+    private final Timebase time;
+    private final Instruments conduct;
+    private final Map<Long, Long> askedAt = new LinkedHashMap<>();
+
+    private long intervalStart;
+    private long packets;
+    private long bytes;
+    private long lookupRequests;
+    private long buildRequests;
+    private long forwarded;
+    private long droppedOverReservation;
+    private long parcels;
+
+    public Recorder(int router, HistoryWriter history, Names names, Timebase time, Instruments conduct) {
+        this.router = router;
+        this.history = history;
+        this.names = names;
+        this.time = time;
+        this.conduct = conduct;
+        intervalStart = startOfInterval(now());
+    }
+
+    /** The driver calls this for every UDP packet that the router sends, with the length of its payload. */
+    public void onPacketSent(int length) {
+        roll();
+        packets++;
+        bytes += length;
+    }
+
+    /** Writes what has only been counted. The driver calls this when the router dies and when the run ends. */
+    public void finish() {
+        if ((packets | lookupRequests | buildRequests | forwarded | droppedOverReservation | parcels) != 0) {
+            history.add(
+                    Kind.WORK,
+                    router,
+                    intervalStart,
+                    packets,
+                    bytes,
+                    lookupRequests,
+                    buildRequests,
+                    forwarded,
+                    droppedOverReservation,
+                    parcels);
+        }
+        packets = bytes = lookupRequests = buildRequests = forwarded = droppedOverReservation = parcels = 0;
+        long overdue = now() - ANSWER_WITHIN_MS;
+        askedAt.values().removeIf(asked -> {
+            if (asked < overdue) history.add(Kind.UNANSWERED, router, asked);
+            return asked < overdue;
+        });
+    }
+
+    @Override
+    public OfDestination destination(Address address) {
+        int destination = names.destination(address);
+        if (destination == HistoryWriter.NOBODY) return new OfDestination() {};
+        return new DestinationRecorder(destination, history, names, time, () -> parcels++);
+    }
+
+    @Override
+    public void forward(Onward onward, byte[] buffer, int offset, int length) {
+        forwarded++;
+        conduct.forward(onward, buffer, offset, length);
+    }
+
+    @Override
+    public void onBuildRequest(long request) {
+        buildRequests++;
+        askedAt.put(request, now());
+    }
+
+    @Override
+    public void onBuildAnswered(long request) {
+        askedAt.remove(request);
+    }
+
+    @Override
+    public void onDropped(boolean withinReservation) {
+        if (withinReservation) history.add(Kind.DROPPED_IN_RESERVATION, router, now());
+        else droppedOverReservation++;
+    }
+
+    @Override
+    public void onLookupRequest() {
+        roll();
+        lookupRequests++;
+    }
+
+    @Override
+    public void onStored(BlindedKey key, LeaseRecord record) {
+        conduct.onStored(key, record);
+    }
+
+    @Override
+    public @Nullable LeaseRecord answer(BlindedKey key, @Nullable LeaseRecord held) {
+        return conduct.answer(key, held);
+    }
+
+    @Override
+    public RouterCard readCard(byte[] card, Crypto crypto) throws Malformed {
+        return conduct.readCard(card, crypto);
+    }
+
+    private void roll() {
+        long now = now();
+        if (now - intervalStart < INTERVAL_MS) return;
+        finish();
+        intervalStart = startOfInterval(now);
+    }
+
+    private long now() {
+        return time.now().getAsLong();
+    }
+
+    private static long startOfInterval(long t) {
+        return t - Math.floorMod(t, INTERVAL_MS);
+    }
+}

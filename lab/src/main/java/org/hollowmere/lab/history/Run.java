@@ -1,0 +1,21 @@
+package org.hollowmere.lab.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+
+/**
+ * What a history is the history of.
+ *
+ * @param mode "sim" or "bench"
+ * @param scenario the scenario file's contents, with the size, duration and seed of this run
+ * @param destinations how many there were at the start
+ * @param replay the command that runs it again
+ * @param notes figures about the lab itself for the report, such as {@code wall_s} or {@code heap_kb_per_router}
+ */
+public record Run(
+        String mode,
+        JsonNode scenario,
+        int destinations,
+        boolean standInCrypto,
+        String replay,
+        Map<String, Number> notes) {}
