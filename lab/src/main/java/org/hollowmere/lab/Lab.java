@@ -1,0 +1,38 @@
+package org.hollowmere.lab;
+
+import org.hollowmere.lab.scenario.BadScenario;
+import org.hollowmere.lab.scenario.FloorCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ScopeType;
+
+/** The commands for those who study the network rather than use it. */
+@Command(
+        name = "hollowmere",
+        scope = ScopeType.INHERIT,
+        mixinStandardHelpOptions = true,
+        subcommands = {Lab.Tools.class})
+public final class Lab {
+    @Command(
+            name = "lab",
+            description = "Tools for scenarios and their histories.",
+            subcommands = {FloorCommand.class})
+    static final class Tools {}
+
+    private Lab() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    static CommandLine commandLine() {
+        return new CommandLine(new Lab())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler((problem, command, _) -> {
+                    if (!(problem instanceof BadScenario)) throw problem;
+                    command.getErr().println("Bad scenario: " + problem.getMessage() + ". See scenarios/FORMAT.md.");
+                    return ExitCode.USAGE;
+                });
+    }
+}

@@ -1,0 +1,108 @@
+package org.hollowmere.lab.scenario;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import org.hollowmere.lab.scenario.Change.Betrayal;
+import org.hollowmere.lab.scenario.Change.Disk;
+import org.hollowmere.lab.scenario.Scenario.Event;
+import org.hollowmere.lab.scenario.Scenario.Pick;
+import org.hollowmere.lab.scenario.Scenario.Region;
+import org.hollowmere.lab.scenario.Scenario.Surge;
+import org.hollowmere.lab.scenario.Scenario.Who;
+
+/** Sorts a file's events into those that pick routers and those that change the traffic. */
+final class EventReader {
+    private enum Kind {
+        KILL,
+        PAUSE,
+        PARTITION,
+        DEGRADE,
+        SKEW,
+        SURGE,
+        BETRAY
+    }
+
+    private final List<String> regions;
+    private final List<Event> events = new ArrayList<>();
+    private final List<Surge> surges = new ArrayList<>();
+
+    EventReader(List<Region> regions) {
+        this.regions = regions.stream().map(region -> "region:" + region.name()).toList();
+    }
+
+    List<Event> events() {
+        return List.copyOf(events);
+    }
+
+    List<Surge> surges() {
+        return List.copyOf(surges);
+    }
+
+    /** Keeps one event, and returns whether its list grew, which it always does. */
+    boolean read(Fields in) throws BadScenario {
+        return switch (in.choice("kind", Kind.values())) {
+            case KILL -> {
+                var kill = new Change.Kill(in.has("disk") ? in.choice("disk", Disk.values()) : Disk.KEPT);
+                yield in.has("back_after_s") ? passing(in, kill, "back_after_s") : lasting(in, kill);
+            }
+            case PAUSE -> passing(in, new Change.Pause(), "for_s");
+            case PARTITION -> passing(in, new Change.Cut(in.has("one_way") && in.flag("one_way")), "for_s");
+            case DEGRADE -> passing(in, degrade(in), "for_s");
+            case SKEW -> lasting(in, new Change.Skew(Math.round(1000 * in.number("by_s", -1e9, 1e9))));
+            case BETRAY -> lasting(in, new Change.Betray(in.choice("how", Betrayal.values())));
+            case SURGE ->
+                surges.add(new Surge(
+                        in.duration("at_s"),
+                        in.duration("for_s"),
+                        in.has("factor") ? in.number("factor", 0, 1e6) : 1,
+                        optionalShare(in, "hot_share")));
+        };
+    }
+
+    private boolean passing(Fields in, Change.Onset onset, String lengthKey) throws BadScenario {
+        return events.add(event(in, onset, OptionalLong.of(in.duration(lengthKey))));
+    }
+
+    private boolean lasting(Fields in, Change.Onset onset) throws BadScenario {
+        return events.add(event(in, onset, OptionalLong.empty()));
+    }
+
+    private Event event(Fields in, Change.Onset onset, OptionalLong lasts) throws BadScenario {
+        return new Event(events.size() + surges.size(), in.text("kind"), in.duration("at_s"), pick(in), onset, lasts);
+    }
+
+    private Pick pick(Fields in) throws BadScenario {
+        boolean isCount = in.has("count");
+        if (isCount == in.has("share")) throw in.error("share", "or count must be given, and not both");
+        String name = in.has("who") ? in.text("who") : "any";
+        Who who = switch (name) {
+            case "any" -> Who.ANY;
+            case "floodfills" -> Who.FLOODFILLS;
+            case "hot_hosts" -> Who.HOT_HOSTS;
+            case "hot_floodfills" -> Who.HOT_FLOODFILLS;
+            default -> Who.REGION;
+        };
+        if (who == Who.REGION && !regions.contains(name)) {
+            throw in.error(
+                    "who", "must be one of any, floodfills, hot_hosts, hot_floodfills, " + String.join(", ", regions));
+        }
+        double amount = isCount ? in.whole("count", 0, Integer.MAX_VALUE) : in.share("share");
+        return new Pick(who, regions.indexOf(name), amount, isCount, in.has("over_s") ? in.duration("over_s") : 0);
+    }
+
+    private static Change.Degrade degrade(Fields in) throws BadScenario {
+        return new Change.Degrade(
+                optionalShare(in, "loss"),
+                in.has("delay_ms") ? in.number("delay_ms", 0, ScenarioReader.MAX_DELAY_MILLIS) : 0,
+                in.has("up_kbit")
+                        ? OptionalInt.of(in.whole("up_kbit", 1, ScenarioReader.MAX_KBIT))
+                        : OptionalInt.empty());
+    }
+
+    private static OptionalDouble optionalShare(Fields in, String key) throws BadScenario {
+        return in.has(key) ? OptionalDouble.of(in.share(key)) : OptionalDouble.empty();
+    }
+}

@@ -1,0 +1,148 @@
+package org.hollowmere.lab.scenario;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.lab.scenario.Scenario.Event;
+import org.hollowmere.lab.scenario.Scenario.Who;
+
+/**
+ * Everything that a scenario and its seed decide: routers, destinations, faults and traffic. The simulator and every
+ * host of a benchmark work out the same one. Times are milliseconds from the start of the run, when the warm-up begins.
+ * A plan is immutable, and safe to share between threads.
+ */
+public final class Plan {
+    static final int MIN_FLOODFILLS = 4;
+
+    private final Scenario scenario;
+    private final Dice dice;
+    private final List<PlannedRouter> routers;
+    private final List<Fault> faults;
+    private final int[] hosts;
+    private final Presence presence;
+    private final Load load;
+    private final Probes probes;
+
+    public Plan(Scenario scenario) {
+        this.scenario = scenario;
+        this.dice = new Dice(scenario.seed());
+        var planner = new Planner(scenario);
+        this.routers = List.copyOf(planner.routers);
+        this.faults = List.copyOf(planner.faults);
+        this.hosts = routers.stream()
+                .flatMapToInt(router -> IntStream.generate(router::index).limit(router.destinations()))
+                .toArray();
+        this.presence = new Presence(routers.size(), faults);
+        this.load = new Load(scenario, routers, faults, presence, new Popularity(scenario, routers, hosts, presence));
+        this.probes = new Probes(dice, routers, hosts, presence, faults, end());
+    }
+
+    public Scenario scenario() {
+        return scenario;
+    }
+
+    public long trafficStart() {
+        return scenario.warmupMillis();
+    }
+
+    public long trafficEnd() {
+        return trafficStart() + scenario.durationMillis();
+    }
+
+    /** When the last message must have had its outcome. */
+    public long end() {
+        return trafficEnd() + Stream.OUTCOME_WITHIN_MILLIS;
+    }
+
+    /** Every router that ever runs, by index: the first ones, then those that churn brings. */
+    public List<PlannedRouter> routers() {
+        return routers;
+    }
+
+    public int destinationCount() {
+        return hosts.length;
+    }
+
+    public int hostOf(int destination) {
+        return hosts[destination];
+    }
+
+    public Seed destinationKeys(int destination) {
+        return dice.keys("destination", destination);
+    }
+
+    /** The keys of the address that a conversation is sent to, even if nobody hosts it. */
+    public Seed targetKeys(Conversation conversation) {
+        return conversation.kind() == Conversation.Kind.DEAD
+                ? dice.keys("nobody", conversation.id())
+                : destinationKeys(conversation.to());
+    }
+
+    /** A router's identity after a fault: only a restart from an old or an empty disk changes it. */
+    public Seed identityAfter(Fault fault, Seed before) {
+        return Planner.identityAfter(dice, fault, before);
+    }
+
+    /** Every start and fault in order, except those of {@link #lateEvents()}. Some may fall after {@link #end()}. */
+    public List<Fault> faults() {
+        return faults;
+    }
+
+    public List<Fault> faultsOf(int router) {
+        return List.copyOf(presence.of(router));
+    }
+
+    /** A paused router counts as up. What {@link #lateEvents()} do is not known here. */
+    public boolean isUp(int router, long at) {
+        return presence.isUp(router, at);
+    }
+
+    /** Whether a router may ever turn hostile, and so must be prepared for it from its start. */
+    public boolean mayBetray(int router) {
+        return presence.of(router).stream().anyMatch(fault -> fault.change() instanceof Change.Betray)
+                || (routers.get(router).floodfill()
+                        && lateEvents().stream().anyMatch(event -> event.onset() instanceof Change.Betray));
+    }
+
+    /** The events that pick among the hot destinations' floodfills, which only the running network can name. */
+    public List<Event> lateEvents() {
+        return scenario.events().stream()
+                .filter(event -> event.pick().who() == Who.HOT_FLOODFILLS && event.at() < scenario.durationMillis())
+                .sorted(Comparator.comparingLong(Event::at))
+                .toList();
+    }
+
+    /**
+     * The faults of a late event, in order, given the routers that hold the hot leases at its time. The rest of the plan
+     * does not know of them, so a driver skips an onset on a router that is down, and the end of an onset that it skipped.
+     */
+    public List<Fault> resolve(Event event, List<Integer> hotFloodfills) {
+        List<Fault> resolved = new ArrayList<>();
+        for (Fault onset : Planner.onsets(
+                scenario, event, hotFloodfills.stream().distinct().sorted().toList())) {
+            resolved.add(onset);
+            if (event.lasts().isPresent()) resolved.add(Planner.ending(event, onset));
+        }
+        resolved.sort(Comparator.comparingLong(Fault::at));
+        return resolved;
+    }
+
+    /** All that one router's applications send, probes after planned restarts included. */
+    public Itinerary itinerary(int router) {
+        var itinerary = new Itinerary(load.conversationsFrom(routers.get(router)));
+        probes.from(router).forEach(itinerary::add);
+        return itinerary;
+    }
+
+    /** The probes that follow a fault, if it is a restart. Only those of late events are not in an itinerary already. */
+    public List<Conversation> probesAfter(Fault fault) {
+        return probes.after(fault);
+    }
+
+    public Payloads payloads() {
+        return new Payloads(scenario.seed());
+    }
+}

@@ -1,0 +1,26 @@
+package org.hollowmere.lab.scenario;
+
+import java.util.List;
+import org.hollowmere.core.crypto.Seed;
+
+/**
+ * One router of a plan. Destinations are numbered across the whole network, and it hosts a run of them.
+ *
+ * @param hot whether its first destination is a hot one
+ * @param identity the one that it first starts with
+ */
+public record PlannedRouter(
+        int index,
+        int region,
+        Scenario.Line line,
+        boolean floodfill,
+        boolean hot,
+        Seed identity,
+        long startsAt,
+        int firstDestination,
+        int destinations,
+        List<Introduction> bootstrap) {
+
+    /** A line of a bootstrap list: a floodfill, with the identity that it had when the list was made. */
+    public record Introduction(int router, Seed identity) {}
+}

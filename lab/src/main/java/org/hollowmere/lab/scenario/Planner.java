@@ -1,0 +1,195 @@
+package org.hollowmere.lab.scenario;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.lab.scenario.PlannedRouter.Introduction;
+import org.hollowmere.lab.scenario.Scenario.Event;
+import org.hollowmere.lab.scenario.Scenario.Pick;
+import org.hollowmere.lab.scenario.Scenario.Who;
+
+/** Plays a scenario's churn and events through in advance, to find which routers there are and what befalls each. */
+final class Planner {
+    private static final int BOOTSTRAP_FLOODFILLS = 20;
+    /** Floodfills start first, and the others within this time, so that their timers are not in step. */
+    private static final long START_SPREAD_MILLIS = 2_000;
+
+    private record Step(long at, int order, Runnable action) {}
+
+    final List<PlannedRouter> routers = new ArrayList<>();
+    final List<Fault> faults = new ArrayList<>();
+
+    private final Scenario scenario;
+    private final Dice dice;
+    private final PriorityQueue<Step> steps =
+            new PriorityQueue<>(Comparator.comparingLong(Step::at).thenComparingInt(Step::order));
+    private final BitSet up = new BitSet();
+    private final List<Seed> identities = new ArrayList<>();
+    private final List<Integer> floodfills = new ArrayList<>();
+    private int stepCount;
+    private int destinations;
+
+    Planner(Scenario scenario) {
+        this.scenario = scenario;
+        this.dice = new Dice(scenario.seed());
+        addFirstRouters();
+        scheduleChurn();
+        for (Event event : scenario.events()) {
+            if (event.at() < scenario.durationMillis())
+                schedule(scenario.warmupMillis() + event.at(), () -> play(event));
+        }
+        while (!steps.isEmpty()) steps.remove().action().run();
+    }
+
+    /** The onsets of an event among {@code group}, in order. */
+    static List<Fault> onsets(Scenario scenario, Event event, List<Integer> group) {
+        Pick pick = event.pick();
+        var random = new Dice(scenario.seed()).stream("event", event.number());
+        List<Integer> picked = Dice.sample(group, pick.countAmong(group.size()), random);
+        List<Fault> onsets = new ArrayList<>();
+        for (int router : picked) {
+            long at = scenario.warmupMillis() + event.at() + pick.over() * onsets.size() / picked.size();
+            onsets.add(new Fault(at, router, event.number(), event.onset()));
+        }
+        return onsets;
+    }
+
+    /** The fault that undoes an onset of an event that does not last. */
+    static Fault ending(Event event, Fault onset) {
+        Change change = switch (event.onset()) {
+            case Change.Kill(var disk) -> new Change.Restart(disk);
+            case Change.Pause _ -> new Change.Wake();
+            case Change.Cut _ -> new Change.Heal();
+            case Change.Degrade _ -> new Change.Mend();
+            case Change.Skew _, Change.Betray _ -> throw new IllegalArgumentException("it never ends");
+        };
+        return new Fault(onset.at() + event.lasts().orElseThrow(), onset.router(), onset.event(), change);
+    }
+
+    static Seed identityAfter(Dice dice, Fault fault, Seed before) {
+        if (!(fault.change() instanceof Change.Restart(var disk))) return before;
+        return switch (disk) {
+            case KEPT -> before;
+            case OLD -> dice.keys("identity", fault.router());
+            case EMPTY -> dice.keys("identity", fault.router(), fault.event());
+        };
+    }
+
+    private void addFirstRouters() {
+        int count = scenario.routers();
+        int floodfillCount = Math.max(Plan.MIN_FLOODFILLS, (int) Math.rint(count * scenario.floodfillShare()));
+        for (int index = 0; index < count; index++) identities.add(dice.keys("identity", index));
+        for (int index = 0; index < floodfillCount; index++) floodfills.add(index);
+        long spread = Math.min(START_SPREAD_MILLIS, scenario.warmupMillis());
+        for (int index = 0; index < count; index++) {
+            boolean floodfill = index < floodfillCount;
+            boolean hot = Math.floorMod(index - floodfillCount, count)
+                    < scenario.traffic().hotDestinations();
+            add(floodfill, hot, floodfill ? 0 : dice.stream("start", index).nextLong(spread + 1), floodfills);
+        }
+    }
+
+    private void add(boolean floodfill, boolean hot, long at, List<Integer> floodfillsUp) {
+        int index = routers.size();
+        var random = dice.stream("router", index);
+        var network = scenario.network();
+        int region = Dice.byShare(network.regions(), random);
+        var line = network.lines().get(floodfill || hot ? 0 : Dice.byShare(network.lines(), random));
+        double density = scenario.destinationsPerRouter();
+        int hosted = Math.max(hot ? 1 : 0, (int) ((index + 1) * density) - (int) (index * density));
+        routers.add(new PlannedRouter(
+                index,
+                region,
+                line,
+                floodfill,
+                hot,
+                identities.get(index),
+                at,
+                destinations,
+                hosted,
+                bootstrap(index, floodfillsUp, random)));
+        destinations += hosted;
+        schedule(at, () -> apply(new Fault(at, index, Fault.NO_EVENT, new Change.Join())));
+    }
+
+    private List<Introduction> bootstrap(int self, List<Integer> floodfillsUp, RandomGenerator random) {
+        int others = floodfillsUp.size() - (Collections.binarySearch(floodfillsUp, self) >= 0 ? 1 : 0);
+        int wanted = Math.min(BOOTSTRAP_FLOODFILLS, others);
+        Set<Integer> chosen = new LinkedHashSet<>();
+        while (chosen.size() < wanted) {
+            int floodfill = floodfillsUp.get(random.nextInt(floodfillsUp.size()));
+            if (floodfill != self) chosen.add(floodfill);
+        }
+        return chosen.stream()
+                .map(router -> new Introduction(router, identities.get(router)))
+                .toList();
+    }
+
+    private void scheduleChurn() {
+        double meanGap = 3_600_000 / (scenario.routers() * scenario.churnPerHour());
+        var random = dice.stream("churn");
+        double since = meanGap * Dice.exponential(random);
+        for (; since < scenario.durationMillis(); since += meanGap * Dice.exponential(random)) {
+            long at = scenario.warmupMillis() + (long) since;
+            schedule(at, () -> replaceOne(at, random));
+        }
+    }
+
+    private void replaceOne(long at, RandomGenerator random) {
+        if (up.stream().allMatch(index -> routers.get(index).hot())) return;
+        PlannedRouter leaver;
+        do {
+            leaver = routers.get(random.nextInt(routers.size()));
+        } while (leaver.hot() || !up.get(leaver.index()));
+        apply(new Fault(at, leaver.index(), Fault.NO_EVENT, new Change.Kill(Change.Disk.KEPT)));
+        int joiner = routers.size();
+        identities.add(dice.keys("identity", joiner));
+        add(leaver.floodfill(), false, at, floodfills.stream().filter(up::get).toList());
+        if (leaver.floodfill()) floodfills.add(joiner);
+    }
+
+    private void play(Event event) {
+        List<Integer> group = up.stream()
+                .filter(index -> belongs(routers.get(index), event.pick()))
+                .boxed()
+                .toList();
+        for (Fault onset : onsets(scenario, event, group)) {
+            schedule(onset.at(), () -> {
+                if (!up.get(onset.router())) return;
+                apply(onset);
+                if (event.lasts().isEmpty()) return;
+                Fault ending = ending(event, onset);
+                schedule(ending.at(), () -> apply(ending));
+            });
+        }
+    }
+
+    /** Nobody belongs to {@link Who#HOT_FLOODFILLS} in advance. */
+    private static boolean belongs(PlannedRouter router, Pick pick) {
+        return switch (pick.who()) {
+            case ANY -> !router.hot();
+            case FLOODFILLS -> router.floodfill();
+            case HOT_HOSTS -> router.hot();
+            case HOT_FLOODFILLS -> false;
+            case REGION -> router.region() == pick.region();
+        };
+    }
+
+    private void apply(Fault fault) {
+        faults.add(fault);
+        int step = Presence.step(fault.change());
+        if (step != 0) up.set(fault.router(), step > 0);
+        identities.set(fault.router(), identityAfter(dice, fault, identities.get(fault.router())));
+    }
+
+    private void schedule(long at, Runnable action) {
+        steps.add(new Step(at, stepCount++, action));
+    }
+}

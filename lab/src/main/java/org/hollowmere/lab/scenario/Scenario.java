@@ -1,0 +1,81 @@
+package org.hollowmere.lab.scenario;
+
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+
+/**
+ * A scenario file, checked; {@code scenarios/FORMAT.md} gives the meaning. Times are milliseconds, and those of events
+ * and surges count from the start of the traffic.
+ *
+ * @param json the file on one line, overrides included
+ */
+public record Scenario(
+        String name,
+        String why,
+        long seed,
+        int routers,
+        double floodfillShare,
+        double destinationsPerRouter,
+        long warmupMillis,
+        long durationMillis,
+        Network network,
+        Traffic traffic,
+        double churnPerHour,
+        List<Event> events,
+        List<Surge> surges,
+        String json) {
+
+    /** One of several options that are drawn in proportion to their shares. */
+    public interface Shared {
+        double share();
+    }
+
+    public record Network(
+            List<Region> regions, double[][] rttMillis, double jitterMillis, double loss, List<Line> lines) {}
+
+    public record Region(String name, double share) implements Shared {}
+
+    public record Line(String name, double share, int upKbit, boolean nat) implements Shared {}
+
+    public record Traffic(
+            double messagesPerRouterMinute,
+            List<Size> sizes,
+            double messagesPerConversation,
+            double gapMillis,
+            double zipf,
+            int hotDestinations,
+            double hotShare,
+            double deadShare) {}
+
+    public record Size(double share, int min, int max) implements Shared {}
+
+    public record Surge(long at, long lasts, double factor, OptionalDouble hotShare) {
+        boolean covers(long sinceTrafficStart) {
+            return sinceTrafficStart >= at && sinceTrafficStart < at + lasts;
+        }
+    }
+
+    /**
+     * An event that picks routers.
+     *
+     * @param number its place in the file's list, from 0
+     * @param lasts how long after its onset the change is undone, if ever
+     */
+    public record Event(int number, String kind, long at, Pick pick, Change.Onset onset, OptionalLong lasts) {}
+
+    /** {@code amount} is a count, or else a share of the group. {@code region} matters only for {@link Who#REGION}. */
+    public record Pick(Who who, int region, double amount, boolean isCount, long over) {
+        int countAmong(int group) {
+            return (int) Math.min(group, isCount ? amount : Math.rint(amount * group));
+        }
+    }
+
+    public enum Who {
+        ANY,
+        FLOODFILLS,
+        HOT_HOSTS,
+        HOT_FLOODFILLS,
+        REGION
+    }
+}
