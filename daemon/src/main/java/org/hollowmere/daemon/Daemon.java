@@ -1,0 +1,173 @@
+package org.hollowmere.daemon;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.core.router.RouterSetup;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.daemon.config.BootstrapFile;
+import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.node.Harness;
+import org.hollowmere.daemon.node.RouterLoop;
+import org.hollowmere.daemon.node.UdpSocket;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.store.DataDirectory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One router with its disk and its sockets. This is the only place where the parts are put together. */
+public final class Daemon implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger("router");
+    /** Long enough for the owners of the tunnels that we carry to hear that they must move. */
+    private static final Duration DRAIN = Duration.ofMillis(500);
+
+    private static final long STOP_STEP_SECONDS = 2;
+
+    private final Deque<AutoCloseable> parts;
+    private final DataDirectory directory;
+    private final ExecutorService disk = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("disk").daemon().factory());
+    private final RouterLoop loop;
+    private final Upkeep upkeep;
+
+    private Daemon(Settings settings, Harness harness, Deque<AutoCloseable> parts) throws Problem {
+        this.parts = parts;
+        directory = new DataDirectory(settings.data());
+        parts.push(directory.lock());
+        Crypto crypto = new SodiumCrypto();
+        loop = newLoop(settings, harness, crypto);
+        upkeep = new Upkeep(loop, directory, disk);
+    }
+
+    public static Daemon start(Settings settings) throws Problem {
+        return start(settings, Harness.NONE);
+    }
+
+    /** Returns with every socket open and the router's thread running; joining the network takes a little longer. */
+    public static Daemon start(Settings settings, Harness harness) throws Problem {
+        if (!harness.equals(Harness.NONE) && !settings.testnet()) {
+            throw new Problem("The lab may not instrument a router of a real network.", "Add --testnet.");
+        }
+        var parts = new ArrayDeque<AutoCloseable>();
+        try {
+            var daemon = new Daemon(settings, harness, parts);
+            daemon.loop.start();
+            LOG.info(
+                    "Started on UDP port {}, with data in {}", settings.listen().getPort(), settings.data());
+            return daemon;
+        } catch (Problem e) {
+            closeAll(parts);
+            throw e;
+        }
+    }
+
+    public RouterLoop loop() {
+        return loop;
+    }
+
+    public DataDirectory directory() {
+        return directory;
+    }
+
+    /** Serves until SIGTERM or Ctrl-C, and then ends the process cleanly. Returns only if the router's thread fails. */
+    public void runUntilSignalled() {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (loop.stopped().isCompletedExceptionally()) return;
+            close();
+            Runtime.getRuntime().halt(0); // A stop that was asked for is a success, whatever the signal's number.
+        }));
+        loop.stopped().join();
+    }
+
+    @Override
+    public void close() {
+        try {
+            loop.execute(loop.router()::drain);
+            loop.execute(upkeep::savePeers);
+            loop.execute(() -> loop.after(DRAIN.toMillis(), loop::stop));
+            loop.stopped().get(STOP_STEP_SECONDS, TimeUnit.SECONDS);
+            disk.shutdown();
+            if (!disk.awaitTermination(STOP_STEP_SECONDS, TimeUnit.SECONDS)) throw new TimeoutException();
+        } catch (ExecutionException | TimeoutException _) {
+            LOG.warn("Stopping without waiting any longer");
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        closeAll(parts);
+        LOG.info("Stopped");
+    }
+
+    private RouterLoop newLoop(Settings settings, Harness harness, Crypto crypto) throws Problem {
+        Seed identity = directory.routerIdentity();
+        byte[] savedPeers = directory.savedPeers();
+        InetSocketAddress listen = settings.listen();
+        Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
+        var config = new RouterConfig(
+                UdpSocket.endpointOf(listen), internet, settings.floodfill(), settings.upKbit(), settings.maxTunnels());
+        try {
+            UdpSocket socket = UdpSocket.bind(listen);
+            parts.push(socket);
+            List<RouterCard> cards = bootstrap(settings, internet, savedPeers.length > 0, crypto);
+            return new RouterLoop(
+                    socket,
+                    harness,
+                    network -> new RouterSetup(
+                            config,
+                            identity,
+                            cards,
+                            savedPeers,
+                            crypto,
+                            new SecureRandom(),
+                            network,
+                            harness.instruments()));
+        } catch (IOException e) {
+            throw Problem.cannot(
+                    "listen on UDP port " + listen.getPort() + " of " + listen.getHostString(),
+                    e,
+                    "Stop whatever uses that port, or choose another address or port with --listen.");
+        }
+    }
+
+    /** A floodfill may start knowing nobody, as the first of a new network must. Any other router would wait for ever. */
+    private static List<RouterCard> bootstrap(Settings settings, Internet internet, boolean hasPeers, Crypto crypto)
+            throws Problem {
+        List<RouterCard> cards =
+                settings.bootstrap() == null ? List.of() : BootstrapFile.read(settings.bootstrap(), crypto);
+        if (hasPeers
+                || cards.stream()
+                        .anyMatch(card -> internet.mayDial(card.contact().endpoint()))) return cards;
+        if (!cards.isEmpty()) {
+            throw new Problem(
+                    "Every card in the bootstrap file names a private address.",
+                    "For a private network, add --testnet.");
+        }
+        String what = "This router knows no other: the bootstrap list is empty, and no peers are saved.";
+        if (!settings.floodfill()) throw new Problem(what, BootstrapFile.HOW_TO_GET_CARDS);
+        LOG.warn("{} It will wait for others to call, as the first floodfill of a new network.", what);
+        return cards;
+    }
+
+    private static void closeAll(Deque<AutoCloseable> parts) {
+        while (!parts.isEmpty()) {
+            try {
+                parts.pop().close();
+            } catch (Exception e) {
+                LOG.warn("A part did not close cleanly: {}", e.getMessage());
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package org.hollowmere.daemon;
+
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.daemon.api.Advice;
+import org.hollowmere.daemon.node.RouterLoop;
+import org.hollowmere.daemon.store.DataDirectory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the operator whether the router has joined, and saves its peers once it has. */
+final class Upkeep {
+    private static final Logger LOG = LoggerFactory.getLogger("router");
+    private static final long LOOK_MILLIS = 500;
+    private static final long FIRST_WARNING_MILLIS = 10_000;
+    private static final long LONGEST_PAUSE_MILLIS = 120_000;
+
+    private final RouterLoop loop;
+    private final DataDirectory directory;
+    private final Executor disk;
+    private final Timer timer;
+    private long nextWarning;
+    private boolean joined;
+    private long savePause = LOOK_MILLIS;
+
+    Upkeep(RouterLoop loop, DataDirectory directory, Executor disk) {
+        this.loop = loop;
+        this.directory = directory;
+        this.disk = disk;
+        timer = loop.timer(this::look);
+        timer.after(LOOK_MILLIS);
+        nextWarning = loop.now() + FIRST_WARNING_MILLIS;
+    }
+
+    /** A router that never joined has learned nothing, and must not replace what an earlier run knew. */
+    void savePeers() {
+        if (!joined) return;
+        byte[] peers = loop.router().savedPeers();
+        disk.execute(() -> {
+            try {
+                directory.savePeers(peers);
+            } catch (IOException e) {
+                LOG.warn("Cannot save the peers, so the next start may need --bootstrap: {}", e.getMessage());
+            }
+        });
+    }
+
+    private void look() {
+        RouterStatus status = loop.router().status();
+        if (status.ready() && !joined) {
+            joined = true;
+            LOG.info(
+                    "Joined the network: {} relays and {} floodfills known",
+                    status.knownRelays(),
+                    status.knownFloodfills());
+        }
+        if (loop.now() >= nextWarning) {
+            Advice.on(status).forEach(LOG::warn);
+            nextWarning = loop.now() + LONGEST_PAUSE_MILLIS;
+        }
+        savePeers();
+        // Guards are chosen in the first seconds, and a crash should not lose them; later there is little news.
+        if (joined) savePause = Math.min(2 * savePause, LONGEST_PAUSE_MILLIS);
+        timer.after(savePause);
+    }
+}

@@ -1,0 +1,38 @@
+package org.hollowmere.daemon.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.core.time.NetworkTime;
+
+/** What is wrong with a router, in words that say what to do about it. */
+public final class Advice {
+    private Advice() {}
+
+    public static List<String> on(RouterStatus status) {
+        var advice = new ArrayList<String>();
+        if (!status.ready()) advice.add(whyNotReady(status));
+        if (isWallClockWrong(status)) {
+            long error = status.wallClockErrorMillis();
+            advice.add(
+                    "This machine's clock is wrong: %d s %s the network's. The router works regardless; set the clock when you can."
+                            .formatted(Math.abs(error) / 1000, error > 0 ? "ahead of" : "behind"));
+        }
+        return advice;
+    }
+
+    static boolean isWallClockWrong(RouterStatus status) {
+        return status.clockSure() && Math.abs(status.wallClockErrorMillis()) > NetworkTime.MAX_ERROR_MILLIS;
+    }
+
+    private static String whyNotReady(RouterStatus status) {
+        if (status.knownRelays() <= 1 || status.links() == 0) {
+            return "No router from the bootstrap file or the saved peers answers; still trying. Check that they are"
+                    + " running and that UDP is not blocked, or get fresh cards.";
+        }
+        if (!status.clockSure())
+            return "Too few routers have answered to agree on the time. A network needs about ten.";
+        return "Only %d relays and %d floodfills are known so far. A network needs about ten routers, four of them floodfills."
+                .formatted(status.knownRelays(), status.knownFloodfills());
+    }
+}

@@ -1,0 +1,45 @@
+package org.hollowmere.daemon.cli;
+
+import java.net.InetSocketAddress;
+import java.util.concurrent.Callable;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.daemon.node.UdpSocket;
+import org.hollowmere.daemon.problem.Problem;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "card",
+        description = {
+            "Print the router's contact card, for others' bootstrap files.",
+            "Makes the router's identity if need be. The router may be running or not."
+        })
+@SuppressWarnings("NullAway.Init") // picocli fills the fields.
+final class CardCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private DataOption data;
+
+    @Option(names = "--listen", paramLabel = "IP:PORT", description = "Where other routers can reach this one.")
+    private @Nullable InetSocketAddress listen;
+
+    @Override
+    public Integer call() throws Problem {
+        if (listen == null || listen.getAddress().isAnyLocalAddress()) {
+            throw new ParameterException(
+                    spec.commandLine(), "A card needs an address that others can dial: give it with --listen IP:PORT.");
+        }
+        var identity = data.directory().routerIdentity();
+        System.out.println(RouterCard.introduction(identity, UdpSocket.endpointOf(listen), new SodiumCrypto())
+                .revealText());
+        return 0;
+    }
+}

@@ -1,0 +1,43 @@
+package org.hollowmere.daemon.cli;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Malformed;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Turns the words of a command line into values, or says what is wrong with them. */
+final class Converters {
+    private Converters() {}
+
+    /** Only literals: looking a name up would tell a DNS server about this router. */
+    static InetSocketAddress socketAddress(String text) {
+        int colon = text.lastIndexOf(':');
+        try {
+            int port = Integer.parseInt(text.substring(colon + 1));
+            if (colon > 0 && port > 0)
+                return new InetSocketAddress(InetAddress.ofLiteral(text.substring(0, colon)), port);
+        } catch (IllegalArgumentException _) {
+            // Reported below, like every other way of being wrong.
+        }
+        throw new TypeConversionException(
+                "'" + text + "' is not IP:PORT, such as 192.0.2.7:7470 or [2001:db8::7]:7470");
+    }
+
+    static Address address(String text) {
+        try {
+            return Address.parse(text);
+        } catch (Malformed e) {
+            throw new TypeConversionException("that is not an address: " + e.getMessage() + ". Copy it again.");
+        }
+    }
+
+    static final class Positive implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            if (text.matches("[1-9][0-9]{0,8}")) return Integer.valueOf(text);
+            throw new TypeConversionException("'" + text + "' is not a whole number from 1 to 999999999");
+        }
+    }
+}

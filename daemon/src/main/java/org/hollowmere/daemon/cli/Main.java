@@ -1,0 +1,86 @@
+package org.hollowmere.daemon.cli;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.daemon.problem.Problem;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The command line. A command reports what the user can put right by throwing a {@link Problem}. */
+@Command(
+        name = "hollowmere",
+        description = "An anonymous message network. New here? Try `hollowmere demo`.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.Version.class,
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        usageHelpAutoWidth = true,
+        scope = ScopeType.INHERIT)
+public final class Main {
+    /** In the order of the help. */
+    private static final List<Class<?>> COMMANDS = List.of(RouterCommand.class, CardCommand.class);
+
+    private static final String LAB_COMMANDS = """
+            In a source checkout:
+              sim      Run a scenario in virtual time, and check every promise.
+              bench    Run a scenario on real processes, and check every promise.
+              lab      The lab's other tools.""";
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(run(arguments));
+    }
+
+    static int run(String... arguments) {
+        return commandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+    }
+
+    /** Describing a command to picocli takes time, so when one is named the others are left out. */
+    static CommandLine commandLine(String wanted) {
+        var root = new CommandLine(new Main());
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> command.getAnnotation(Command.class).name().equals(wanted))
+                .toList();
+        (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
+        root.getCommandSpec().usageMessage().footer(LAB_COMMANDS);
+        return root.registerConverter(InetSocketAddress.class, Converters::socketAddress)
+                .registerConverter(Address.class, Converters::address)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setDefaultValueProvider(new ConfigDefaults())
+                .setParameterExceptionHandler(Main::reportBadUsage)
+                .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    private static int reportBadUsage(ParameterException mistake, String[] arguments) {
+        CommandLine command = mistake.getCommandLine();
+        command.getErr().println("hollowmere: " + mistake.getMessage());
+        UnmatchedArgumentException.printSuggestions(mistake, command.getErr());
+        command.getErr().println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+        return ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+        if (!(failure instanceof Problem problem)) throw failure;
+        command.getErr().println("hollowmere: " + problem.what());
+        command.getErr().println(problem.hint());
+        return ExitCode.SOFTWARE;
+    }
+
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = Main.class.getPackage().getImplementationVersion();
+            return new String[] {"hollowmere " + Objects.requireNonNullElse(version, "(not packaged)")};
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package org.hollowmere.daemon.cli;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.daemon.Daemon;
+import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.problem.Problem;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "router",
+        description = {"Run one router, in the foreground.", "SIGTERM or Ctrl-C stops it cleanly."})
+final class RouterCommand implements Callable<Integer> {
+    private static final int DEFAULT_PORT = 7470;
+
+    enum LogLevel {
+        ERROR,
+        WARN,
+        INFO,
+        DEBUG,
+        TRACE
+    }
+
+    @Mixin
+    private DataOption data = new DataOption();
+
+    @Option(
+            names = "--listen",
+            paramLabel = "IP:PORT",
+            description = "Where to listen for other routers, on UDP (default: 0.0.0.0:" + DEFAULT_PORT + ").")
+    private InetSocketAddress listen = Converters.socketAddress("0.0.0.0:" + DEFAULT_PORT);
+
+    @Option(
+            names = "--bootstrap",
+            paramLabel = "FILE",
+            description = "Cards of routers to join through, one to a line. Needed only until peers are saved.")
+    private @Nullable Path bootstrap;
+
+    @Option(names = "--floodfill", description = "Also keep a share of the network's database.")
+    private boolean floodfill;
+
+    @Option(
+            names = "--up-kbit",
+            paramLabel = "N",
+            converter = Converters.Positive.class,
+            description = "The most to send, in kbit/s (default: ${DEFAULT-VALUE}).")
+    private int upKbit = RouterConfig.DEFAULT_UP_KBIT;
+
+    @Option(
+            names = "--max-tunnels",
+            paramLabel = "N",
+            converter = Converters.Positive.class,
+            description = "The ceiling on its own destinations' tunnels; each needs four (default: ${DEFAULT-VALUE}).")
+    private int maxTunnels = RouterConfig.DEFAULT_MAX_TUNNELS;
+
+    @Option(
+            names = "--mail-quota-mib",
+            paramLabel = "N",
+            converter = Converters.Positive.class,
+            description = "The most disk that each mailbox may fill, in MiB (default: ${DEFAULT-VALUE}).")
+    private int mailQuotaMib = Settings.DEFAULT_MAIL_QUOTA_MIB;
+
+    @Option(
+            names = "--testnet",
+            description = "Allow private addresses, and treat each IP:PORT as a subnet. This gives no anonymity.")
+    private boolean testnet;
+
+    @Option(
+            names = "--log-level",
+            paramLabel = "LEVEL",
+            description = "error, warn, info (the default), debug or trace. No level logs addresses or keys.")
+    private LogLevel logLevel = LogLevel.INFO;
+
+    @Override
+    public Integer call() throws Problem {
+        System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", logLevel.name());
+        Daemon.start(settings()).runUntilSignalled();
+        return 0;
+    }
+
+    Settings settings() {
+        return new Settings(
+                data.directory().root(), listen, bootstrap, testnet, floodfill, upKbit, maxTunnels, mailQuotaMib);
+    }
+}

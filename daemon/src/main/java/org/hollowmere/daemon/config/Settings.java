@@ -1,0 +1,37 @@
+package org.hollowmere.daemon.config;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import org.hollowmere.core.router.RouterConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the operator chose for one router, from options and the configuration file.
+ *
+ * @param bootstrap a file of contact cards; a router that has saved peers needs none
+ * @param mailQuotaMib the most disk that each mailbox may fill
+ */
+public record Settings(
+        Path data,
+        InetSocketAddress listen,
+        @Nullable Path bootstrap,
+        boolean testnet,
+        boolean floodfill,
+        int upKbit,
+        int maxTunnels,
+        int mailQuotaMib) {
+    public static final int DEFAULT_MAIL_QUOTA_MIB = 2048;
+
+    /** A router of a private network, with defaults for all else. */
+    public static Settings testnet(Path data, InetSocketAddress listen, Path bootstrap, boolean floodfill, int upKbit) {
+        return new Settings(
+                data,
+                listen,
+                bootstrap,
+                true,
+                floodfill,
+                upKbit,
+                RouterConfig.DEFAULT_MAX_TUNNELS,
+                DEFAULT_MAIL_QUOTA_MIB);
+    }
+}

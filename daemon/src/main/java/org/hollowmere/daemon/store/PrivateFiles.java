@@ -1,0 +1,80 @@
+package org.hollowmere.daemon.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+
+/** Files that only their owner can read, and that a power cut leaves either whole or as they were. */
+public final class PrivateFiles {
+    public static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    private static final FileAttribute<?> OWNER_ONLY_DIRECTORY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
+    private PrivateFiles() {}
+
+    public static void createDirectories(Path directory) throws IOException {
+        if (Files.isDirectory(directory)) return;
+        createDirectories(parentOf(directory));
+        Files.createDirectories(directory, OWNER_ONLY_DIRECTORY);
+        sync(parentOf(directory));
+    }
+
+    /** Fails if the file exists, even if another process made it a moment ago. */
+    public static void create(Path file, byte[] content) throws IOException {
+        createDirectories(parentOf(file));
+        Path draft = Files.createTempFile(parentOf(file), ".", ".draft", OWNER_ONLY);
+        try {
+            fill(draft, content);
+            Files.createLink(file, draft);
+        } finally {
+            Files.delete(draft);
+        }
+        sync(parentOf(file));
+    }
+
+    /** For a file that has one writer. */
+    public static void replace(Path file, byte[] content) throws IOException {
+        Path draft = newDraft(file);
+        fill(draft, content);
+        publish(draft, file);
+    }
+
+    /** An empty file beside {@code file}, in place of any that a crash left. */
+    public static Path newDraft(Path file) throws IOException {
+        createDirectories(parentOf(file));
+        Path draft = file.resolveSibling(file.getFileName() + ".draft");
+        Files.deleteIfExists(draft);
+        return Files.createFile(draft, OWNER_ONLY);
+    }
+
+    public static void publish(Path draft, Path file) throws IOException {
+        sync(draft);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        sync(parentOf(file));
+    }
+
+    private static void fill(Path file, byte[] content) throws IOException {
+        try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            for (var rest = ByteBuffer.wrap(content); rest.hasRemaining(); ) channel.write(rest);
+            channel.force(true);
+        }
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static Path parentOf(Path path) {
+        return Objects.requireNonNull(path.toAbsolutePath().getParent());
+    }
+}

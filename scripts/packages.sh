@@ -1,0 +1,17 @@
+# Installs the Debian packages in scripts/packages.txt whose command or file is missing.
+
+install_packages() {
+    local package proof missing=()
+    while read -r package proof; do
+        [[ -z $package || $package == \#* || -e $proof ]] || PATH=$PATH:/usr/sbin command -v "$proof" >/dev/null ||
+            missing+=("$package")
+    done <"$root/scripts/packages.txt"
+    ((${#missing[@]} > 0)) || return 0
+
+    command -v apt-get >/dev/null || fail "The tests need: ${missing[*]}." "Install them, and run this again."
+    echo "Installing what the tests need: ${missing[*]}"
+    local as_root=(env DEBIAN_FRONTEND=noninteractive)
+    ((EUID == 0)) || as_root=(sudo "${as_root[@]}")
+    { "${as_root[@]}" apt-get update -qq && "${as_root[@]}" apt-get install -qq --no-install-recommends "${missing[@]}"; } ||
+        fail "Cannot install: ${missing[*]}." "Install them, and run this again."
+}
