@@ -25,7 +25,10 @@ public interface Link {
         void onDeparture();
     }
 
-    /** Copies a frame into the queue. The queue has no bound of its own: see {@link #queued()}. A dead link ignores it. */
+    /**
+     * Copies a frame into the queue. The queue has no bound of its own: see {@link #queued()}. A dead link drops the
+     * frame, and its departure is still heard.
+     */
     void send(byte[] frame, int offset, int length, Priority priority, @Nullable Departure departure);
 
     default void send(byte[] frame) {

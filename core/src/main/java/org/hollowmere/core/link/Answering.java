@@ -1,0 +1,50 @@
+package org.hollowmere.core.link;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The responder's half of a handshake, from the initiation until the dialler proves that it got the response. */
+final class Answering {
+    /** So that a forged source address cannot turn this router into a much louder voice. */
+    private static final int AMPLIFICATION = 3;
+
+    private final byte[] initiation;
+    private final byte[] response;
+    private final byte @Nullable [] earlyKey;
+    private long credit;
+
+    Answering(byte[] packet, byte[] response, byte @Nullable [] earlyKey) {
+        this.initiation = Arrays.copyOf(packet, Packets.COOKIE_AT);
+        this.response = response;
+        this.earlyKey = earlyKey;
+    }
+
+    /** Whether the packet starts with the initiation that was answered; if so, it earns the right to send. */
+    boolean recognise(byte[] packet, int length) {
+        if (!Arrays.equals(initiation, 0, initiation.length, packet, 0, initiation.length)) return false;
+        credit += (long) AMPLIFICATION * length;
+        return true;
+    }
+
+    /** What goes in front of every packet. */
+    byte[] response() {
+        return response;
+    }
+
+    /** Null if early frames are not taken. */
+    byte @Nullable [] earlyKey() {
+        return earlyKey;
+    }
+
+    boolean mayAfford(int bytes) {
+        return credit >= bytes;
+    }
+
+    void spend(int bytes) {
+        credit -= bytes;
+    }
+
+    void erase() {
+        Noise.erase(earlyKey);
+    }
+}

@@ -1,0 +1,83 @@
+package org.hollowmere.core.link;
+
+import com.carrotsearch.hppc.LongHashSet;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.wire.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/** Holds the early keys, and sees to it that the frames behind one initiation are never delivered twice. */
+final class EarlyGate {
+    private static final long STAMP_MILLIS = 4_000;
+    private static final int FRESH_STAMPS = 7;
+
+    /** Longer than an initiation stays fresh, even if our own idea of the time moves by the worst error. */
+    private static final long MEMORY_MILLIS = 75_000;
+
+    /** Past this many in one period, handshakes go on without early frames. */
+    private static final int MAX_REMEMBERED = 1 << 16;
+
+    private final Crypto crypto;
+    private final RandomGenerator random;
+    private final NetworkTime time;
+    private final long salt;
+    private Pair current;
+    private @Nullable Pair previous;
+    private LongHashSet recent = new LongHashSet();
+    private LongHashSet older = new LongHashSet();
+    private long recentSince;
+
+    private record Pair(EarlyKey key, byte[] secret) {}
+
+    EarlyGate(Crypto crypto, RandomGenerator random, NetworkTime time, long now) {
+        this.crypto = crypto;
+        this.random = random;
+        this.time = time;
+        salt = random.nextLong() | 1;
+        current = generate(crypto, random);
+        recentSince = now;
+    }
+
+    static int stamp(NetworkTime time) {
+        return (int) (time.now() / STAMP_MILLIS);
+    }
+
+    static int name(EarlyKey key) {
+        return (int) (key.revealPrefix() >>> 32);
+    }
+
+    EarlyKey key() {
+        return current.key;
+    }
+
+    void rotate() {
+        if (previous != null) Noise.erase(previous.secret);
+        previous = current;
+        current = generate(crypto, random);
+    }
+
+    /** Whether a link of this id has taken early frames. Answering it afresh would have them sent again. */
+    boolean remembers(long id) {
+        return recent.contains(id * salt) || older.contains(id * salt);
+    }
+
+    /** The secret that opens this initiation's early frames, or null if they must be sent again later. */
+    byte @Nullable [] admit(long id, int stamp, int name, long now) {
+        if (now - recentSince >= MEMORY_MILLIS) {
+            older = recent;
+            recent = new LongHashSet();
+            recentSince = now;
+        }
+        boolean fresh = stamp != 0 && time.isSure() && Math.abs((long) stamp - stamp(time)) <= FRESH_STAMPS;
+        Pair pair = name == name(current.key) ? current : previous;
+        if (!fresh || pair == null || name != name(pair.key) || recent.size() >= MAX_REMEMBERED) return null;
+        recent.add(id * salt);
+        return pair.secret;
+    }
+
+    private static Pair generate(Crypto crypto, RandomGenerator random) {
+        byte[] secret = Bytes.random(random, Crypto.KEY);
+        return new Pair(new EarlyKey(crypto.agreementPublic(secret)), secret);
+    }
+}

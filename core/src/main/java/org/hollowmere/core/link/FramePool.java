@@ -1,0 +1,34 @@
+package org.hollowmere.core.link;
+
+import org.jspecify.annotations.Nullable;
+
+/** Frames to use again, so that forwarding allocates nothing. What goes unused is handed back to the collector. */
+final class FramePool {
+    private static final int MAX_SIZE = 4096;
+    private static final long TRIM_MILLIS = 2_000;
+
+    private @Nullable Frame top;
+    private int size;
+    private int leastSize;
+    private long trimAt = Long.MIN_VALUE;
+
+    Frame take() {
+        Frame frame = top;
+        if (frame == null) return new Frame();
+        top = frame.next;
+        leastSize = Math.min(leastSize, --size);
+        return frame;
+    }
+
+    void give(Frame frame, long now) {
+        if (now >= trimAt) {
+            for (int unused = leastSize / 2; unused > 0; unused--) take();
+            leastSize = size;
+            trimAt = now + TRIM_MILLIS;
+        }
+        if (size == MAX_SIZE) return;
+        frame.next = top;
+        top = frame;
+        size++;
+    }
+}

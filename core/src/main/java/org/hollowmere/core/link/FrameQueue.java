@@ -1,0 +1,49 @@
+package org.hollowmere.core.link;
+
+import org.jspecify.annotations.Nullable;
+
+/** Frames chained through their own field, so that an empty queue is small and a busy one allocates nothing. */
+final class FrameQueue {
+    private @Nullable Frame first;
+    private @Nullable Frame last;
+    private @Nullable Frame lastUrgent;
+    private int cost;
+
+    @Nullable
+    Frame first() {
+        return first;
+    }
+
+    /** The cost of all its frames. */
+    int cost() {
+        return cost;
+    }
+
+    void add(Frame frame) {
+        insertAfter(last, frame);
+    }
+
+    /** Ahead of all that came by {@link #add}. */
+    void addUrgent(Frame frame) {
+        insertAfter(lastUrgent, frame);
+        lastUrgent = frame;
+    }
+
+    /** Takes out {@code frame}, which follows {@code before}, or is the first if that is null. */
+    @SuppressWarnings("ReferenceEquality")
+    void remove(@Nullable Frame before, Frame frame) {
+        if (before == null) first = frame.next;
+        else before.next = frame.next;
+        if (last == frame) last = before;
+        if (lastUrgent == frame) lastUrgent = before;
+        cost -= frame.cost();
+    }
+
+    private void insertAfter(@Nullable Frame before, Frame frame) {
+        frame.next = before == null ? first : before.next;
+        if (before == null) first = frame;
+        else before.next = frame;
+        if (frame.next == null) last = frame;
+        cost += frame.cost();
+    }
+}

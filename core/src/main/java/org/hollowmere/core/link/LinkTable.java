@@ -1,0 +1,115 @@
+package org.hollowmere.core.link;
+
+import com.carrotsearch.hppc.LongIntHashMap;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.jspecify.annotations.Nullable;
+
+/** A router's live links. When it is full, a new link takes the place of the least deserving of a few, or is refused. */
+final class LinkTable {
+    static final int CAPACITY = 16_384;
+    private static final int SAMPLE = 32;
+
+    /** A subnet that has dialled us more often than this loses even links that it holds. */
+    private static final int SUBNET_SHARE = CAPACITY / 64;
+
+    private final Internet internet;
+    private final RandomGenerator random;
+    private final long salt;
+    private final List<Session> all = new ArrayList<>();
+    private final LongObjectHashMap<Session> byId = new LongObjectHashMap<>();
+    private final Map<Neighbour, Session> shared = new HashMap<>();
+    private final LongIntHashMap provenBySubnet = new LongIntHashMap();
+
+    LinkTable(Internet internet, RandomGenerator random) {
+        this.internet = internet;
+        this.random = random;
+        salt = random.nextLong() | 1;
+    }
+
+    int size() {
+        return all.size();
+    }
+
+    List<Endpoint> provenEndpoints() {
+        return all.stream()
+                .filter(Session::isProven)
+                .map(Session::endpoint)
+                .distinct()
+                .toList();
+    }
+
+    @Nullable
+    Session find(long id, boolean dialler) {
+        return byId.get(key(id, dialler));
+    }
+
+    @Nullable
+    Session sharedWith(Neighbour neighbour) {
+        return shared.get(neighbour);
+    }
+
+    void share(Neighbour neighbour, Session link) {
+        shared.put(neighbour, link);
+    }
+
+    void add(Session link) {
+        link.slot = all.size();
+        all.add(link);
+        byId.put(key(link.id(), link.isDialler()), link);
+    }
+
+    /** Only now does a link count against its subnet: until then, anyone could have written that address. */
+    void onDiallerProven(Session link) {
+        provenBySubnet.addTo(subnet(link), 1);
+    }
+
+    void remove(Session link) {
+        Session last = all.removeLast();
+        if (link.slot < all.size()) {
+            last.slot = link.slot;
+            all.set(last.slot, last);
+        }
+        byId.remove(key(link.id(), link.isDialler()));
+        RouterId dialled = link.dialled();
+        if (dialled != null) shared.remove(new Neighbour(dialled, link.endpoint()), link);
+        else if (link.isProven() && provenBySubnet.addTo(subnet(link), -1) == 0) provenBySubnet.remove(subnet(link));
+    }
+
+    boolean makeRoom() {
+        if (all.size() < CAPACITY) return true;
+        Session victim = null;
+        int worst = 0;
+        for (int i = 0; i < SAMPLE; i++) {
+            Session link = all.get(random.nextInt(all.size()));
+            int rank = dispensability(link);
+            if (rank > worst || (victim != null && rank == worst && link.heardAt() < victim.heardAt())) {
+                victim = link;
+                worst = rank;
+            }
+        }
+        if (victim != null) victim.evict();
+        return victim != null;
+    }
+
+    private int dispensability(Session link) {
+        if (!link.isDialler() && !link.isProven()) return 3;
+        if (!link.isDialler() && provenBySubnet.get(subnet(link)) > SUBNET_SHARE) return 2;
+        return link.isWanted() ? 0 : 1;
+    }
+
+    private long subnet(Session link) {
+        return internet.subnet(link.endpoint()) * salt;
+    }
+
+    /** Salted, since diallers choose ids. A router that dials itself has both ends of one id. */
+    private long key(long id, boolean dialler) {
+        return id * salt + (dialler ? 1 : 0);
+    }
+}

@@ -1,0 +1,157 @@
+package org.hollowmere.core.link;
+
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.jspecify.annotations.Nullable;
+
+/** All of one router's links: the only thing in it that sees a UDP packet. */
+public final class Links {
+    private final RandomGenerator random;
+    private final NetworkTime time;
+    private final Internet internet;
+    private final RouterId id;
+    private final Counters counters = new Counters();
+    private final LinkTable table;
+    private final Station station;
+    private final EarlyGate gate;
+    private final Doorman doorman;
+    private final Responder responder;
+
+    public Links(
+            Crypto crypto,
+            RandomGenerator random,
+            Timers timers,
+            NetworkTime time,
+            Internet internet,
+            Seed identity,
+            int upKbit,
+            PacketSink network,
+            LinkListener listener) {
+        this.random = random;
+        this.time = time;
+        this.internet = internet;
+        id = new RouterId(crypto.signer(identity.reveal()).publicKey());
+        table = new LinkTable(internet, random);
+        var uplink = new Uplink(timers, upKbit, network, counters);
+        station = new Station(crypto, timers, uplink, new FramePool(), table, listener, counters);
+        gate = new EarlyGate(crypto, random, time, timers.now());
+        doorman = new Doorman(station, random, internet, id, upKbit);
+        responder = new Responder(station, random, gate, identity);
+    }
+
+    public RouterId id() {
+        return id;
+    }
+
+    public EarlyKey earlyKey() {
+        return gate.key();
+    }
+
+    /** The key before the new one keeps working until the next rotation. */
+    public void rotateEarlyKey() {
+        gate.rotate();
+    }
+
+    /**
+     * The live link that we dialled to this router at this endpoint, or a new one. Null if the endpoint may not be
+     * dialled, a key is bad, or there is no room.
+     */
+    public @Nullable Link dial(Contact to) {
+        var neighbour = new Neighbour(to.id(), to.endpoint());
+        Session link = table.sharedWith(neighbour);
+        if (link != null && !link.isExpired()) return link;
+        link = open(to);
+        if (link != null) table.share(neighbour, link);
+        return link;
+    }
+
+    /** Always a new link, which {@link #dial} never returns. */
+    public @Nullable Link dialApart(Contact to) {
+        return open(to);
+    }
+
+    /** Takes any UDP packet, and may change its bytes. */
+    public void receive(Endpoint from, byte[] packet, int length) {
+        counters.packetsReceived++;
+        counters.bytesReceived += length;
+        try {
+            if (!dispatch(from, packet, length)) counters.packetsRejected++;
+        } catch (Malformed _) {
+            counters.packetsRejected++;
+        }
+    }
+
+    /** How long a prompt frame that was queued now would wait for the uplink. */
+    public long backlogMillis() {
+        return station.uplink().backlogMillis();
+    }
+
+    public int count() {
+        return table.size();
+    }
+
+    /** The far ends of the links that are proven, each once. */
+    public List<Endpoint> neighbours() {
+        return table.provenEndpoints();
+    }
+
+    public void addCounters(Map<String, Long> into) {
+        counters.addTo(into);
+    }
+
+    private @Nullable Session open(Contact to) {
+        if (!internet.mayDial(to.endpoint())) return null;
+        Dialling dialling;
+        try {
+            dialling = new Dialling(station.crypto(), random, time, to);
+        } catch (Malformed _) {
+            return null;
+        }
+        if (!table.makeRoom()) return null;
+        var link = new Session(station, dialling.id(), to.endpoint(), to.id(), new Envelope(dialling));
+        table.add(link);
+        counters.dials++;
+        link.sendSoon();
+        return link;
+    }
+
+    private boolean dispatch(Endpoint from, byte[] packet, int length) throws Malformed {
+        if (length < Packets.COOKIE_PACKET_SIZE || length > Packets.MAX_SIZE) return false;
+        int type = packet[0];
+        boolean transport = Packets.isTransport(type);
+        boolean fromDialler = transport ? (type & Packets.FROM_DIALLER) != 0 : type == Packets.INITIATION;
+        Session link = table.find(Packets.id(packet), !fromDialler);
+        if (link != null && !link.endpoint().equals(from)) return false;
+        if (type == Packets.INITIATION && length >= Packets.INITIATION_SIZE) {
+            if (link == null) link = answer(from, packet);
+            return link != null && link.onInitiation(packet, length);
+        }
+        if (link == null) return false;
+        return switch (type) {
+            case Packets.RESPONSE -> length >= Packets.RESPONSE_SIZE && link.onResponse(packet, length);
+            case Packets.COOKIE -> link.onCookie(packet);
+            default -> transport && link.onTransport(packet, 0, length);
+        };
+    }
+
+    private @Nullable Session answer(Endpoint from, byte[] initiation) throws Malformed {
+        if (!doorman.isForUs(initiation) || gate.remembers(Packets.id(initiation))) return null;
+        if (!doorman.admit(from, initiation)) return null;
+        Session link = responder.answer(from, initiation);
+        if (!table.makeRoom()) {
+            counters.handshakesRefused++;
+            return null;
+        }
+        table.add(link);
+        counters.answers++;
+        return link;
+    }
+}

@@ -1,0 +1,55 @@
+package org.hollowmere.core.link;
+
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.wire.Bytes;
+
+/** A link's two keys. Each is replaced by its hash every two minutes, so a key stolen today opens nothing older. */
+final class PacketKeys {
+    static final long EPOCH_MILLIS = 120_000;
+
+    private byte[] sending;
+    private byte[] receiving;
+    private long sendingSince;
+    private boolean sendingOdd;
+    private boolean receivingOdd;
+
+    PacketKeys(byte[] sending, byte[] receiving, long now) {
+        this.sending = sending;
+        this.receiving = receiving;
+        this.sendingSince = now;
+    }
+
+    /** Seals the transport packet at {@code start}, whose sealed part has {@code length} bytes, and marks its epoch. */
+    void seal(Crypto crypto, long number, byte[] packet, int start, int length, long now) {
+        if (now - sendingSince >= EPOCH_MILLIS) {
+            byte[] next = successor(crypto, sending);
+            Noise.erase(sending);
+            sending = next;
+            sendingOdd = !sendingOdd;
+            sendingSince = now;
+        }
+        if (sendingOdd) packet[start] |= Packets.ODD_EPOCH;
+        crypto.seal(sending, number, packet, start, Packets.CLEAR_SIZE, length);
+    }
+
+    /** A straggler from the epoch before does not open. That is one more lost packet, and is repaired like any. */
+    boolean open(Crypto crypto, long number, byte[] packet, int start, int length) {
+        boolean odd = (packet[start] & Packets.ODD_EPOCH) != 0;
+        if (odd == receivingOdd) return crypto.open(receiving, number, packet, start, Packets.CLEAR_SIZE, length);
+        byte[] next = successor(crypto, receiving);
+        if (!crypto.open(next, number, packet, start, Packets.CLEAR_SIZE, length)) return false;
+        Noise.erase(receiving);
+        receiving = next;
+        receivingOdd = odd;
+        return true;
+    }
+
+    void erase() {
+        Noise.erase(sending);
+        Noise.erase(receiving);
+    }
+
+    private static byte[] successor(Crypto crypto, byte[] key) {
+        return crypto.hmac(key, Bytes.ascii("hollowmere link rekey"));
+    }
+}

@@ -1,0 +1,54 @@
+package org.hollowmere.core.link;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireWriter;
+
+/** Turns an initiation that the doorman let in into a link. */
+final class Responder {
+    private final Station station;
+    private final RandomGenerator random;
+    private final EarlyGate gate;
+    private final byte[] staticSecret;
+    private final Noise start;
+
+    Responder(Station station, RandomGenerator random, EarlyGate gate, Seed identity) {
+        this.station = station;
+        this.random = random;
+        this.gate = gate;
+        Crypto crypto = station.crypto();
+        staticSecret = crypto.agreementSecretOf(identity.reveal());
+        start = Noise.start(crypto, crypto.agreementPublic(staticSecret));
+    }
+
+    Session answer(Endpoint from, byte[] initiation) throws Malformed {
+        long now = station.timers().now();
+        long id = Packets.id(initiation);
+        byte[] message = Arrays.copyOfRange(initiation, Packets.ID_AT, Packets.MAC_AT);
+        byte[] theirs = Arrays.copyOf(message, Crypto.KEY);
+        Noise.Step first = start.read(staticSecret, message);
+
+        byte[] earlySecret = gate.admit(id, Bytes.i32(first.bytes(), 0), Bytes.i32(first.bytes(), Integer.BYTES), now);
+        byte[] earlyKey = earlySecret == null
+                ? null
+                : first.next().earlyKey(station.crypto().agree(earlySecret, theirs));
+
+        byte[] ours = Bytes.random(random, Crypto.KEY);
+        Noise.Step second = first.next().write(ours, theirs, new byte[] {(byte) (earlyKey == null ? 0 : 1)});
+        Noise.erase(ours);
+        first.next().erase();
+        byte[] response = new WireWriter()
+                .u8(Packets.RESPONSE)
+                .i64(id)
+                .bytes(second.bytes())
+                .toBytes();
+        var answering = new Answering(initiation, response, earlyKey);
+        return new Session(
+                station, id, from, null, new Envelope(answering, second.next().split(false, now)));
+    }
+}

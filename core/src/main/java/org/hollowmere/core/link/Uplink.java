@@ -1,0 +1,139 @@
+package org.hollowmere.core.link;
+
+import java.util.ArrayDeque;
+import org.hollowmere.core.link.Link.Departure;
+import org.hollowmere.core.link.Link.Priority;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Endpoint;
+
+/**
+ * Paces all that a router sends to just under its line's rate, so that queues form here, where acks can pass prompt
+ * frames and prompt frames spare ones, and not in a modem. Within a lane, links take turns by the packet.
+ */
+final class Uplink {
+    private static final int USED_PERCENT = 95;
+    private static final int IPV4_HEADERS = 28;
+    private static final int IPV6_HEADERS = 48;
+
+    enum Lane {
+        CONTROL(60),
+        PROMPT(20),
+        SPARE(10);
+
+        /** How much may be waiting in the line's own queue for this lane still to add to it. */
+        private final long leadNanos;
+
+        Lane(int leadMillis) {
+            leadNanos = leadMillis * 1_000_000L;
+        }
+    }
+
+    private final Timers timers;
+    private final PacketSink network;
+    private final Counters counters;
+    private final double nanosPerByte;
+    private final ArrayDeque<Session> control = new ArrayDeque<>();
+    private final ArrayDeque<Session> prompt = new ArrayDeque<>();
+    private final ArrayDeque<Session> spare = new ArrayDeque<>();
+    private final ArrayDeque<Departure> departures = new ArrayDeque<>();
+    private final byte[] packet = new byte[Packets.MAX_SIZE];
+    private final Runnable flush = this::flush;
+    private final Timer timer;
+    private final long origin;
+    private boolean flushDue;
+    private long busyUntilNanos;
+    private long promptBacklog;
+
+    Uplink(Timers timers, int upKbit, PacketSink network, Counters counters) {
+        if (upKbit <= 0) throw new IllegalArgumentException("the uplink needs a rate");
+        this.timers = timers;
+        this.network = network;
+        this.counters = counters;
+        nanosPerByte = 8e6 * 100 / USED_PERCENT / upKbit;
+        origin = timers.now();
+        timer = timers.timer(this::flushSoon);
+    }
+
+    /** Where a link assembles its packet. */
+    byte[] packet() {
+        return packet;
+    }
+
+    /** Gives the link a turn in this lane, unless it is waiting for one already. */
+    void enter(Session link, Lane lane) {
+        if (!link.markWaiting(lane, true)) return;
+        queue(lane).add(link);
+        flushSoon();
+    }
+
+    /** Calls back between packets, when the caller is free to send more. */
+    void announce(Departure departure) {
+        departures.add(departure);
+        flushSoon();
+    }
+
+    void addBacklog(int bytes) {
+        promptBacklog += bytes;
+    }
+
+    long backlogMillis() {
+        return (leadNanos() + (long) (promptBacklog * nanosPerByte)) / 1_000_000;
+    }
+
+    boolean hasRoom(Lane lane) {
+        return leadNanos() <= lane.leadNanos;
+    }
+
+    void emit(Endpoint to, byte[] bytes, int length) {
+        int size = length + (to.isIpv4() ? IPV4_HEADERS : IPV6_HEADERS);
+        busyUntilNanos = Math.max(busyUntilNanos, nowNanos()) + (long) (size * nanosPerByte);
+        counters.packetsSent++;
+        counters.bytesSent += size;
+        network.send(to, bytes, length);
+    }
+
+    private void flushSoon() {
+        if (flushDue) return;
+        flushDue = true;
+        timers.defer(flush);
+    }
+
+    private void flush() {
+        try {
+            do {
+                while (!departures.isEmpty()) departures.remove().onDeparture();
+            } while (serveOne());
+        } finally {
+            flushDue = false;
+        }
+    }
+
+    private boolean serveOne() {
+        Lane lane = !control.isEmpty() ? Lane.CONTROL : !prompt.isEmpty() ? Lane.PROMPT : Lane.SPARE;
+        if (queue(lane).isEmpty()) return false;
+        if (!hasRoom(lane)) { // Sleeps until half the lead is used up, so that one wake-up sends several packets.
+            timer.noLaterThan(timers.now() + Math.ceilDiv(leadNanos() - lane.leadNanos / 2, 1_000_000));
+            return false;
+        }
+        Session link = queue(lane).remove();
+        link.markWaiting(lane, false);
+        link.takeTurn(
+                prompt.isEmpty() && hasRoom(Lane.SPARE)
+                        ? Priority.SPARE
+                        : hasRoom(Lane.PROMPT) ? Priority.PROMPT : null);
+        return true;
+    }
+
+    private ArrayDeque<Session> queue(Lane lane) {
+        return lane == Lane.CONTROL ? control : lane == Lane.PROMPT ? prompt : spare;
+    }
+
+    private long leadNanos() {
+        return Math.max(0, busyUntilNanos - nowNanos());
+    }
+
+    private long nowNanos() {
+        return (timers.now() - origin) * 1_000_000;
+    }
+}

@@ -1,0 +1,128 @@
+package org.hollowmere.core.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LivenessTest {
+    private final Network network = new Network();
+    private final Node a = network.add();
+    private final Node b = network.add();
+
+    @Test
+    void aDialToNobodyFails() {
+        b.frozen = true;
+        Link link = a.dial(b);
+        assertThat(network.runUntil(() -> !link.isAlive())).isBetween(2_000L, 2_600L);
+        assertThat(a.closings).containsExactly(true);
+        assertThat(a.links.count()).isZero();
+    }
+
+    @Test
+    void aFrameToARestartedNeighbourFailsTheLinkAndTheNextDialWorks() {
+        Link link = a.connect(b);
+        b.restart();
+        link.send(Node.frame(1, 4));
+        assertThat(network.runUntil(() -> !link.isAlive())).isBetween(2_000L, 2_500L);
+        a.dial(b).send(Node.frame(2, 4));
+        network.run(100);
+        assertThat(b.received).containsExactly(2);
+        assertThat(a.closings).containsExactly(true);
+    }
+
+    @Test
+    void anIdleHeldLinkIsCheapAndBothEndsNoticeItsDeath() {
+        Link link = a.dial(b);
+        link.hold();
+        network.run(1_000);
+        network.log.clear();
+        network.run(300_000);
+        assertThat(network.sentBy(b)).hasSizeBetween(149, 151);
+        assertThat(network.sentBy(a)).hasSizeBetween(19, 21);
+
+        network.drop = _ -> true;
+        assertThat(network.runUntil(() -> !link.isAlive())).isLessThan(4_800);
+        assertThat(network.runUntil(() -> b.links.count() == 0)).isLessThan(25_000);
+        assertThat(a.closings).containsExactly(true);
+        assertThat(b.closings).containsExactly(true);
+    }
+
+    @Test
+    void aReleasedLinkFallsSilentAndIsForgottenByTheDiallerFirst() {
+        Link link = a.connect(b);
+        link.hold();
+        network.run(40_000);
+        link.release();
+        network.run(3_000);
+        network.log.clear();
+        network.runUntil(() -> !link.isAlive());
+        assertThat(network.runUntil(() -> b.links.count() == 0)).isGreaterThan(5_000);
+        assertThat(network.log).isEmpty();
+        assertThat(a.closings).containsExactly(false);
+        assertThat(b.closings).containsExactly(false);
+    }
+
+    @Test
+    void periodicTrafficKeepsUsingOneLink() {
+        for (int i = 0; i < 20; i++) {
+            a.dial(b).send(Node.frame(i, 4));
+            network.run(16_000);
+        }
+        assertThat(b.received).hasSize(20);
+        assertThat(b.counter("handshakes")).isEqualTo(1);
+    }
+
+    @Test
+    void ourOwnFreezeDoesNotCondemnTheNeighbour() {
+        Link link = a.connect(b);
+        link.hold();
+        link.send(Node.frame(1, 4));
+        network.run(1);
+        a.frozen = true;
+        network.run(15_000);
+        a.socket.clear();
+        a.frozen = false;
+        network.run(5_000);
+        assertThat(link.isAlive()).isTrue();
+        assertThat(link.queued()).isZero();
+        assertThat(b.received).containsExactly(1);
+    }
+
+    @Test
+    void aLinkThatWasSleptThroughIsNotHandedOutAgain() {
+        Link old = a.connect(b);
+        a.frozen = true;
+        network.run(60_000);
+        a.frozen = false;
+        Link fresh = a.dial(b);
+        network.run(1_000);
+        assertThat(old.isAlive()).isFalse();
+        assertThat(a.dial(b)).isSameAs(fresh);
+        assertThat(fresh.isProven()).isTrue();
+    }
+
+    @Test
+    void aLineThatTurnsLossyAndSlowKeepsItsLink() {
+        Link link = a.connect(b);
+        link.hold();
+        network.loss = 0.2;
+        network.delay += 150;
+        for (int i = 0; i < 2_000; i++) {
+            link.send(Node.frame(i, 1000));
+            network.run(network.random.nextInt(i % 10 == 0 ? 6_000 : 300));
+        }
+        network.runUntil(() -> link.queued() == 0);
+        assertThat(b.received).hasSize(2_000);
+        assertThat(link.isAlive()).isTrue();
+    }
+
+    @Test
+    void aNeighbourThatIsHeardButCannotHearIsGivenUp() {
+        Link link = a.dial(b);
+        link.hold();
+        network.run(1_000);
+        network.drop = packet -> packet.from().equals(a.endpoint);
+        link.send(Node.frame(1, 4));
+        assertThat(network.runUntil(() -> !link.isAlive())).isLessThan(9_000);
+    }
+}

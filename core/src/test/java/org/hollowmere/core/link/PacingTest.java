@@ -1,0 +1,77 @@
+package org.hollowmere.core.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.core.link.Link.Priority.PROMPT;
+import static org.hollowmere.core.link.Link.Priority.SPARE;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rates here are in virtual time, so they are properties of the protocol and not of the machine. */
+class PacingTest {
+    private final Network network = new Network();
+    private final Node b = network.add();
+
+    @Test
+    void theUplinkIsFilledButNeverOverrun() {
+        Node a = network.add(1_000);
+        Node.send(a.dial(b), 0, 2_000, PROMPT);
+        network.run(10_000);
+        assertThat(a.counter("bytes_sent") * 8 / 10_000).isBetween(930L, 960L);
+        assertThat(network.overflows).isZero();
+        assertThat(a.counter("link_resends")).isZero();
+    }
+
+    @Test
+    void promptFramesPassSpareOnesAndLinksShareWhatIsLeft() {
+        Node a = network.add(1_000);
+        Node c = network.add();
+        Link link = a.connect(b);
+        Node.send(link, 0, 2_000, SPARE);
+        Node.send(a.dial(c), 0, 1_000, SPARE);
+        network.run(5_000);
+        assertThat(b.received.size() - c.received.size()).isBetween(-3, 3);
+        assertThat(a.links.backlogMillis()).isLessThan(25);
+
+        link.send(Node.frame(-1, 1000));
+        assertThat(network.runUntil(() -> b.received.contains(-1))).isLessThan(network.delay + 35);
+    }
+
+    @Test
+    void theBacklogForetellsThePromptWait() {
+        Node a = network.add(1_000);
+        Link link = a.connect(b);
+        Node.send(link, 0, 30, PROMPT);
+        long foretold = a.links.backlogMillis();
+        long waited = network.runUntil(() -> b.received.size() == 30) - network.delay;
+        assertThat(foretold).isBetween(waited - 30, waited + 30);
+        assertThat(a.links.backlogMillis()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.005, 0.02})
+    void randomLossOnALongPathDoesNotThrottle(double loss) {
+        network.delay = 150;
+        network.jitter = 5;
+        network.loss = loss;
+        Node a = network.add(50_000);
+        Node.send(a.dial(b), 0, 45_000, PROMPT);
+        network.run(4_000);
+        int before = b.received.size();
+        network.run(5_000);
+        assertThat((b.received.size() - before) / 5).isGreaterThan(4_000);
+        assertThat(a.counter("link_resends")).isLessThan((long) (1.5 * loss * b.received.size()));
+    }
+
+    @Test
+    void aBottleneckThatThePacerDoesNotKnowOfIsFoundAndNotFlooded() {
+        Node a = network.add(100_000);
+        a.lineKbit = 4_000;
+        Node.send(a.dial(b), 0, 30_000, PROMPT);
+        network.run(60_000);
+        int capacity = 60 * 4_000_000 / 8 / 1250;
+        assertThat(b.received).hasSizeGreaterThan(capacity * 9 / 10);
+        assertThat(network.overflows).isLessThan(capacity / 50);
+    }
+}
