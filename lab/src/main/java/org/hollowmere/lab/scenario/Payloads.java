@@ -3,8 +3,8 @@ package org.hollowmere.lab.scenario;
 import org.hollowmere.core.wire.Bytes;
 
 /**
- * The bytes of messages. Each begins with its conversation and index, and the rest follows from those, its size and the
- * seed, so a receiver can check every byte with no word from the sender.
+ * The bytes of messages. Each begins with its conversation and index, and the rest follows from those, its size, its two
+ * ends and the seed, so a receiver can check every byte with no word from the sender.
  */
 public record Payloads(long seed) {
     /** A smaller size in a scenario is raised to this, the label and four bytes that check it. */
@@ -13,20 +13,22 @@ public record Payloads(long seed) {
     private static final int LABEL = Long.BYTES + Integer.BYTES;
     private static final long STEP = 0x9e3779b97f4a7c15L;
 
-    public byte[] make(long conversation, int index, int size) {
+    public byte[] make(Conversation conversation, int index) {
+        int size = conversation.sizes()[index];
         byte[] bytes = new byte[size];
-        Bytes.putI64(bytes, 0, conversation);
+        Bytes.putI64(bytes, 0, conversation.id());
         Bytes.putI32(bytes, Long.BYTES, index);
-        long start = start(bytes);
+        long start = start(bytes, conversation.from(), conversation.to());
         int at = LABEL;
         for (; at + Long.BYTES <= size; at += Long.BYTES) Bytes.putI64(bytes, at, word(start, at));
         for (; at < size; at++) bytes[at] = (byte) word(start, at);
         return bytes;
     }
 
-    public boolean isIntact(byte[] bytes) {
+    /** Whether these are the very bytes of a message from one destination to another. Only then is the label true. */
+    public boolean isIntact(byte[] bytes, int from, int to) {
         if (bytes.length < MIN_SIZE) return false;
-        long start = start(bytes);
+        long start = start(bytes, from, to);
         long wrong = 0;
         int at = LABEL;
         for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) wrong |= Bytes.i64(bytes, at) ^ word(start, at);
@@ -34,18 +36,17 @@ public record Payloads(long seed) {
         return wrong == 0;
     }
 
-    /** The conversation that a payload claims to be of, or -1 if it is too short to say. */
-    public static long conversationOf(byte[] bytes) {
-        return bytes.length < LABEL ? -1 : Bytes.i64(bytes, 0);
+    public static long conversationOf(byte[] intact) {
+        return Bytes.i64(intact, 0);
     }
 
-    public static int indexOf(byte[] bytes) {
-        return bytes.length < LABEL ? -1 : Bytes.i32(bytes, Long.BYTES);
+    public static int indexOf(byte[] intact) {
+        return Bytes.i32(intact, Long.BYTES);
     }
 
-    private long start(byte[] bytes) {
-        return Dice.mix(
-                Dice.mix(Dice.mix(seed) + conversationOf(bytes)) + ((long) indexOf(bytes) << 32) + bytes.length);
+    private long start(byte[] bytes, int from, int to) {
+        long ends = Dice.mix(Dice.mix(seed) + ((long) from << 32) + to);
+        return Dice.mix(Dice.mix(ends + conversationOf(bytes)) + ((long) indexOf(bytes) << 32) + bytes.length);
     }
 
     private static long word(long start, int at) {

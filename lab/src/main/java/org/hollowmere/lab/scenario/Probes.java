@@ -17,7 +17,6 @@ final class Probes {
     private static final long SETTLED_MILLIS = 45_000;
     private static final int SIZE = 64;
     private static final int DRAWS = 200;
-    private static final long FIRST_ID = 1L << 52;
 
     private final Dice dice;
     private final List<PlannedRouter> routers;
@@ -55,7 +54,7 @@ final class Probes {
         List<Conversation> probes = new ArrayList<>();
         for (int i = 0; i < restarted.destinations(); i++) {
             int target = restarted.firstDestination() + i;
-            long id = FIRST_ID + (long) fault.event() * hosts.length + target;
+            long id = Conversation.FIRST_PROBE_ID + (long) fault.event() * hosts.length + target;
             int prober = prober(id, fault);
             if (prober == Conversation.NOBODY) continue;
             probes.add(new Conversation(id, Conversation.Kind.PROBE, prober, target, times, sizes));
