@@ -1,0 +1,143 @@
+package org.hollowmere.core.garlic;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.tunnel.Tunnel;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/** The one-way handshake that starts a session: made once, cut into two parcels, and after that only resent. */
+record Opening(int keyId, byte[] body) {
+    private static final int VERSION = 1;
+    private static final int KEY_ID_BITS = 24;
+    private static final int SIZE = Crypto.KEY + Crypto.KEM_CIPHERTEXT + Id.SIZE + Crypto.TAG + Long.BYTES + Crypto.TAG;
+    private static final int WRAPPING = Envelope.HEADER + Envelope.NONCE;
+    private static final int FIRST_PART = Tunnel.Outbound.MAX_PARCEL - WRAPPING;
+    private static final byte[] LABEL = Bytes.ascii("hollowmere 1 opening");
+
+    /** One start of one destination. */
+    record Party(Address address, long incarnation) {}
+
+    record Made(Opening opening, byte[] secret) {}
+
+    record Accepted(Party sender, byte[] secret) {}
+
+    static int keyId(OpeningKey key) {
+        return Bytes.i32(key.agreementPublic(), 0) >>> (Integer.SIZE - KEY_ID_BITS);
+    }
+
+    static Made make(
+            Crypto crypto, RandomGenerator random, Party sender, byte[] senderSecret, Party target, OpeningKey key)
+            throws Malformed {
+        byte[] ephemeral = Bytes.random(random, Crypto.KEY);
+        byte[] ephemeralPublic = crypto.agreementPublic(ephemeral);
+        Crypto.Encapsulation kem = crypto.encapsulate(key.kemPublic(), Bytes.random(random, Crypto.KEY));
+        var chain = new Chain(crypto, target, key, ephemeralPublic, kem.ciphertext());
+        chain.mix(crypto.agree(ephemeral, key.agreementPublic()));
+        chain.mix(kem.secret());
+        Arrays.fill(ephemeral, (byte) 0);
+        var out = new WireWriter(SIZE).bytes(ephemeralPublic).bytes(kem.ciphertext());
+        out.bytes(chain.seal(sender.address().reveal()));
+        chain.mix(crypto.agree(senderSecret, key.agreementPublic()));
+        out.bytes(chain.seal(Bytes.of(sender.incarnation())));
+        return new Made(new Opening(keyId(key), out.toBytes()), chain.state);
+    }
+
+    Accepted accept(Crypto crypto, Party target, OpeningKeys.Secret secret) throws Malformed {
+        var in = new WireReader(body);
+        byte[] ephemeralPublic = in.bytes(Crypto.KEY);
+        byte[] ciphertext = in.bytes(Crypto.KEM_CIPHERTEXT);
+        var chain = new Chain(crypto, target, secret.key, ephemeralPublic, ciphertext);
+        chain.mix(crypto.agree(secret.agreement, ephemeralPublic));
+        chain.mix(secret.kem.decapsulate(ciphertext));
+        byte[] address = chain.open(in.bytes(Id.SIZE + Crypto.TAG));
+        chain.mix(crypto.agree(secret.agreement, crypto.agreementPublicOf(address)));
+        long incarnation = Bytes.i64(chain.open(in.rest()), 0);
+        return new Accepted(new Party(new Address(address), incarnation), chain.state);
+    }
+
+    /** Both parcels, masked afresh. */
+    List<byte[]> parcels(long tag, Envelope envelope, RandomGenerator random) {
+        return List.of(part(0, tag, envelope, random), part(1, tag, envelope, random));
+    }
+
+    /** Which of the two parts a parcel is, by its unmasked header. */
+    static int indexOf(byte[] parcel) throws Malformed {
+        int number = Envelope.number(parcel);
+        int index = (number >>> KEY_ID_BITS) & 1;
+        if (number >>> (KEY_ID_BITS + 1) != VERSION) throw new Malformed("unknown version");
+        if (parcel.length != WRAPPING + partLength(index)) throw new Malformed("an opening has one size");
+        return index;
+    }
+
+    static int keyIdOf(byte[] parcel) {
+        return Envelope.number(parcel) & ((1 << KEY_ID_BITS) - 1);
+    }
+
+    static Opening join(byte[] first, byte[] second) {
+        var body = new WireWriter(SIZE)
+                .bytes(first, Envelope.HEADER, partLength(0))
+                .bytes(second, Envelope.HEADER, partLength(1));
+        return new Opening(keyIdOf(first), body.toBytes());
+    }
+
+    private byte[] part(int index, long tag, Envelope envelope, RandomGenerator random) {
+        int number = (VERSION << 1 | index) << KEY_ID_BITS | keyId;
+        byte[] parcel = Envelope.blank(WRAPPING + partLength(index), tag, Envelope.OPENING, number);
+        System.arraycopy(body, index * FIRST_PART, parcel, Envelope.HEADER, partLength(index));
+        Bytes.putI64(parcel, parcel.length - Envelope.NONCE, random.nextLong());
+        envelope.flipBody(parcel);
+        envelope.flipHeader(parcel);
+        return parcel;
+    }
+
+    private static int partLength(int index) {
+        return index == 0 ? FIRST_PART : SIZE - FIRST_PART;
+    }
+
+    /** Everything said and agreed so far, in one secret. */
+    private static final class Chain {
+        private static final byte[] MIX = {1};
+        private static final byte[] SEAL = {2};
+
+        private final Crypto crypto;
+        private byte[] state;
+
+        Chain(Crypto crypto, Party target, OpeningKey key, byte[] ephemeralPublic, byte[] ciphertext) {
+            this.crypto = crypto;
+            this.state = crypto.hash(
+                    LABEL,
+                    target.address().reveal(),
+                    Bytes.of(target.incarnation()),
+                    key.agreementPublic(),
+                    key.kemPublic(),
+                    ephemeralPublic,
+                    ciphertext);
+        }
+
+        void mix(byte[] input) {
+            state = crypto.hmac(state, MIX, input);
+        }
+
+        byte[] seal(byte[] plain) {
+            byte[] sealed = Arrays.copyOf(plain, plain.length + Crypto.TAG);
+            crypto.seal(crypto.hmac(state, SEAL), 0, sealed, 0, 0, plain.length);
+            mix(plain);
+            return sealed;
+        }
+
+        byte[] open(byte[] sealed) throws Malformed {
+            int length = sealed.length - Crypto.TAG;
+            if (!crypto.open(crypto.hmac(state, SEAL), 0, sealed, 0, 0, length)) throw new Malformed("forged");
+            byte[] plain = Arrays.copyOf(sealed, length);
+            mix(plain);
+            return plain;
+        }
+    }
+}

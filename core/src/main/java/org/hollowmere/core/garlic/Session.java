@@ -1,0 +1,156 @@
+package org.hollowmere.core.garlic;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.Tunnel;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** The keys and counters of one stream. Each direction's key is replaced by its hash from time to time. */
+public final class Session {
+    /** The most bytes of cloves in one parcel. */
+    public static final int ROOM = Tunnel.Outbound.MAX_PARCEL - Envelope.HEADER - Crypto.TAG;
+
+    static final int PADDING_STEP = 128;
+
+    private static final long EPOCH_MILLIS = 60_000;
+    private static final int EPOCH_PARCELS = 1 << 16;
+    private static final byte[] NEXT_KEY = Bytes.ascii("next key");
+    private static final byte[] FORWARD_KEY = Bytes.ascii("forward key");
+    private static final byte[] BACKWARD_KEY = Bytes.ascii("backward key");
+    private static final byte[] TAGS = Bytes.ascii("tags");
+
+    private final Crypto crypto;
+    private final Timers timers;
+    private final Envelope peer;
+    private final long sendTag;
+    private final long receiveTag;
+    private final ReplayWindow received = new ReplayWindow();
+    private @Nullable Opening opening;
+
+    private byte[] sendKey;
+    private int sendEpoch;
+    private int counter;
+    private int epochFirstCounter;
+    private long epochBegan;
+    private boolean peerHasEpoch;
+
+    private byte[] receiveKey;
+    private int receiveEpoch;
+    private byte @Nullable [] previousKey;
+    private long previousKeyUntil;
+
+    /** The end that made the opening passes it in. */
+    Session(Crypto crypto, Timers timers, Envelope peer, byte[] secret, @Nullable Opening opening) {
+        this.crypto = crypto;
+        this.timers = timers;
+        this.peer = peer;
+        this.opening = opening;
+        boolean forward = opening != null;
+        byte[] tags = crypto.hmac(secret, TAGS);
+        sendTag = Bytes.i64(tags, forward ? 0 : 8);
+        receiveTag = Bytes.i64(tags, forward ? 8 : 0);
+        sendKey = crypto.hmac(secret, forward ? FORWARD_KEY : BACKWARD_KEY);
+        receiveKey = crypto.hmac(secret, forward ? BACKWARD_KEY : FORWARD_KEY);
+        epochBegan = timers.now();
+        Arrays.fill(secret, (byte) 0);
+    }
+
+    /** Whether the peer is known to have this session. */
+    public boolean isEstablished() {
+        return opening == null;
+    }
+
+    /** The parcels without which the peer can read nothing; none once it is known to have them. */
+    public List<byte[]> opening(RandomGenerator random) {
+        return opening == null ? List.of() : opening.parcels(sendTag, peer, random);
+    }
+
+    /** The counter that the next parcel will have. */
+    public int counter() {
+        return counter;
+    }
+
+    /** True when so few counters are left that the session should be ended. */
+    public boolean isWornOut() {
+        return counter > Envelope.NUMBERS - (1 << 20);
+    }
+
+    public ReplayWindow received() {
+        return received;
+    }
+
+    /** Says that the peer has read the parcel with this counter, so that the key may move on. */
+    public void onAcknowledged(int acknowledged) {
+        if (acknowledged >= epochFirstCounter && acknowledged < counter) peerHasEpoch = true;
+    }
+
+    /** Pads up to {@link #ROOM} bytes of cloves with zeros, and makes a parcel of them. */
+    public byte[] seal(byte[] cloves) {
+        if (counter == Envelope.NUMBERS) throw new IllegalStateException("out of counters");
+        if (peerHasEpoch
+                && (timers.now() - epochBegan >= EPOCH_MILLIS || counter - epochFirstCounter >= EPOCH_PARCELS)) {
+            beginEpoch();
+        }
+        int padded = Math.ceilDiv(Envelope.HEADER + cloves.length + Crypto.TAG, PADDING_STEP) * PADDING_STEP;
+        byte[] parcel = Envelope.blank(Math.min(padded, Tunnel.Outbound.MAX_PARCEL), sendTag, sendEpoch, counter);
+        System.arraycopy(cloves, 0, parcel, Envelope.HEADER, cloves.length);
+        crypto.seal(sendKey, counter++, parcel, 0, Envelope.HEADER, bodyLength(parcel));
+        peer.flipHeader(parcel);
+        return parcel;
+    }
+
+    long receiveTag() {
+        return receiveTag;
+    }
+
+    /** The cloves of a parcel whose header is unmasked, or null for a forgery or a replay. */
+    @Nullable
+    WireReader open(byte[] parcel) {
+        int number = Envelope.number(parcel);
+        if (!received.isNew(number)) return null;
+        if (timers.now() >= previousKeyUntil) erasePreviousKey();
+        int ahead = Math.floorMod(Envelope.kind(parcel) - receiveEpoch, Envelope.OPENING);
+        byte[] key = ahead == 0 ? receiveKey : ahead == 1 ? crypto.hmac(receiveKey, NEXT_KEY) : previousKey;
+        if (key == null || !crypto.open(key, number, parcel, 0, Envelope.HEADER, bodyLength(parcel))) return null;
+        if (ahead == 1) {
+            erasePreviousKey();
+            previousKey = receiveKey;
+            previousKeyUntil = timers.now() + EPOCH_MILLIS;
+            receiveKey = key;
+            receiveEpoch = Envelope.kind(parcel);
+        }
+        opening = null;
+        return new WireReader(parcel, Envelope.HEADER, bodyLength(parcel));
+    }
+
+    void erase() {
+        erasePreviousKey();
+        Arrays.fill(sendKey, (byte) 0);
+        Arrays.fill(receiveKey, (byte) 0);
+        counter = Envelope.NUMBERS;
+    }
+
+    private void beginEpoch() {
+        byte[] old = sendKey;
+        sendKey = crypto.hmac(old, NEXT_KEY);
+        Arrays.fill(old, (byte) 0);
+        sendEpoch = (sendEpoch + 1) % Envelope.OPENING;
+        epochFirstCounter = counter;
+        epochBegan = timers.now();
+        peerHasEpoch = false;
+    }
+
+    private void erasePreviousKey() {
+        if (previousKey != null) Arrays.fill(previousKey, (byte) 0);
+        previousKey = null;
+    }
+
+    private static int bodyLength(byte[] parcel) {
+        return parcel.length - Envelope.HEADER - Crypto.TAG;
+    }
+}

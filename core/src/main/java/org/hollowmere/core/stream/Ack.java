@@ -1,0 +1,45 @@
+package org.hollowmere.core.stream;
+
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/**
+ * What one end has of the other's parcels and messages.
+ *
+ * @param top one more than the highest counter received
+ * @param latest the counter that came last, {@code delayMillis} ago
+ * @param receipts how many messages the application has acknowledged
+ * @param full whether a piece was turned away for want of memory
+ * @param bitmap whole words of four bytes; bit i stands for the counter {@code top - 1 - i}
+ */
+record Ack(int top, int latest, int delayMillis, long receipts, boolean full, byte[] bitmap) {
+    static final int WORD = 4;
+    static final int SHORTEST = 15 + WORD;
+    static final int MAX_DELAY = 0xffff;
+
+    static Ack read(WireReader in) throws Malformed {
+        long top = in.u32();
+        if (top > Integer.MAX_VALUE) throw new Malformed("no such counter");
+        return new Ack((int) top, (int) top - in.u16(), in.u16(), in.u32(), in.flag(), in.bytes(WORD * in.u8()));
+    }
+
+    void write(WireWriter out) {
+        out.u32(top).u16(top - latest).u16(delayMillis).u32(receipts).flag(full);
+        out.u8(bitmap.length / WORD).bytes(bitmap);
+    }
+
+    int size() {
+        return SHORTEST - WORD + bitmap.length;
+    }
+
+    boolean covers(int counter) {
+        int bit = top - 1 - counter;
+        return bit >= 0 && reaches(counter) && (bitmap[bit / 8] >> (bit % 8) & 1) != 0;
+    }
+
+    /** Whether the counter is recent enough for this to say anything about it. */
+    boolean reaches(int counter) {
+        return top - 1 - counter < 8 * bitmap.length;
+    }
+}

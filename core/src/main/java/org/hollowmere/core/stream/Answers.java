@@ -1,0 +1,83 @@
+package org.hollowmere.core.stream;
+
+import org.hollowmere.core.garlic.ReplayWindow;
+import org.hollowmere.core.stream.Cloves.Ask;
+import org.hollowmere.core.time.Timers;
+import org.jspecify.annotations.Nullable;
+
+/** What a stream owes its peer in acknowledgements, and by when. */
+final class Answers {
+    /** Long enough for a prompt application's receipt to ride along. */
+    private static final long HOLD_MILLIS = 25;
+
+    private static final int NONE = Integer.MAX_VALUE;
+
+    private final ReplayWindow received;
+    private final Inbox inbox;
+    private long dueAt = Timers.NEVER;
+    private boolean twice;
+    private boolean full;
+    private int latest = -1;
+    private long latestAt;
+
+    // A counter is reported in three answers running, so that losing one or two costs nothing.
+    private int oldestUnreported = NONE;
+    private int oldestReportedOnce = NONE;
+    private int oldestReportedTwice = NONE;
+
+    Answers(ReplayWindow received, Inbox inbox) {
+        this.received = received;
+        this.inbox = inbox;
+    }
+
+    long dueAt() {
+        return dueAt;
+    }
+
+    /** Whether an answer is owed that the peer wants on two routes. */
+    boolean isWantedTwice() {
+        return twice && dueAt != Timers.NEVER;
+    }
+
+    void onParcel(int counter, Cloves cloves, Inbox.Fate fate, long now) {
+        if (fate == Inbox.Fate.NO_ROOM) {
+            full = true;
+        } else {
+            latest = counter;
+            latestAt = now;
+            if (cloves.wantsAnswer()) oldestUnreported = Math.min(oldestUnreported, counter);
+        }
+        if (!cloves.wantsAnswer() || (cloves.ask() == Ask.TWICE && fate == Inbox.Fate.KNOWN)) return;
+        twice |= cloves.ask() == Ask.TWICE || cloves.ask() == Ask.AGAIN;
+        oweBy(fate == Inbox.Fate.KNOWN && cloves.ask() != null ? now : now + HOLD_MILLIS);
+    }
+
+    void oweBy(long time) {
+        dueAt = Math.min(dueAt, time);
+    }
+
+    /** The acknowledgement for the next parcel: in full if one is owed, else the shortest. */
+    @Nullable
+    Ack current(long now) {
+        int top = received.top();
+        if (top == 0 && !full) return null;
+        int oldest = Math.min(oldestUnreported, Math.min(oldestReportedOnce, oldestReportedTwice));
+        int span = dueAt == Timers.NEVER ? 1 : Math.clamp((long) top - oldest, 1, ReplayWindow.SPAN);
+        byte[] bitmap = new byte[Math.ceilDiv(span, 8 * Ack.WORD) * Ack.WORD];
+        for (int bit = 0; bit < 8 * bitmap.length; bit++) {
+            if (received.has(top - 1 - bit)) bitmap[bit / 8] |= (byte) (1 << (bit % 8));
+        }
+        int delay = (int) Math.min(now - latestAt, Ack.MAX_DELAY);
+        return new Ack(top, received.has(latest) ? latest : top, delay, inbox.receipts(), full, bitmap);
+    }
+
+    void onSent() {
+        if (dueAt == Timers.NEVER) return;
+        dueAt = Timers.NEVER;
+        full = false;
+        twice &= inbox.receipts() < inbox.handedOver();
+        oldestReportedTwice = oldestReportedOnce;
+        oldestReportedOnce = oldestUnreported;
+        oldestUnreported = NONE;
+    }
+}

@@ -1,0 +1,266 @@
+package org.hollowmere.core.stream;
+
+import java.util.List;
+import org.hollowmere.core.garlic.Session;
+import org.hollowmere.core.stream.Cloves.Ask;
+import org.hollowmere.core.stream.Cloves.End;
+import org.hollowmere.core.stream.Dispatcher.Progress;
+import org.hollowmere.core.stream.Outbox.Slice;
+import org.hollowmere.core.stream.Routes.Need;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.Bounce;
+import org.hollowmere.core.tunnel.Lease;
+import org.jspecify.annotations.Nullable;
+
+/** Gets one stream's pieces, answers and leases to the peer: fills parcels, and tries again until they are heard. */
+final class Courier {
+    private static final long NO_ROUTE_RETRY_MILLIS = 1_000;
+
+    /** The stream that a courier works for. */
+    interface Owner {
+        /** Something has changed; call {@link Courier#tend} before the turn ends. */
+        void wake();
+
+        /** {@link Courier#alarm} may have moved. */
+        void rearm();
+    }
+
+    private final Surroundings around;
+    private final Dispatcher dispatcher;
+    private final Owner owner;
+    private final Session session;
+    private final Outbox outbox;
+    private final Answers answers;
+    private final Offer offer;
+    private final Routes routes;
+    private final Flight flight;
+    private final Questions questions;
+
+    /** Grows whenever the opening and the offer should be sent again, on whichever route is used. */
+    private int edition;
+
+    private int pushedIn = -1;
+    private boolean lacksLeases;
+    private long retryAt = Timers.NEVER;
+    private @Nullable End end;
+
+    Courier(Surroundings around, Dispatcher dispatcher, Owner owner, Session session, Outbox outbox, Inbox inbox) {
+        this.around = around;
+        this.dispatcher = dispatcher;
+        this.owner = owner;
+        this.session = session;
+        this.outbox = outbox;
+        this.answers = new Answers(session.received(), inbox);
+        this.offer = new Offer(around);
+        this.routes = new Routes(around, offer);
+        this.flight = new Flight(around, dispatcher, outbox, routes);
+        this.questions = new Questions(around);
+    }
+
+    Session session() {
+        return session;
+    }
+
+    /** Whether the peer may know of this stream. */
+    boolean hasSpoken() {
+        return session.counter() > 0 || session.isEstablished();
+    }
+
+    boolean isPeerFull() {
+        return around.now() < flight.peerFullUntil() + flight.patience();
+    }
+
+    long peerGoneAt() {
+        return questions.peerGoneAt();
+    }
+
+    boolean wantsLookup() {
+        int tolerated = dispatcher.isCongested() ? 2 : session.isEstablished() ? 1 : 0;
+        return lacksLeases || flight.silence() > tolerated;
+    }
+
+    void onLookedUp(List<Lease> leases) {
+        lacksLeases = false;
+        if (routes.onLookedUp(leases) && flight.silence() > 0) resendIf(flight.giveUpOn(_ -> true));
+    }
+
+    /** Takes in all of a parcel but its pieces and receipts; {@code fate} is what became of the pieces. */
+    void onCloves(int counter, Cloves cloves, Inbox.Fate fate) {
+        Ack ack = cloves.ack();
+        if (ack != null) {
+            session.onAcknowledged(ack.top() - 1);
+            if (offer.onAck(ack)) questions.onOfferConfirmed();
+            if (flight.onAck(ack, cloves.ask() == Ask.AGAIN)) questions.onAnswered();
+        }
+        if (!cloves.leases().isEmpty() && counter > pushedIn) {
+            boolean first = pushedIn < 0; // The first push picks among the published leases; it withdraws none.
+            pushedIn = counter;
+            lacksLeases = false;
+            routes.onPushed(cloves.leases());
+            if (!first) resendIf(flight.giveUpOn(route -> !routes.isOpen(route)));
+        }
+        if (fate == Inbox.Fate.NEW && outbox.isEmpty() && cloves.ask() != Ask.AGAIN) routes.beginExchange();
+        questions.onHeard(!cloves.pieces().isEmpty());
+        answers.onParcel(counter, cloves, fate, around.now());
+    }
+
+    void onDelivered() {
+        questions.onDelivered();
+        if (outbox.isEmpty()) routes.beginExchange();
+    }
+
+    void oweReceipt() {
+        answers.oweBy(around.now());
+    }
+
+    void onBounce(long leaseId, Bounce bounce) {
+        if (end != null) return;
+        for (Route route : routes.to(leaseId, around.now() - Dispatcher.BOUNCE_MILLIS)) {
+            route.rest(around.now(), around.random().nextDouble());
+            if (flight.lastWasAnswer(route)) oweReceipt();
+            if (bounce == Bounce.BUSY) flight.onBusy(route);
+            else flight.giveUpOn(route::equals);
+            lacksLeases |= bounce != Bounce.BUSY && routes.choose(Need.ROOM, null) == null;
+            resendIf(true);
+        }
+        owner.wake();
+    }
+
+    /** Says whether the stream has anything to do about it. */
+    boolean onTunnelsChanged() {
+        offer.onTunnelsChanged();
+        boolean lost = flight.giveUpOn(route -> !route.tunnel.isInService());
+        resendIf(lost);
+        boolean pushing = questions.onLeasesGone(offer.gone(), offer.isAllGone(), !outbox.isEmpty());
+        return lost || pushing || retryAt != Timers.NEVER;
+    }
+
+    /** Acts on whatever has come due. */
+    void tend() {
+        if (flight.expire()) {
+            offer.suspect();
+            resendIf(true);
+        }
+        if (around.now() >= retryAt) retryAt = Timers.NEVER;
+        boolean quiet = !flight.isAwaiting() && !outbox.hasPiece();
+        questions.tend(quiet, !outbox.isEmpty(), flight.patience());
+        if (around.now() >= answers.dueAt()) dispatcher.requestAnswer(this);
+        requestTurn();
+    }
+
+    long alarm() {
+        long alarm = around.sooner(questions.alarm(), answers.dueAt());
+        alarm = around.sooner(alarm, retryAt);
+        alarm = around.sooner(alarm, flight.peerFullUntil());
+        return Math.min(alarm, flight.checkAt());
+    }
+
+    void requestTurn() {
+        if (hasData() || questions.isDue()) dispatcher.request(this, Math.max(1, outbox.backlog()));
+    }
+
+    void onServed() {
+        owner.rearm();
+    }
+
+    /** Sends one parcel, with its twin and whatever must go ahead of it. */
+    Progress sendNext(boolean onlyIfOwed) {
+        boolean owed = around.now() >= answers.dueAt();
+        if (onlyIfOwed && !owed) return Progress.IDLE;
+        boolean data = hasData();
+        boolean urgent = owed || questions.isDue();
+        if (!data && !urgent) return Progress.IDLE;
+        Route route = data ? routes.choose(Need.WINDOW_AND_ROOM, null) : null;
+        if (route == null) {
+            data = false;
+            if (urgent) route = routes.choose(Need.ROOM, null);
+            if (route == null) return onNoRoute();
+        }
+        Ack ack = answers.current(around.now());
+        int room = Session.ROOM - Cloves.ASK_SIZE - (ack == null ? 0 : ack.size());
+        send(route, ack, data ? outbox.take(room) : List.of(), Need.ROOM);
+        return Progress.SENT;
+    }
+
+    /** From now on, only {@link #sayEnd} sends anything. */
+    void stop(End last) {
+        end = last;
+        flight.clear();
+        dispatcher.remove(this);
+    }
+
+    void sayEnd() {
+        Route route = around.time().isSure() ? routes.choose(Need.NOTHING, null) : null;
+        if (route != null) send(route, answers.current(around.now()), List.of(), Need.NOTHING);
+    }
+
+    private boolean hasData() {
+        return outbox.hasPiece() && flight.allowsData();
+    }
+
+    private void resendIf(boolean lost) {
+        if (lost) edition++;
+    }
+
+    private Progress onNoRoute() {
+        switch (routes.obstacle()) {
+            case ROOM -> {
+                return Progress.NO_ROOM;
+            }
+            case WINDOW -> {}
+            case RESTING -> retryAt = routes.restEndsAt();
+            case NO_LEASE -> {
+                routes.makeWay();
+                // A new peer's leases may be a moment behind its first piece.
+                lacksLeases |= pushedIn >= 0 || session.counter() > 0 || !session.isEstablished();
+                retryAt = Math.min(retryAt, around.now() + NO_ROUTE_RETRY_MILLIS);
+            }
+        }
+        return Progress.IDLE;
+    }
+
+    private void send(Route route, @Nullable Ack ack, List<Slice> slices, Need twinNeeds) {
+        resendIf(routes.prepare(route));
+        boolean asks = end == null && (questions.isDue() || !slices.isEmpty());
+        boolean copyData = !slices.isEmpty()
+                && flight.silence() == 0
+                && Copies.areWorthIt(!session.isEstablished(), slices.getLast().piecesInMessage());
+        boolean copyAnswer = answers.isWantedTwice();
+        Route twin = (copyData || copyAnswer) && !dispatcher.isCongested() ? routes.choose(twinNeeds, route) : null;
+        Ask ask = null;
+        if (asks && flight.silence() > 0) ask = Ask.AGAIN;
+        else if (twin != null && copyData) ask = Ask.TWICE;
+        else if (asks && slices.isEmpty()) ask = Ask.ONCE;
+        carry(route, ack, ask, slices);
+        if (twin != null) {
+            twin.lastUsed = around.now();
+            carry(twin, ack, copyData ? ask : null, copyData ? slices : List.of());
+        }
+        answers.onSent();
+        if (asks) questions.onAsked(!slices.isEmpty());
+    }
+
+    private void carry(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {
+        boolean greets = route.edition != edition;
+        route.edition = edition;
+        if (greets) for (byte[] part : session.opening(around.random())) route.tunnel.send(route.lease, part);
+        List<Piece> pieces = slices.stream().map(outbox::pieceOf).toList();
+        List<Lease> leases = end == null ? offer.unconfirmed() : List.of();
+        var cloves = new Cloves(ack, ask, leases, pieces, end);
+        byte[] bytes = cloves.toBytes();
+        if (bytes.length > Session.ROOM) {
+            var leasesAlone = new Cloves(null, null, leases, List.of(), null);
+            if (greets) post(route, leasesAlone, leasesAlone.toBytes(), List.of());
+            cloves = new Cloves(ack, ask, List.of(), pieces, end);
+            bytes = cloves.toBytes();
+        }
+        post(route, cloves, bytes, slices);
+    }
+
+    private void post(Route route, Cloves cloves, byte[] bytes, List<Slice> slices) {
+        if (!cloves.leases().isEmpty()) offer.onSent(session.counter());
+        flight.add(session.counter(), route, slices, cloves.wantsAnswer());
+        route.tunnel.send(route.lease, session.seal(bytes));
+        dispatcher.onSent(this, route.lease.id());
+    }
+}

@@ -1,0 +1,161 @@
+package org.hollowmere.core.stream;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.hollowmere.core.tunnel.Tunnel;
+
+/**
+ * Shares a destination's outbound tunnels among its streams. Work waits here, not in the tunnels, so that answers and
+ * small messages can pass transfers, and so that time spent waiting is never taken for a loss.
+ */
+final class Dispatcher {
+    private static final int SMALL_BACKLOG = 40;
+    private static final int LEAST_OVERLOAD = 64;
+    private static final long SLOW_WAIT_MILLIS = 250;
+    private static final long CONGESTION_LASTS_MILLIS = 3_000;
+    private static final int MAX_RECENT_SENDS = 1024;
+    private static final int MAX_PASSED_OVER = 64;
+
+    /** No bounce comes later than this after its parcel. */
+    static final long BOUNCE_MILLIS = 5_000;
+
+    enum Progress {
+        SENT,
+        /** Nothing to send, or held up by something that will wake the stream. */
+        IDLE,
+        NO_ROOM
+    }
+
+    private record Turn(int backlog, long since) {}
+
+    private record Send(long leaseId, Courier courier, long at) {}
+
+    private final Surroundings around;
+    private final RoundTrip roundTrips = new RoundTrip();
+    private final Recent parcelsSent = new Recent();
+    private final ArrayDeque<Send> recentSends = new ArrayDeque<>(2);
+    private final LinkedHashMap<Courier, Turn> answers = new LinkedHashMap<>(2);
+    private final LinkedHashMap<Courier, Turn> small = new LinkedHashMap<>(2);
+    private final LinkedHashMap<Courier, Turn> bulk = new LinkedHashMap<>(2);
+    private int smallBacklog;
+    private boolean scheduled;
+    private long congestedUntil = Long.MIN_VALUE;
+
+    Dispatcher(Surroundings around) {
+        this.around = around;
+    }
+
+    /** Round trips of all streams, as a first guess for a new one. */
+    RoundTrip roundTrips() {
+        return roundTrips;
+    }
+
+    /** Whether the network has lately pushed back. Nothing is sent twice then. */
+    boolean isCongested() {
+        return around.now() < congestedUntil;
+    }
+
+    /** Whether the small messages that wait are more than about ten seconds of work. */
+    boolean isOverloaded() {
+        return smallBacklog > LEAST_OVERLOAD && smallBacklog > parcelsSent.at(around.now());
+    }
+
+    void onBusy() {
+        congestedUntil = around.now() + CONGESTION_LASTS_MILLIS;
+    }
+
+    void requestAnswer(Courier courier) {
+        answers.putIfAbsent(courier, new Turn(0, around.now()));
+        resume();
+    }
+
+    /** Queues a stream that has {@code backlog} parcels to send. One that is queued already keeps its place. */
+    void request(Courier courier, int backlog) {
+        Turn old = small.get(courier);
+        if (backlog <= SMALL_BACKLOG) {
+            bulk.remove(courier);
+            small.put(courier, new Turn(backlog, old == null ? around.now() : old.since));
+            smallBacklog += backlog - (old == null ? 0 : old.backlog);
+        } else {
+            leave(small, courier);
+            bulk.putIfAbsent(courier, new Turn(0, around.now()));
+        }
+        resume();
+    }
+
+    void remove(Courier courier) {
+        answers.remove(courier);
+        leave(small, courier);
+        bulk.remove(courier);
+    }
+
+    void resume() {
+        if (scheduled) return;
+        scheduled = true;
+        around.timers().defer(this::run);
+    }
+
+    void onSent(Courier courier, long leaseId) {
+        long now = around.now();
+        parcelsSent.add(1, now);
+        while (!recentSends.isEmpty()
+                && (recentSends.size() >= MAX_RECENT_SENDS || now - recentSends.element().at > BOUNCE_MILLIS)) {
+            recentSends.remove();
+        }
+        Send last = recentSends.peekLast();
+        if (last != null && last.leaseId == leaseId && last.courier.equals(courier)) recentSends.removeLast();
+        recentSends.add(new Send(leaseId, courier, now));
+    }
+
+    /** Visits, once each, the streams that a bounce from this lease may concern. */
+    void forSendersTo(long leaseId, Consumer<Courier> visit) {
+        recentSends.stream()
+                .filter(send -> send.leaseId == leaseId)
+                .map(Send::courier)
+                .distinct()
+                .toList()
+                .forEach(visit);
+    }
+
+    private void run() {
+        scheduled = false;
+        if (!around.time().isSure() || around.tunnels().inbound().isEmpty()) return;
+        serve(answers, 1);
+        serve(small, SMALL_BACKLOG + 1);
+        serve(bulk, 4);
+    }
+
+    /** Gives each stream in a lane up to {@code share} parcels at a time, until the lane or the room runs out. */
+    private void serve(LinkedHashMap<Courier, Turn> lane, int share) {
+        List<Map.Entry<Courier, Turn>> passedOver = new ArrayList<>(0);
+        while (!lane.isEmpty() && passedOver.size() < MAX_PASSED_OVER && hasRoom()) {
+            Map.Entry<Courier, Turn> next = lane.firstEntry();
+            Courier courier = next.getKey();
+            leave(lane, courier);
+            if (lane != bulk && around.now() - next.getValue().since > SLOW_WAIT_MILLIS) onBusy();
+            Progress progress = Progress.SENT;
+            for (int i = 0; i < share && progress == Progress.SENT; i++) progress = courier.sendNext(lane == answers);
+            if (progress == Progress.NO_ROOM) passedOver.add(next);
+            else if (progress == Progress.SENT && lane != answers) courier.requestTurn();
+            courier.onServed();
+        }
+        for (Map.Entry<Courier, Turn> entry : passedOver.reversed()) {
+            lane.putFirst(entry.getKey(), entry.getValue());
+            smallBacklog += entry.getValue().backlog;
+        }
+    }
+
+    private void leave(Map<Courier, Turn> lane, Courier courier) {
+        Turn turn = lane.remove(courier);
+        if (turn != null) smallBacklog -= turn.backlog;
+    }
+
+    private boolean hasRoom() {
+        for (Tunnel.Outbound tunnel : around.tunnels().outbound()) if (tunnel.hasRoom()) return true;
+        return false;
+    }
+}

@@ -1,0 +1,14 @@
+package org.hollowmere.core.stream;
+
+import org.hollowmere.core.garlic.Sessions;
+
+/** What the streams of one destination share. */
+record Host(
+        Surroundings around,
+        Sessions sessions,
+        Resolver resolver,
+        StreamListener listener,
+        Dispatcher dispatcher,
+        Roster roster,
+        Memory sending,
+        Memory receiving) {}

@@ -1,0 +1,47 @@
+package org.hollowmere.core.stream;
+
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.time.Timers;
+
+/** Paces one stream's lookups: one at a time, and further apart the longer they bring no answer from the peer. */
+final class Lookups {
+    private static final long LEAST_GAP_MILLIS = 250;
+    private static final long URGENT_GAP_MILLIS = 3_000;
+    private static final long IDLE_GAP_MILLIS = 60_000;
+
+    private final Surroundings around;
+    private final Resolver resolver;
+    private boolean asking;
+    private long notBefore = Long.MIN_VALUE;
+    private long answeredAt;
+    private int fruitless;
+
+    Lookups(Surroundings around, Resolver resolver) {
+        this.around = around;
+        this.resolver = resolver;
+    }
+
+    /** Asks, unless it is too soon; {@code urgent} means that messages are waiting. */
+    void ask(Address peer, long newerThan, boolean urgent, Resolver.Answer answer) {
+        long gap = Math.min(LEAST_GAP_MILLIS << Math.min(fruitless, 8), urgent ? URGENT_GAP_MILLIS : IDLE_GAP_MILLIS);
+        notBefore = fruitless == 0 ? Long.MIN_VALUE : answeredAt + gap;
+        if (asking || around.now() < notBefore) return;
+        asking = true;
+        resolver.resolve(peer, newerThan, answer);
+    }
+
+    void onAnswer() {
+        asking = false;
+        answeredAt = around.now();
+        fruitless++;
+    }
+
+    void onPeerHeard() {
+        fruitless = 0;
+        notBefore = Long.MIN_VALUE;
+    }
+
+    long alarm() {
+        return around.sooner(Timers.NEVER, notBefore);
+    }
+}

@@ -1,0 +1,221 @@
+package org.hollowmere.core.stream;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.time.Timers;
+import org.jspecify.annotations.Nullable;
+
+/** The messages that a stream has accepted and that have no outcome yet, and which of their pieces to send next. */
+final class Outbox {
+    /** Leaves two seconds for the news to reach the application. */
+    static final long FAIL_AFTER_MILLIS = Stream.OUTCOME_WITHIN_MILLIS - 2_000;
+
+    /** Even with the worst error in both clocks, a message is not handed over after its time has run out here. */
+    static final long HAND_OVER_WITHIN_MILLIS = FAIL_AFTER_MILLIS - 2 * NetworkTime.MAX_ERROR_MILLIS - 1_000;
+
+    /** So much may wait unsent before anything is known of the stream's speed. */
+    private static final int LEAST_BACKLOG = 256 << 10;
+
+    private static final Comparator<Slice> OLDEST_FIRST =
+            Comparator.<Slice>comparingLong(slice -> slice.entry.seq).thenComparingInt(slice -> slice.index);
+
+    record Failure(long seq, Outcome outcome) {}
+
+    private static final class Entry {
+        final long seq;
+        final Message message;
+        final long acceptedAt;
+        final int size;
+
+        @Nullable
+        Frame frame;
+
+        int piecesSent;
+        boolean settled;
+
+        Entry(long seq, Message message, long acceptedAt) {
+            this.seq = seq;
+            this.message = message;
+            this.acceptedAt = acceptedAt;
+            this.size = Frame.sizeOf(message);
+        }
+
+        boolean isAllSent() {
+            return piecesSent == Piece.count(size);
+        }
+    }
+
+    /** A piece that has been sent at least once. */
+    static final class Slice {
+        private final Entry entry;
+        private final int index;
+        private int copiesInFlight;
+        private boolean arrived;
+
+        private Slice(Entry entry, int index) {
+            this.entry = entry;
+            this.index = index;
+        }
+
+        boolean isNeeded() {
+            return !arrived && !entry.settled;
+        }
+
+        int piecesInMessage() {
+            return Piece.count(entry.size);
+        }
+    }
+
+    private final Surroundings around;
+    private final Memory memory;
+    private final ArrayDeque<Entry> waiting = new ArrayDeque<>(1);
+    private final ArrayDeque<Entry> unsent = new ArrayDeque<>(1);
+    private final PriorityQueue<Slice> lost = new PriorityQueue<>(1, OLDEST_FIRST);
+    private final Recent arrivedBytes = new Recent();
+    private long nextSeq;
+    private int bytes;
+    private int unsentBytes;
+
+    Outbox(Surroundings around, Memory memory) {
+        this.around = around;
+        this.memory = memory;
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    /** How many messages have been delivered. */
+    long delivered() {
+        return nextSeq - waiting.size();
+    }
+
+    /** Whether the stream's own limits allow another message: among them, ten seconds of work at its recent speed. */
+    boolean hasRoom() {
+        return bytes < Memory.STREAM_BYTES
+                && waiting.size() < Memory.STREAM_MESSAGES
+                && (unsentBytes < LEAST_BACKLOG || unsentBytes < arrivedBytes.at(around.now()));
+    }
+
+    boolean destinationHasMemory() {
+        return memory.isBelow(isEmpty() ? Memory.TIGHT : Memory.AMPLE);
+    }
+
+    long add(Message message) {
+        var entry = new Entry(nextSeq++, message, around.now());
+        // Stamped now if possible: the monotonic clock stands still while a machine is suspended.
+        if (around.time().isSure()) frame(entry);
+        waiting.add(entry);
+        unsent.add(entry);
+        unsentBytes += entry.size;
+        hold(Memory.costOf(entry.size));
+        return entry.seq;
+    }
+
+    /** When the oldest message fails. */
+    long failsAt() {
+        Entry oldest = waiting.peek();
+        if (oldest == null) return Timers.NEVER;
+        boolean overslept = oldest.frame != null
+                && around.time().isSure()
+                && around.time().now() - oldest.frame.deadline() > FAIL_AFTER_MILLIS - HAND_OVER_WITHIN_MILLIS;
+        return overslept ? around.now() : oldest.acceptedAt + FAIL_AFTER_MILLIS;
+    }
+
+    boolean hasLostPiece() {
+        while (!lost.isEmpty() && !lost.element().isNeeded()) lost.remove();
+        return !lost.isEmpty();
+    }
+
+    boolean hasPiece() {
+        return hasLostPiece() || !unsent.isEmpty();
+    }
+
+    /** About how many parcels are waiting to leave. */
+    int backlog() {
+        return lost.size() + Math.ceilDiv(unsentBytes, Piece.MAX_BYTES);
+    }
+
+    /** Takes the next pieces, lost ones first, as far as they fit in {@code room} bytes. */
+    List<Slice> take(int room) {
+        var taken = new ArrayList<Slice>(1);
+        for (int left = room; hasPiece(); ) {
+            boolean again = !lost.isEmpty();
+            Slice slice = again ? lost.element() : new Slice(unsent.element(), unsent.element().piecesSent);
+            int length = Piece.length(slice.entry.size, slice.index);
+            left -= Piece.HEADER + length;
+            if (left < 0) break;
+            taken.add(slice);
+            if (again) {
+                lost.remove();
+            } else {
+                unsentBytes -= length;
+                slice.entry.piecesSent++;
+                if (slice.entry.isAllSent()) unsent.remove();
+            }
+        }
+        return taken;
+    }
+
+    Piece pieceOf(Slice slice) {
+        return frame(slice.entry).piece(slice.entry.seq, slice.index);
+    }
+
+    void onSent(Slice slice) {
+        slice.copiesInFlight++;
+    }
+
+    void onArrived(Slice slice) {
+        if (!slice.arrived) arrivedBytes.add(Piece.length(slice.entry.size, slice.index), around.now());
+        slice.arrived = true;
+    }
+
+    void onLost(Slice slice) {
+        if (--slice.copiesInFlight == 0 && slice.isNeeded()) lost.add(slice);
+    }
+
+    /** Settles the messages below {@code receipts} as delivered. One that has not all left cannot have been. */
+    void onReceipts(long receipts) {
+        while (!isEmpty()
+                && waiting.element().seq < receipts
+                && waiting.element().isAllSent()) settleOldest();
+    }
+
+    /** Fails everything. Messages from {@code neverHandedOver} on, and those not all sent, certainly did not arrive. */
+    List<Failure> failAll(long neverHandedOver) {
+        var failures = new ArrayList<Failure>(waiting.size());
+        while (!isEmpty()) {
+            Entry entry = settleOldest();
+            boolean certain = entry.seq >= neverHandedOver || !entry.isAllSent();
+            failures.add(new Failure(entry.seq, certain ? Outcome.NOT_DELIVERED : Outcome.UNKNOWN));
+        }
+        unsent.clear();
+        lost.clear();
+        unsentBytes = 0;
+        return failures;
+    }
+
+    private Entry settleOldest() {
+        Entry entry = waiting.remove();
+        entry.settled = true;
+        hold(-Memory.costOf(entry.size));
+        return entry;
+    }
+
+    private Frame frame(Entry entry) {
+        if (entry.frame == null) {
+            long acceptedAt = around.time().now() - (around.now() - entry.acceptedAt);
+            entry.frame = new Frame(acceptedAt + HAND_OVER_WITHIN_MILLIS, entry.message);
+        }
+        return entry.frame;
+    }
+
+    private void hold(int more) {
+        bytes += more;
+        memory.add(more);
+    }
+}

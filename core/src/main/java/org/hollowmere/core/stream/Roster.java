@@ -1,0 +1,72 @@
+package org.hollowmere.core.stream;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
+
+/** A destination's streams: the open ones, those among them that wait for room, and ended ones that still answer. */
+final class Roster {
+    /** Beyond this, connecting is refused and openings are ignored. */
+    static final int MAX_OPEN = 65_536;
+
+    /** Beyond this the oldest is forgotten; a peer that missed its last word then times out. */
+    private static final int MAX_LINGERING = 8_192;
+
+    private static final long ROOM_CHECK_MILLIS = 50;
+    private static final int MAX_PASSED_OVER = 64;
+
+    private final LinkedHashSet<Conversation> open = new LinkedHashSet<>(2);
+    private final LinkedHashSet<Conversation> lingering = new LinkedHashSet<>(2);
+    private final LinkedHashSet<Conversation> awaitingRoom = new LinkedHashSet<>(2);
+    private final Timer roomCheck;
+
+    Roster(Timers timers) {
+        this.roomCheck = timers.timer(this::offerRoom);
+    }
+
+    int count() {
+        return open.size();
+    }
+
+    List<Conversation> open() {
+        return List.copyOf(open);
+    }
+
+    void add(Conversation stream) {
+        open.add(stream);
+    }
+
+    void awaitRoom(Conversation stream) {
+        awaitingRoom.add(stream);
+        if (!roomCheck.isSet()) roomCheck.after(ROOM_CHECK_MILLIS);
+    }
+
+    void onEnded(Conversation stream) {
+        open.remove(stream);
+        awaitingRoom.remove(stream);
+        if (lingering.size() == MAX_LINGERING) lingering.getFirst().forget();
+        lingering.add(stream);
+    }
+
+    void remove(Conversation stream) {
+        lingering.remove(stream);
+    }
+
+    void forgetEnded() {
+        while (!lingering.isEmpty()) lingering.getFirst().forget();
+        roomCheck.cancel();
+    }
+
+    /** One that still has no room goes to the back, by asking again. */
+    private void offerRoom() {
+        int passedOver = 0;
+        for (int left = awaitingRoom.size(); left > 0 && !awaitingRoom.isEmpty(); left--) {
+            Conversation stream = awaitingRoom.removeFirst();
+            boolean blocked = !stream.destinationHasRoom();
+            stream.offerRoom();
+            if (blocked && ++passedOver == MAX_PASSED_OVER) break;
+        }
+        if (!awaitingRoom.isEmpty()) roomCheck.after(ROOM_CHECK_MILLIS);
+    }
+}

@@ -1,0 +1,72 @@
+package org.hollowmere.core.stream;
+
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.tunnel.Lease;
+import org.hollowmere.core.tunnel.Tunnel;
+
+/** One of our outbound tunnels and one of the peer's leases, with what a stream has learnt of the pair. */
+final class Route {
+    private static final long STRIKES_LAST_MILLIS = 20_000;
+    private static final long LEAST_REST_MILLIS = 250;
+    private static final int MAX_STRIKES = 5;
+
+    final Tunnel.Outbound tunnel;
+    final Window window = new Window();
+    Lease lease;
+    int inFlight;
+    int edition = -1;
+    int roundTrip;
+    int highestArrived = -1;
+    long lastUsed;
+    long lastArrival = Long.MIN_VALUE;
+    long restsUntil = Long.MIN_VALUE;
+
+    private int strikes;
+    private long struckAt;
+
+    Route(Tunnel.Outbound tunnel, Lease lease, long now) {
+        this.tunnel = tunnel;
+        this.lease = lease;
+        this.lastUsed = now;
+    }
+
+    static boolean isSame(Lease one, Lease other) {
+        return one.id() == other.id()
+                && one.gateway().id().equals(other.gateway().id());
+    }
+
+    RouterId gateway() {
+        return lease.gateway().id();
+    }
+
+    boolean uses(Tunnel.Outbound other) {
+        return tunnel.equals(other);
+    }
+
+    boolean isFull() {
+        return !window.allows(inFlight);
+    }
+
+    /** How often it has failed lately, since it last worked. */
+    int strikes(long now) {
+        return now - struckAt < STRIKES_LAST_MILLIS ? strikes : 0;
+    }
+
+    void strike(long now) {
+        strikes = Math.min(strikes(now) + 1, MAX_STRIKES);
+        struckAt = now;
+    }
+
+    /** A bounce: leave this lease alone for a while, and for longer each time. */
+    void rest(long now, double jitter) {
+        if (now < restsUntil) return;
+        strike(now);
+        restsUntil = now + (long) ((LEAST_REST_MILLIS << (strikes - 1)) * (1 + jitter));
+    }
+
+    void onArrived(int counter, long now) {
+        strikes = 0;
+        highestArrived = Math.max(highestArrived, counter);
+        lastArrival = now;
+    }
+}

@@ -1,0 +1,290 @@
+package org.hollowmere.core.stream;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.Lease;
+import org.hollowmere.core.tunnel.Tunnel;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the route for each of a stream's parcels, within the anonymity rules, from what became of earlier ones. */
+final class Routes {
+    private static final int MAX_LEASES = 2 * Cloves.MAX_LEASES;
+    private static final int MAX_USED = 24;
+    private static final long MAKE_WAY_EVERY_MILLIS = 5_000;
+
+    // Among routes with equally little trouble, the cheapest wins. Its places in the two lists cost one each.
+    private static final int SHARES_WITH_TWIN = 400;
+    private static final int NARROWS_OFFER = 200;
+    private static final int SHARES_WITH_BUSY_ROUTE = 100;
+    private static final int NEW_ROUTE = 50;
+
+    private static final int SILENT_GATEWAY_TROUBLE = 1000;
+
+    /** What a parcel needs of its route. */
+    enum Need {
+        WINDOW_AND_ROOM,
+        ROOM,
+        NOTHING
+    }
+
+    /** Why there was no route. */
+    enum Obstacle {
+        NO_LEASE,
+        RESTING,
+        WINDOW,
+        ROOM
+    }
+
+    private final Surroundings around;
+    private final Offer offer;
+    private final List<Route> used = new ArrayList<>(2);
+    private List<Lease> leases = List.of();
+    private @Nullable Route preferred;
+    private @Nullable Route lastSilent;
+    private Obstacle obstacle = Obstacle.NO_LEASE;
+    private long exchangeBegan = Long.MIN_VALUE;
+    private long mayMakeWayAt = Long.MIN_VALUE;
+
+    Routes(Surroundings around, Offer offer) {
+        this.around = around;
+        this.offer = offer;
+    }
+
+    /** The peer's own word replaces all that was known. */
+    void onPushed(List<Lease> pushed) {
+        setLeases(pushed);
+    }
+
+    /** A lookup may be older than a push, so it only adds. Says whether it did. */
+    boolean onLookedUp(List<Lease> found) {
+        var merged = new ArrayList<>(found);
+        if (merged.size() > Cloves.MAX_LEASES) Collections.shuffle(merged, around.random());
+        while (merged.size() > Cloves.MAX_LEASES) merged.removeLast();
+        boolean news = merged.stream().anyMatch(lease -> find(leases, lease) == null);
+        for (Lease lease : leases) if (merged.size() < MAX_LEASES && find(merged, lease) == null) merged.add(lease);
+        setLeases(List.copyOf(merged));
+        return news;
+    }
+
+    /** Whether both halves of a route still exist. */
+    boolean isOpen(Route route) {
+        return route.tunnel.isInService() && route.lease.isLive(around.time()) && find(leases, route.lease) != null;
+    }
+
+    /** Says that what is sent from now on has nothing in common with what went before. */
+    void beginExchange() {
+        exchangeBegan = around.now();
+    }
+
+    void onWorked(Route route) {
+        if (preferred == null || preferred.strikes(around.now()) > 0 || !isOpen(preferred)) preferred = route;
+    }
+
+    void onSilent(Route route) {
+        route.strike(around.now());
+        route.tunnel.suspect();
+        lastSilent = route;
+    }
+
+    /** The routes to a lease that have been used since {@code since}. */
+    List<Route> to(long leaseId, long since) {
+        return used.stream()
+                .filter(route -> route.lease.id() == leaseId && route.lastUsed >= since)
+                .toList();
+    }
+
+    /** Brings the offer into line with a chosen route, and says whether it changed. */
+    boolean prepare(Route route) {
+        route.lastUsed = around.now();
+        return offer.prepareFor(route.gateway(), this::isClearOfUsedGateways);
+    }
+
+    /** The best route, or the best for a copy of what goes on {@code twin}. If there is none, see {@link #obstacle}. */
+    @Nullable
+    Route choose(Need need, @Nullable Route twin) {
+        if (twin == null && preferred != null && isReady(preferred, need)) return preferred;
+        List<Tunnel.Outbound> tunnels = around.tunnels().outbound();
+        Tunnel.Outbound bestTunnel = null;
+        Lease bestLease = null;
+        int bestCost = Integer.MAX_VALUE;
+        int leastTrouble = Integer.MAX_VALUE;
+        obstacle = Obstacle.NO_LEASE;
+        for (int l = 0; l < leases.size(); l++) {
+            Lease lease = leases.get(l);
+            RouterId gateway = lease.gateway().id();
+            int clashes = countWithHop(around.tunnels().inbound(), gateway);
+            if (!lease.isLive(around.time())
+                    || clashes == around.tunnels().inbound().size()) continue;
+            if (twin != null && offer.hasHop(gateway)) continue;
+            if (need != Need.NOTHING && isResting(lease)) {
+                if (obstacle == Obstacle.NO_LEASE) obstacle = Obstacle.RESTING;
+                continue;
+            }
+            for (int t = 0; t < tunnels.size(); t++) {
+                Tunnel.Outbound tunnel = tunnels.get(t);
+                if (!isAllowed(tunnel, gateway)) continue;
+                if (twin != null && twin.uses(tunnel) && twin.gateway().equals(gateway)) continue;
+                // A sound route that is merely full is worth waiting for.
+                int trouble = trouble(tunnel, lease);
+                if (trouble > leastTrouble) continue;
+                if (trouble < leastTrouble) {
+                    leastTrouble = trouble;
+                    bestCost = Integer.MAX_VALUE;
+                    bestTunnel = null;
+                    obstacle = Obstacle.WINDOW;
+                }
+                if (need == Need.WINDOW_AND_ROOM && isBehindFullWindow(tunnel, lease)) continue;
+                if (need != Need.NOTHING && !tunnel.hasRoom()) {
+                    obstacle = Obstacle.ROOM;
+                    continue;
+                }
+                int cost = l + t + (clashes > 0 ? NARROWS_OFFER : 0) + sharing(tunnel, lease, twin);
+                if (cost < bestCost) {
+                    bestCost = cost;
+                    bestTunnel = tunnel;
+                    bestLease = lease;
+                }
+            }
+        }
+        return bestTunnel == null || bestLease == null ? null : route(bestTunnel, bestLease);
+    }
+
+    Obstacle obstacle() {
+        return obstacle;
+    }
+
+    /** When the first resting lease may be tried again. */
+    long restEndsAt() {
+        long alarm = Timers.NEVER;
+        for (Route route : used) alarm = around.sooner(alarm, route.restsUntil);
+        return alarm;
+    }
+
+    /** The last resort, when every live gateway is a hop of all our tunnels in some direction. */
+    void makeWay() {
+        if (around.now() < mayMakeWayAt) return;
+        for (Lease lease : leases) {
+            RouterId gateway = lease.gateway().id();
+            boolean blocks = isHopOfAll(around.tunnels().inbound(), gateway)
+                    || isHopOfAll(around.tunnels().outbound(), gateway);
+            if (!blocks || !lease.isLive(around.time())) continue;
+            mayMakeWayAt = around.now() + MAKE_WAY_EVERY_MILLIS;
+            around.tunnels().makeWayFor(gateway);
+            return;
+        }
+    }
+
+    private boolean isReady(Route route, Need need) {
+        return route.strikes(around.now()) == 0
+                && isOpen(route)
+                && !isResting(route.lease)
+                && (need != Need.WINDOW_AND_ROOM || !route.isFull())
+                && route.tunnel.hasRoom()
+                && !offer.hasHop(route.gateway())
+                && !offer.isAllGone()
+                && isAllowed(route.tunnel, route.gateway());
+    }
+
+    /** No relay may be the gateway and also a hop of this try, or the first hop of another try at the same message. */
+    private boolean isAllowed(Tunnel.Outbound tunnel, RouterId gateway) {
+        if (tunnel.hasHop(gateway)) return false;
+        for (Route route : used) {
+            if (route.lastUsed < exchangeBegan || !isRecent(route)) continue;
+            if (route.tunnel.hasGuard(gateway) || tunnel.hasGuard(route.gateway())) return false;
+        }
+        return true;
+    }
+
+    private boolean isClearOfUsedGateways(Tunnel tunnel) {
+        return used.stream().noneMatch(route -> isRecent(route) && tunnel.hasHop(route.gateway()));
+    }
+
+    private boolean isRecent(Route route) {
+        return around.now() - route.lastUsed < Stream.OUTCOME_WITHIN_MILLIS;
+    }
+
+    private boolean isResting(Lease lease) {
+        for (Route route : used) if (route.restsUntil > around.now() && Route.isSame(route.lease, lease)) return true;
+        return false;
+    }
+
+    /** Silence does not say which half of a route is dead, so a strike counts against both, and most against the pair. */
+    private int trouble(Tunnel.Outbound tunnel, Lease lease) {
+        int trouble = 0;
+        for (Route route : used) {
+            int strikes = route.strikes(around.now());
+            boolean sameGateway = route.gateway().equals(lease.gateway().id());
+            if (sameGateway) trouble += 2 * strikes;
+            if (route.uses(tunnel)) trouble += sameGateway ? 3 * strikes : strikes;
+            if (sameGateway && strikes > 0 && route.equals(lastSilent)) trouble += SILENT_GATEWAY_TROUBLE;
+        }
+        return trouble;
+    }
+
+    /** A route that shares a half with a full one would only lengthen the same queue. */
+    private boolean isBehindFullWindow(Tunnel.Outbound tunnel, Lease lease) {
+        Route own = find(tunnel, lease);
+        if (own != null && own.inFlight > 0) return own.isFull();
+        for (Route route : used) {
+            if (route.isFull() && (route.uses(tunnel) || Route.isSame(route.lease, lease))) return true;
+        }
+        return false;
+    }
+
+    private int sharing(Tunnel.Outbound tunnel, Lease lease, @Nullable Route twin) {
+        int cost = 0;
+        if (twin != null && twin.uses(tunnel)) cost += SHARES_WITH_TWIN;
+        if (twin != null && twin.gateway().equals(lease.gateway().id())) cost += SHARES_WITH_TWIN;
+        Route own = find(tunnel, lease);
+        if (own != null && own.inFlight > 0) return cost;
+        for (Route route : used) {
+            if (route.inFlight > 0 && (route.uses(tunnel) || Route.isSame(route.lease, lease))) {
+                return cost + NEW_ROUTE + SHARES_WITH_BUSY_ROUTE;
+            }
+        }
+        return cost + NEW_ROUTE;
+    }
+
+    private Route route(Tunnel.Outbound tunnel, Lease lease) {
+        Route route = find(tunnel, lease);
+        if (route != null) return route;
+        used.removeIf(old -> old.inFlight == 0 && !isRecent(old));
+        if (used.size() == MAX_USED) used.remove(Collections.min(used, Comparator.comparingLong(old -> old.lastUsed)));
+        if (!used.contains(preferred)) preferred = null;
+        route = new Route(tunnel, lease, around.now());
+        used.add(route);
+        return route;
+    }
+
+    private void setLeases(List<Lease> next) {
+        leases = next;
+        for (Route route : used) {
+            Lease renewed = find(next, route.lease);
+            if (renewed != null) route.lease = renewed;
+        }
+    }
+
+    private @Nullable Route find(Tunnel.Outbound tunnel, Lease lease) {
+        for (Route route : used) if (route.uses(tunnel) && Route.isSame(route.lease, lease)) return route;
+        return null;
+    }
+
+    private static @Nullable Lease find(List<Lease> among, Lease wanted) {
+        for (Lease lease : among) if (Route.isSame(lease, wanted)) return lease;
+        return null;
+    }
+
+    private static int countWithHop(List<? extends Tunnel> tunnels, RouterId router) {
+        int count = 0;
+        for (Tunnel tunnel : tunnels) if (tunnel.hasHop(router)) count++;
+        return count;
+    }
+
+    private static boolean isHopOfAll(List<? extends Tunnel> tunnels, RouterId router) {
+        return !tunnels.isEmpty() && countWithHop(tunnels, router) == tunnels.size();
+    }
+}
