@@ -18,4 +18,12 @@ public record Run(
         int destinations,
         boolean standInCrypto,
         String replay,
-        Map<String, Number> notes) {}
+        Map<String, Number> notes) {
+    public int routers() {
+        return scenario.required("routers").asInt();
+    }
+
+    public long durationMillis() {
+        return Math.round(scenario.required("duration_s").asDouble() * 1000);
+    }
+}

@@ -43,6 +43,12 @@ public final class Table {
         return get(row, column) != 0;
     }
 
+    public long sum(String field) {
+        long sum = 0;
+        for (int row = 0, column = kind.column(field); row < size; row++) sum += get(row, column);
+        return sum;
+    }
+
     /** The first row that is about {@code who} at or after {@code t}, or about someone later. */
     public int seek(int who, long t) {
         int low = 0;

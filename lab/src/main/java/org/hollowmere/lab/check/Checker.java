@@ -1,0 +1,57 @@
+package org.hollowmere.lab.check;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.hollowmere.lab.history.Events;
+import org.hollowmere.lab.history.History;
+import org.hollowmere.lab.history.Kind;
+
+/** Judges a history against the five promises. It knows what was promised, and nothing of how a router works. */
+public final class Checker {
+    /** How long a run goes on after its traffic, for the last outcomes. */
+    private static final long DRAIN_MS = 60_000;
+
+    private final History history;
+    private final Events network;
+    private final Timeline timeline;
+    private final Tunnels tunnels;
+
+    /** @param restartMillis how long each restarted destination took to be reached, or {@link Timeline#NEVER} */
+    public record Verdict(Findings findings, List<Long> restartMillis) {}
+
+    public Checker(History history) throws IOException {
+        this.history = history;
+        network = history.network();
+        timeline = new Timeline(network, history.run().durationMillis() + DRAIN_MS);
+        tunnels = new Tunnels(network, timeline);
+    }
+
+    public Events network() {
+        return network;
+    }
+
+    public Timeline timeline() {
+        return timeline;
+    }
+
+    public Tunnels tunnels() {
+        return tunnels;
+    }
+
+    /** Reading the conversations is most of the work, so {@code onlooker} is shown each, from several threads. */
+    public Verdict judge(Consumer<Conversation> onlooker) throws IOException {
+        var findings = new Findings();
+        var delivery = new DeliveryCheck(timeline, findings);
+        delivery.checkStrays(network);
+        history.eachPart(Kind.Subject.CONVERSATION, part -> {
+            Conversation.each(part, onlooker.andThen(delivery::check));
+            return part.of(Kind.CONVERSATION).size();
+        });
+        LinkageCheck.check(network, timeline, tunnels, findings);
+        FreshnessCheck.check(network, findings);
+        AdmissionCheck.check(network, timeline, findings);
+        return new Verdict(
+                findings, RestartCheck.check(network, timeline, history.run().routers(), findings));
+    }
+}

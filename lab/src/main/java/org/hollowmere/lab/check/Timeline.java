@@ -1,0 +1,163 @@
+package org.hollowmere.lab.check;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.hollowmere.lab.history.Events;
+import org.hollowmere.lab.history.Kind;
+import org.hollowmere.lab.history.Table;
+
+/** What the scenario did to each router, and when. The system under test has no say in any of it. */
+public final class Timeline {
+    public static final long NEVER = Long.MAX_VALUE;
+
+    private static final long YOUNG_MS = 45_000;
+    private static final long EXCUSED_BEFORE_MS = 45_000;
+    private static final long EXCUSED_AFTER_MS = 60_000;
+
+    private enum Trouble {
+        DOWN,
+        YOUNG,
+        PAUSED,
+        MACHINE_PAUSED,
+        ISOLATED,
+        HOSTILE
+    }
+
+    private record Spell(Trouble trouble, long from, long until) {
+        boolean overlaps(long start, long end) {
+            return from <= end && start < until;
+        }
+
+        boolean isPause() {
+            return trouble == Trouble.PAUSED || trouble == Trouble.MACHINE_PAUSED;
+        }
+    }
+
+    private final List<List<Spell>> spells = new ArrayList<>();
+    private final Table kills;
+    private final int[] hosts;
+    private final int[] upBySecond;
+    private final long end;
+
+    /** @param end when the run stopped */
+    public Timeline(Events network, long end) {
+        this.end = end;
+        kills = network.of(Kind.KILLED);
+        Table routers = network.of(Kind.ROUTER);
+        int count = routers.size() == 0 ? 0 : routers.who(routers.size() - 1) + 1;
+        for (int router = 0; router < count; router++) spells.add(lives(router, network.of(Kind.STARTED)));
+        addFaults(network);
+
+        Table destinations = network.of(Kind.DESTINATION);
+        hosts = new int[destinations.size() == 0 ? 0 : destinations.who(destinations.size() - 1) + 1];
+        int host = Kind.DESTINATION.column("router");
+        for (int row = 0; row < destinations.size(); row++) hosts[destinations.who(row)] = destinations.getInt(row, host);
+
+        upBySecond = new int[(int) (end / 1000) + 1];
+        Arrays.parallelSetAll(upBySecond, this::countUp);
+    }
+
+    public long end() {
+        return end;
+    }
+
+    public int routers() {
+        return spells.size();
+    }
+
+    public int destinations() {
+        return hosts.length;
+    }
+
+    public int hostOf(int destination) {
+        return hosts[destination];
+    }
+
+    /** The rule of scenarios/FORMAT.md, for one end of a message that was scheduled at {@code t}. */
+    public boolean excuses(int router, long t) {
+        return any(router, t - EXCUSED_BEFORE_MS, t + EXCUSED_AFTER_MS, _ -> true);
+    }
+
+    /** Whether the router was down, paused, cut off or hostile at any time in the span. */
+    public boolean isDisturbed(int router, long from, long to) {
+        return any(router, from, to, spell -> spell.trouble != Trouble.YOUNG);
+    }
+
+    public boolean isUp(int router, long t) {
+        return !any(router, t, t, spell -> spell.trouble == Trouble.DOWN || spell.isPause());
+    }
+
+    /** How many routers were running, and not frozen, at the start of that second of the traffic. */
+    public int upAt(long t) {
+        return upBySecond[Math.clamp(t / 1000, 0, upBySecond.length - 1)];
+    }
+
+    /** When the router is next killed, at or after {@code t}. */
+    public long nextDeath(int router, long t) {
+        return kills.next(router, t);
+    }
+
+    boolean isHostile(int router, long t) {
+        return any(router, t, t, spell -> spell.trouble == Trouble.HOSTILE);
+    }
+
+    boolean wasPaused(int router, long from, long to) {
+        return any(router, from, to, Spell::isPause);
+    }
+
+    boolean wasMachinePaused(int router, long from, long to) {
+        return any(router, from, to, spell -> spell.trouble == Trouble.MACHINE_PAUSED);
+    }
+
+    /** The deadline, or {@code allowance} after waking if the router was frozen when it fell. */
+    long awakeBy(int router, long deadline, long allowance) {
+        for (Spell spell : spells.get(router)) {
+            if (spell.isPause() && spell.from <= deadline) deadline = Math.max(deadline, spell.until + allowance);
+        }
+        return deadline;
+    }
+
+    private boolean any(int router, long from, long to, Predicate<Spell> which) {
+        for (Spell spell : spells.get(router)) if (spell.overlaps(from, to) && which.test(spell)) return true;
+        return false;
+    }
+
+    private int countUp(int second) {
+        int up = 0;
+        for (int router = 0; router < routers(); router++) if (isUp(router, second * 1000L)) up++;
+        return up;
+    }
+
+    /** A router's age counts from its first start: a restart earns no second helping of excuses. */
+    private List<Spell> lives(int router, Table starts) {
+        var own = new ArrayList<Spell>(2);
+        long born = starts.next(router, Long.MIN_VALUE);
+        own.add(new Spell(Trouble.DOWN, Long.MIN_VALUE, born));
+        if (born != NEVER) own.add(new Spell(Trouble.YOUNG, born, born + YOUNG_MS));
+        for (int row = kills.start(router), last = kills.start(router + 1); row < last; row++) {
+            own.add(new Spell(Trouble.DOWN, kills.time(row), starts.next(router, kills.time(row))));
+        }
+        return own;
+    }
+
+    private void addFaults(Events network) {
+        Table pauses = network.of(Kind.PAUSED);
+        for (int row = 0; row < pauses.size(); row++) {
+            boolean machine = pauses.is(row, Kind.PAUSED.column("whole_machine"));
+            long until = pauses.get(row, Kind.PAUSED.column("until"));
+            add(pauses, row, machine ? Trouble.MACHINE_PAUSED : Trouble.PAUSED, until);
+        }
+        Table cuts = network.of(Kind.ISOLATED);
+        for (int row = 0; row < cuts.size(); row++) {
+            add(cuts, row, Trouble.ISOLATED, cuts.get(row, Kind.ISOLATED.column("until")));
+        }
+        Table betrayals = network.of(Kind.BETRAYED);
+        for (int row = 0; row < betrayals.size(); row++) add(betrayals, row, Trouble.HOSTILE, NEVER);
+    }
+
+    private void add(Table table, int row, Trouble trouble, long until) {
+        spells.get(table.who(row)).add(new Spell(trouble, table.time(row), until));
+    }
+}
