@@ -1,5 +1,7 @@
 package org.hollowmere.lab;
 
+import org.hollowmere.lab.report.CheckCommand;
+import org.hollowmere.lab.report.PlotCommand;
 import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.FloorCommand;
 import picocli.CommandLine;
@@ -17,7 +19,7 @@ public final class Lab {
     @Command(
             name = "lab",
             description = "Tools for scenarios and their histories.",
-            subcommands = {FloorCommand.class})
+            subcommands = {FloorCommand.class, CheckCommand.class, PlotCommand.class})
     static final class Tools {}
 
     private Lab() {}

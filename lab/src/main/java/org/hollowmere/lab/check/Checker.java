@@ -17,7 +17,7 @@ public final class Checker {
     private final Timeline timeline;
     private final Tunnels tunnels;
 
-    /** @param restartMillis how long each restarted destination took to be reached, or {@link Timeline#NEVER} */
+    /** With how long each restarted destination took to be reached, or {@link Timeline#NEVER}. */
     public record Verdict(Findings findings, List<Long> restartMillis) {}
 
     public Checker(History history) throws IOException {
@@ -40,12 +40,12 @@ public final class Checker {
     }
 
     /** Reading the conversations is most of the work, so {@code onlooker} is shown each, from several threads. */
-    public Verdict judge(Consumer<Conversation> onlooker) throws IOException {
+    public Verdict judge(Consumer<Transcript> onlooker) throws IOException {
         var findings = new Findings();
         var delivery = new DeliveryCheck(timeline, findings);
         delivery.checkStrays(network);
         history.eachPart(Kind.Subject.CONVERSATION, part -> {
-            Conversation.each(part, onlooker.andThen(delivery::check));
+            Transcript.each(part, onlooker.andThen(delivery::check));
             return part.of(Kind.CONVERSATION).size();
         });
         LinkageCheck.check(network, timeline, tunnels, findings);

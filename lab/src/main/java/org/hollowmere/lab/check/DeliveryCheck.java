@@ -34,7 +34,7 @@ final class DeliveryCheck {
         }
     }
 
-    void check(Conversation conversation) {
+    void check(Transcript conversation) {
         findings.examine(Promise.DELIVERY, conversation.messages().size());
         var lastOnStream = new HashMap<Integer, Fate>();
         for (Fate fate : conversation.messages()) {
@@ -50,7 +50,7 @@ final class DeliveryCheck {
         }
     }
 
-    private @Nullable String handover(Conversation conversation, Fate fate) {
+    private @Nullable String handover(Transcript conversation, Fate fate) {
         if (fate.handovers == 0) return fate.deliveredAt == NEVER ? null : "got a receipt, but never arrived";
         if (fate.scheduledAt == NEVER || conversation.isToDeadAddress()) return "arrived, though it was not sent there";
         if (fate.handovers > 1) return "was handed over " + fate.handovers + " times";
@@ -66,7 +66,7 @@ final class DeliveryCheck {
         return readLate ? null : "was handed over after its 60 s were up";
     }
 
-    private @Nullable String unaccepted(Conversation conversation, Fate fate) {
+    private @Nullable String unaccepted(Transcript conversation, Fate fate) {
         if (fate.outcomes > 0) return "has an outcome, but was never accepted";
         if (fate.scheduledAt == NEVER) return null;
         long deadline = fate.scheduledAt + LIMIT_MS + AT_ONCE_MS;
@@ -75,7 +75,7 @@ final class DeliveryCheck {
         return couldAnswer ? "was neither accepted nor rejected within 60 s" : null;
     }
 
-    private @Nullable String outcome(Conversation conversation, Fate fate) {
+    private @Nullable String outcome(Transcript conversation, Fate fate) {
         if (fate.outcomes > 1) return "has " + fate.outcomes + " outcomes";
         int router = sendingRouter(conversation);
         long deadline = timeline.awakeBy(router, fate.acceptedAt + LIMIT_MS, AT_ONCE_MS);
@@ -96,14 +96,15 @@ final class DeliveryCheck {
         return null;
     }
 
-    private int sendingRouter(Conversation conversation) {
+    private int sendingRouter(Transcript conversation) {
         return timeline.hostOf(conversation.sender());
     }
 
-    private String story(Conversation conversation, Fate fate, String breach) {
+    private String story(Transcript conversation, Fate fate, String breach) {
         String target = conversation.isToDeadAddress() ? "a dead address" : name(conversation.target());
         return "Message %d of conversation %d, from %s to %s, %s. %s"
-                .formatted(fate.number, conversation.number(), name(conversation.sender()), target, breach, fate.story());
+                .formatted(
+                        fate.number, conversation.number(), name(conversation.sender()), target, breach, fate.story());
     }
 
     private String name(int destination) {

@@ -40,6 +40,10 @@ public final class Fate {
         this.number = number;
     }
 
+    public int number() {
+        return number;
+    }
+
     public boolean isFirstContact() {
         return number == 0;
     }

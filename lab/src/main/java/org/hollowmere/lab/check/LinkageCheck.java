@@ -50,8 +50,9 @@ final class LinkageCheck {
         int guard = tunnel.hops()[0];
         int farEnd = tunnel.hops()[2];
         if (farEnd != HistoryWriter.NOBODY && farEnd != guard) return;
-        String story = "At %s, destination %d began to use tunnel %d, which is short or ends at its first hop, router %d."
-                .formatted(at(tunnel.inServiceAt()), owner, tunnel.number(), guard);
+        String story =
+                "At %s, destination %d began to use tunnel %d, which is short or ends at its first hop, router %d."
+                        .formatted(at(tunnel.inServiceAt()), owner, tunnel.number(), guard);
         findings.violate(Promise.LINKAGE, tunnel.inServiceAt(), story);
     }
 }

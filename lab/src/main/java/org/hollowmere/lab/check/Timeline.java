@@ -41,7 +41,7 @@ public final class Timeline {
     private final int[] upBySecond;
     private final long end;
 
-    /** @param end when the run stopped */
+    /** {@code end} is when the run stopped. */
     public Timeline(Events network, long end) {
         this.end = end;
         kills = network.of(Kind.KILLED);
@@ -53,7 +53,8 @@ public final class Timeline {
         Table destinations = network.of(Kind.DESTINATION);
         hosts = new int[destinations.size() == 0 ? 0 : destinations.who(destinations.size() - 1) + 1];
         int host = Kind.DESTINATION.column("router");
-        for (int row = 0; row < destinations.size(); row++) hosts[destinations.who(row)] = destinations.getInt(row, host);
+        for (int row = 0; row < destinations.size(); row++)
+            hosts[destinations.who(row)] = destinations.getInt(row, host);
 
         upBySecond = new int[(int) (end / 1000) + 1];
         Arrays.parallelSetAll(upBySecond, this::countUp);

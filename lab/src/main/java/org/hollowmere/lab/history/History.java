@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -48,7 +49,8 @@ public final class History {
         spools.parallelStream().forEach(spool -> distribute(spool, parts));
         List.copyOf(parts.keySet()).parallelStream().forEach(part -> {
             var events = new Events();
-            for (Varints rows : parts.remove(part)) Spool.decode(rows.view(), new long[16], events::add);
+            for (Varints rows : Objects.requireNonNull(parts.remove(part)))
+                Spool.decode(rows.view(), new long[16], events::add);
             events.sort();
             try {
                 JsonLines.write(events, directory.resolve(part.fileName()));

@@ -19,7 +19,7 @@ public final class HistoryWriter implements AutoCloseable {
 
     private final Spool spool;
 
-    /** @param out the run's output directory */
+    /** {@code out} is the run's output directory. */
     public HistoryWriter(Path out, String name) throws IOException {
         spool = new Spool(History.spoolDirectory(out), name);
     }
@@ -98,7 +98,7 @@ public final class HistoryWriter implements AutoCloseable {
         add(Kind.SCHEDULED, conversation, t, message, size);
     }
 
-    /** @param stream 0 for the conversation's first stream, 1 for the one after that failed, and so on */
+    /** {@code stream} is 0 for the conversation's first stream, 1 for the one after that failed, and so on */
     public void accepted(long t, int conversation, int message, int stream, long seq) {
         add(Kind.ACCEPTED, conversation, t, message, stream, seq);
     }

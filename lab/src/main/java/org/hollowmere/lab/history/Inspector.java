@@ -22,7 +22,7 @@ public final class Inspector {
     /** Sixteen bytes of each spelling, folded into one number. */
     private final LongIntHashMap destinations = new LongIntHashMap();
 
-    /** @param addresses by destination number */
+    /** The addresses are listed by destination number. */
     public Inspector(List<Address> addresses) {
         for (int destination = 0; destination < addresses.size(); destination++) {
             byte[] key = addresses.get(destination).reveal();

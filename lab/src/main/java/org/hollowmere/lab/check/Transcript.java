@@ -12,7 +12,7 @@ import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.history.Table;
 
 /** One conversation, put together from the events at both of its ends. */
-public record Conversation(int number, int sender, int target, List<Fate> messages) {
+public record Transcript(int number, int sender, int target, List<Fate> messages) {
     private static final int SENDER = Kind.CONVERSATION.column("sender");
     private static final int TARGET = Kind.CONVERSATION.column("target");
     private static final int MESSAGE = Kind.SCHEDULED.column("message");
@@ -26,11 +26,11 @@ public record Conversation(int number, int sender, int target, List<Fate> messag
     private static final int OUTCOME = Kind.FAILED.column("outcome");
     private static final int REASON = Kind.FAILED.column("reason");
 
-    public static void each(Events part, Consumer<Conversation> action) {
+    public static void each(Events part, Consumer<Transcript> action) {
         Table all = part.of(Kind.CONVERSATION);
         for (int row = 0; row < all.size(); row++) {
             var conversation =
-                    new Conversation(all.who(row), all.getInt(row, SENDER), all.getInt(row, TARGET), new ArrayList<>());
+                    new Transcript(all.who(row), all.getInt(row, SENDER), all.getInt(row, TARGET), new ArrayList<>());
             conversation.readRequests(part);
             conversation.readHandovers(part.of(Kind.HANDED));
             conversation.readOutcomes(part.of(Kind.DELIVERED), part.of(Kind.FAILED));

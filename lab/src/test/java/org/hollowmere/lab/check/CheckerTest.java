@@ -1,0 +1,191 @@
+package org.hollowmere.lab.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.core.stream.Outcome.NOT_DELIVERED;
+import static org.hollowmere.core.stream.Outcome.UNKNOWN;
+import static org.hollowmere.core.stream.Reason.NOT_READY;
+import static org.hollowmere.core.stream.Reason.TIMEOUT;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.hollowmere.lab.history.HandmadeRun;
+import org.hollowmere.lab.history.HistoryWriter;
+import org.hollowmere.lab.history.Kind;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each rule, on both sides of its line. */
+class CheckerTest {
+    private HandmadeRun run;
+    private HistoryWriter history;
+
+    @BeforeEach
+    void begin(@TempDir Path out) throws IOException {
+        run = new HandmadeRun(out);
+        history = run.history;
+    }
+
+    @Test
+    void acceptsEveryHonestEnding() throws IOException {
+        accept(0, 1);
+        history.handed(60_000, 0, 0, 0, 0, true);
+        history.delivered(60_000, 0, 0);
+        accept(1, 1);
+        history.handed(500, 1, 0, 0, 0, true);
+        history.failed(59_000, 1, 0, UNKNOWN, TIMEOUT);
+        accept(2, 2);
+        history.killed(59_000, 2);
+        accept(3, 3);
+        history.paused(10_000, 3, 100_000);
+        history.failed(100_500, 3, 0, NOT_DELIVERED, TIMEOUT);
+        schedule(4, 1);
+        history.rejected(60_000, 4, 0, NOT_READY);
+
+        JsonNode report = run.report();
+        assertThat(report.get("stories")).isEmpty();
+        assertThat(report.at("/checked/delivery").asInt()).isEqualTo(5);
+        assertThat(report.get("exit_code").asInt()).isZero();
+    }
+
+    @Test
+    void catchesFalseWordsToTheSender() throws IOException {
+        accept(0, 1);
+        history.delivered(900, 0, 0);
+        accept(1, 1);
+        history.handed(500, 1, 0, 0, 0, true);
+        history.failed(900, 1, 0, NOT_DELIVERED, TIMEOUT);
+        accept(2, 1);
+        accept(3, 1);
+        history.failed(60_001, 3, 0, UNKNOWN, TIMEOUT);
+        accept(4, 1);
+        history.failed(10, 4, 0, UNKNOWN, TIMEOUT);
+        history.failed(20, 4, 0, UNKNOWN, TIMEOUT);
+        schedule(5, 1);
+        history.rejected(0, 5, 0, NOT_READY);
+        history.handed(500, 5, 0, 0, 0, true);
+        schedule(6, 1);
+        accept(7, 1);
+        history.delivered(400, 7, 0);
+        history.handed(500, 7, 0, 0, 0, true);
+        accept(8, 3);
+        history.paused(10_000, 3, 40_000);
+        history.failed(61_000, 8, 0, UNKNOWN, TIMEOUT);
+
+        assertStories(
+                "delivery",
+                "got a receipt, but never arrived",
+                "said not to be delivered, but arrived",
+                "had no outcome",
+                "outcome only after 60 s",
+                "has 2 outcomes",
+                "rejected, but arrived",
+                "neither accepted nor rejected",
+                "receipt before it arrived",
+                "outcome only after 60 s");
+    }
+
+    @Test
+    void catchesWrongHandovers() throws IOException {
+        for (int conversation = 0; conversation < 5; conversation++) {
+            accept(conversation, 1);
+            history.failed(900, conversation, 0, UNKNOWN, TIMEOUT);
+        }
+        history.handed(500, 0, 0, 0, 0, true);
+        history.handed(600, 0, 0, 0, 0, true);
+        history.handed(500, 1, 0, 0, 0, false);
+        history.handed(60_001, 2, 0, 0, 0, true);
+        history.handed(500, 4, 0, 0, 0, true);
+        for (int conversation = 3; conversation < 5; conversation++) {
+            history.scheduled(0, conversation, 1, 100);
+            history.accepted(0, conversation, 1, 0, 1);
+            history.handed(600, conversation, 1, 1, conversation - 3, true);
+            history.delivered(950, conversation, 1);
+        }
+        history.garbled(5, 7);
+
+        assertStories(
+                "delivery",
+                "handed over 2 times",
+                "wrong bytes",
+                "after its 60 s were up",
+                "out of order",
+                "on a stream that had failed",
+                "bytes that nobody sent");
+    }
+
+    @Test
+    void catchesLinkage() throws IOException {
+        run.add(Kind.LEAKED, 4, 1, Kind.Place.DISK.ordinal(), 4);
+        run.add(Kind.LEAKED, 4, 2, Kind.Place.RECORDS.ordinal(), 5);
+        run.add(Kind.SHOWN_TO_HOP, 1, 3, 0, 2);
+        run.add(Kind.SHOWN_TO_HOP, 1, 4, 0, 0);
+        for (int tunnel = 0; tunnel < 2; tunnel++) {
+            run.add(Kind.BUILD_STARTED, 1, 5, tunnel, 0, 2, 3, 4 - 2 * tunnel);
+            run.add(Kind.BUILD_ENDED, 1, 6, tunnel, 0);
+            run.add(Kind.IN_SERVICE, 1, 6, tunnel);
+        }
+
+        assertStories("linkage", "held the key of destination 5", "to the first hop", "tunnel 1, which is short or");
+    }
+
+    @Test
+    void catchesStaleAndExpiredLeases() throws IOException {
+        history.published(10_000, 5, 2);
+        run.add(Kind.RESOLVED, 5, 40_499, 1, 500, 0, 1, 600_000);
+        run.add(Kind.RESOLVED, 5, 40_500, 2, 500, 0, 1, 600_000);
+        run.add(Kind.RESOLVED, 5, 59_999, 3, 0, 1, 2, 60_000);
+        run.add(Kind.RESOLVED, 5, 60_000, 4, 0, 1, 2, 60_000);
+
+        assertStories("freshness", "destination 2 was given version 1", "had expired at 60.000 s");
+    }
+
+    @Test
+    void catchesSlowRestartsOnlyWhileHalfTheNetworkIsUp() throws IOException {
+        for (int router = 0; router < 3; router++) restart(router, 10_000);
+        history.probed(55_000, 0);
+        history.probed(55_001, 1);
+        for (int router = 4; router < 10; router++) history.killed(100_000, router);
+        restart(3, 110_000);
+
+        assertStories("restart", "destination 1 only at 55.001 s", "never reached its destination 2");
+    }
+
+    @Test
+    void catchesSilentRelaysUnlessHostileOrFrozen() throws IOException {
+        history.betrayed(0, 1);
+        history.paused(2_000, 2, 50_000);
+        run.add(Kind.DROPPED_IN_RESERVATION, 1, 500);
+        run.add(Kind.DROPPED_IN_RESERVATION, 3, 500);
+        run.add(Kind.UNANSWERED, 2, 1_000);
+        run.add(Kind.UNANSWERED, 4, 1_000);
+
+        assertStories("admission", "router 3 discarded", "asked router 4");
+    }
+
+    private void restart(int router, long t) {
+        history.killed(t - 5_000, router);
+        history.started(t, router, true);
+    }
+
+    private void schedule(int conversation, int sender) {
+        history.conversation(0, conversation, sender, 9);
+        history.scheduled(0, conversation, 0, 100);
+    }
+
+    private void accept(int conversation, int sender) {
+        schedule(conversation, sender);
+        history.accepted(0, conversation, 0, 0, 0);
+    }
+
+    private void assertStories(String promise, String... phrases) throws IOException {
+        JsonNode report = run.report();
+        List<String> stories = report.get("stories").findValuesAsText("story");
+        assertThat(stories).hasSize(phrases.length);
+        for (int i = 0; i < phrases.length; i++) assertThat(stories.get(i)).contains(phrases[i]);
+        assertThat(report.at("/violations/" + promise).asInt()).isEqualTo(phrases.length);
+        assertThat(report.get("exit_code").asInt()).isOne();
+    }
+}
