@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * than handling a message. Other threads may call {@link #execute}, {@link #submit}, {@link #stop} and
  * {@link #stopped}; everything else is for this thread, or for the one that sets it up before {@link #start}.
  */
-public final class RouterLoop implements Executor {
+public final class RouterLoop implements Executor, Reactor {
     private static final Logger LOG = LoggerFactory.getLogger("router");
     /** Enough to share packets between cells, and few enough that timers and applications are not starved. */
     private static final int PACKETS_PER_TURN = 128;
@@ -103,6 +103,7 @@ public final class RouterLoop implements Executor {
     }
 
     /** This turn's monotonic milliseconds: the clock that the router's deadlines are on. */
+    @Override
     public long now() {
         return timers.now();
     }
@@ -113,10 +114,12 @@ public final class RouterLoop implements Executor {
     }
 
     /** A reusable alarm, not yet set. */
+    @Override
     public Timer timer(Runnable action) {
         return timers.timer(() -> work(action));
     }
 
+    @Override
     public Timer after(long delayMillis, Runnable action) {
         Timer timer = timer(action);
         timer.after(delayMillis);
@@ -129,6 +132,7 @@ public final class RouterLoop implements Executor {
     }
 
     /** Makes the channel non-blocking, and serves it on this thread until it is closed. */
+    @Override
     public SelectionKey register(SelectableChannel channel, int interest, Handler handler) throws IOException {
         return channel.configureBlocking(false).register(selector, interest, handler);
     }

@@ -1,0 +1,265 @@
+package org.hollowmere.daemon.bytes;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.node.Reactor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something like a TCP connection, on top of a stream of messages. A message is acknowledged as soon as it is in the
+ * receive window, and credit holds the sender back, so a reader may stall for as long as it likes.
+ */
+public final class ByteStream {
+    /** How long a receipt waits for an answer to share its cell with. */
+    static final long ACK_DELAY_MILLIS = 10;
+
+    /** After this much silence an empty message asks whether the peer is still there. The caller asks first. */
+    static final long CALLER_PROBE_MILLIS = 45_000;
+
+    private static final long CALLED_PROBE_MILLIS = 60_000;
+    private static final byte[] NOTHING = {};
+
+    public interface Observer {
+        /** The peer accepted, or there may be more to read or more room to write. */
+        void onProgress();
+
+        /** Bytes were lost, or may have been. Nothing follows. */
+        void onBroken(Reason reason);
+    }
+
+    public interface Sink {
+        /** Takes what it can without waiting, and says how much that was. */
+        int write(ByteBuffer bytes) throws IOException;
+    }
+
+    private final Stream stream;
+    private final Ports ports;
+    private final boolean caller;
+    private final Allowance allowance;
+    private final ReceiveWindow window;
+    private final Timer ackTimer;
+    private final Timer probeTimer;
+    private @Nullable Observer observer;
+
+    private long credit = ReceiveWindow.FIRST;
+    private long lastSent = -1;
+    private long lastSentWithData = -1;
+    private long lastDelivered = -1;
+    private long lastReceived = -1;
+    private boolean accepted;
+    private boolean finished;
+    private boolean peerFinished;
+    private boolean closing;
+    private boolean released;
+
+    /** The allowance must have admitted it. */
+    ByteStream(Stream stream, Ports ports, boolean caller, Allowance allowance, Reactor reactor) {
+        this.stream = stream;
+        this.ports = ports;
+        this.caller = caller;
+        this.allowance = allowance;
+        window = new ReceiveWindow(allowance, reactor);
+        ackTimer = reactor.timer(this::acknowledge);
+        probeTimer = reactor.timer(this::probe);
+    }
+
+    public Address peer() {
+        return stream.peer();
+    }
+
+    /** As the caller named them. */
+    public Ports ports() {
+        return ports;
+    }
+
+    public void observe(Observer newObserver) {
+        observer = newObserver;
+    }
+
+    /** Makes the call, unless bytes that were written have made it already. */
+    void call() {
+        if (lastSent < 0 && !closing) send(NOTHING, false);
+    }
+
+    /** The receipt for the first message is what tells the caller. */
+    void accept() {
+        accepted = true;
+        if (closing) return;
+        restartProbe();
+        if (window.isEmpty()) acknowledge();
+        else ackTimer.after(ACK_DELAY_MILLIS);
+    }
+
+    boolean isAccepted() {
+        return accepted;
+    }
+
+    /** How many bytes {@link #write} would take now. */
+    int room() {
+        return finished || closing || !stream.hasRoom() ? 0 : (int) Math.min(credit, Frame.MAX_DATA);
+    }
+
+    void write(byte[] data) {
+        credit -= data.length;
+        lastSentWithData = lastSent + 1;
+        send(data, false);
+    }
+
+    /** Closes this direction only. Like {@link #write}, it needs room. */
+    void finish() {
+        finished = true;
+        send(NOTHING, true);
+        closeIfBothFinished();
+    }
+
+    void drainTo(Sink sink) throws IOException {
+        window.drainTo(sink);
+        grantIfDue();
+    }
+
+    boolean hasUnread() {
+        return !window.isEmpty();
+    }
+
+    /** Whether the peer has finished, and all of its bytes have been read. */
+    boolean isAtEnd() {
+        return peerFinished && window.isEmpty();
+    }
+
+    /** Whether nothing more can be written, whatever the peer does. */
+    boolean isOverForWriting() {
+        return finished || closing;
+    }
+
+    /** Whether everything that was written is with the peer, and the writer is not being held back. */
+    boolean isFlushed() {
+        return lastDelivered == lastSent && (isOverForWriting() || room() > 0);
+    }
+
+    /** Lets go. What was written still arrives; if either direction is unfinished, the peer then sees a reset. */
+    void close() {
+        if (!accepted) {
+            refuse(Reason.STREAM_CLOSED);
+            return;
+        }
+        closeStream();
+        release();
+    }
+
+    /** Ends it at once, and tells the peer why. */
+    public void refuse(Reason reason) {
+        stream.abort(reason);
+        closing = true;
+        release();
+    }
+
+    void onMessage(long seq, WireReader in) throws Malformed {
+        if (released) return;
+        Frame frame = Frame.read(in);
+        if (peerFinished && frame.data().length > 0) throw new Malformed("bytes after the end");
+        window.add(frame.data());
+        credit += frame.credit();
+        peerFinished |= frame.last();
+        lastReceived = seq;
+        accepted |= caller;
+        if (accepted && !closing) {
+            if (!ackTimer.isSet()) ackTimer.after(ACK_DELAY_MILLIS);
+            restartProbe();
+        }
+        closeIfBothFinished();
+        onRoom();
+        if (hasUnread() && allowance.isOverbooked()) breakOff(Reason.PEER_FULL);
+    }
+
+    void onDelivered(long seq) {
+        lastDelivered = seq;
+        if (accepted) return;
+        accepted = true;
+        onRoom();
+    }
+
+    void onRoom() {
+        grantIfDue();
+        if (observer != null) observer.onProgress();
+    }
+
+    /** If the peer had finished and none of our bytes are in doubt, nothing was lost, however the stream ended. */
+    void onClosed(Reason reason) {
+        stopSending();
+        if (peerFinished && lastDelivered >= lastSentWithData && accepted) onRoom();
+        else breakOff(reason);
+    }
+
+    void breakOff(Reason reason) {
+        Observer told = observer;
+        refuse(reason);
+        if (told != null) told.onBroken(reason);
+    }
+
+    private void send(byte[] data, boolean last) {
+        var out = new WireWriter(data.length + 16);
+        if (caller && lastSent < 0) new Heading(Heading.STREAM, ports).write(out);
+        new Frame(last, peerFinished ? 0 : window.grant(), data).write(out);
+        if (ackTimer.isSet()) acknowledge();
+        try {
+            lastSent = stream.send(new Message(out.toBytes()));
+            restartProbe();
+        } catch (Refused refused) {
+            stream.abort(refused.reason()); // The news comes back through onClosed, outside this call.
+            stopSending();
+        }
+    }
+
+    private void grantIfDue() {
+        if (window.isGrantDue() && !peerFinished && !closing && stream.hasRoom()) send(NOTHING, false);
+    }
+
+    private void acknowledge() {
+        ackTimer.cancel();
+        stream.ack(lastReceived);
+    }
+
+    private void probe() {
+        if (lastDelivered == lastSent && stream.hasRoom()) send(NOTHING, false);
+        else restartProbe();
+    }
+
+    private void restartProbe() {
+        probeTimer.after(caller ? CALLER_PROBE_MILLIS : CALLED_PROBE_MILLIS);
+    }
+
+    private void closeIfBothFinished() {
+        if (finished && peerFinished) closeStream();
+    }
+
+    private void closeStream() {
+        if (closing) return;
+        if (ackTimer.isSet()) acknowledge();
+        stream.close();
+        stopSending();
+    }
+
+    private void stopSending() {
+        closing = true;
+        ackTimer.cancel();
+        probeTimer.cancel();
+    }
+
+    private void release() {
+        if (released) return;
+        released = true;
+        observer = null;
+        stopSending();
+        window.discard();
+        allowance.releaseStream();
+    }
+}

@@ -1,0 +1,36 @@
+package org.hollowmere.daemon.bytes;
+
+import java.net.InetSocketAddress;
+import org.hollowmere.core.stream.Reason;
+
+/** Answers a call by dialling a TCP service. The caller is accepted only once that has worked. */
+public final class Forwarder implements ByteStream.Observer {
+    private boolean callerGone;
+
+    private Forwarder() {}
+
+    /** The service reads {@code greeting} before the caller's bytes. */
+    public static void forward(ByteStream call, InetSocketAddress service, byte[] greeting, LocalPorts ports) {
+        var waiting = new Forwarder();
+        call.observe(waiting);
+        ports.dial(
+                service,
+                socket -> {
+                    if (waiting.callerGone) {
+                        socket.reset();
+                        return;
+                    }
+                    if (greeting.length > 0) socket.send(greeting);
+                    Splice.answer(socket, call, ports.reactor());
+                },
+                () -> call.refuse(Reason.STREAM_CLOSED));
+    }
+
+    @Override
+    public void onProgress() {}
+
+    @Override
+    public void onBroken(Reason reason) {
+        callerGone = true;
+    }
+}

@@ -1,0 +1,39 @@
+package org.hollowmere.daemon.bytes;
+
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.node.Reactor;
+
+/** Opens the destinations that speak in byte streams and datagrams, and bounds what they use together. */
+public final class Hosts {
+    public interface Opener {
+        Destination open(Seed keys, boolean publish, Destination.Listener listener) throws Refused;
+    }
+
+    private final Opener router;
+    private final Reactor reactor;
+    private final RandomGenerator random;
+    private final Allowance allowance = new Allowance();
+
+    public Hosts(Opener router, Reactor reactor, RandomGenerator random) {
+        this.router = router;
+        this.reactor = reactor;
+        this.random = random;
+    }
+
+    /** One that others can find. */
+    public Host publish(Seed keys, Host.Listener listener) throws Refused {
+        return new Host(router, keys, true, listener, allowance, reactor);
+    }
+
+    /** One that has never been used, that nobody can find, and that takes no calls. */
+    public Host throwaway() throws Refused {
+        return new Host(router, newKeys(), false, new Host.Listener() {}, allowance, reactor);
+    }
+
+    public Seed newKeys() {
+        return Seed.generate(random);
+    }
+}

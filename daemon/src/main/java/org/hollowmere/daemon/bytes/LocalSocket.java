@@ -1,0 +1,196 @@
+package org.hollowmere.daemon.bytes;
+
+import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+
+/** A TCP connection with an application on this machine. Nothing here waits. */
+public final class LocalSocket {
+    private static final long FAREWELL_MILLIS = 5_000;
+    private static final byte[] NOTHING = {};
+
+    public interface Handler {
+        /** There may be input, or room for output. An exception resets the socket. */
+        void onReady() throws IOException;
+
+        default void onClosed() {}
+    }
+
+    private final LocalPorts ports;
+    private final SocketChannel channel;
+    private final SelectionKey key;
+    private final ArrayDeque<ByteBuffer> queued = new ArrayDeque<>();
+    private Handler handler = () -> {};
+    private byte[] peeked = NOTHING;
+    private int queuedBytes;
+    private boolean inputEnded;
+    private boolean watchingInput = true;
+    private boolean watchingOutput;
+    private boolean shuttingOutput;
+    private boolean outputShut;
+
+    LocalSocket(LocalPorts ports, SocketChannel channel) throws IOException {
+        this.ports = ports;
+        this.channel = channel;
+        channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+        key = ports.register(channel, this::wake);
+    }
+
+    public void handOver(Handler next) {
+        handler = next;
+    }
+
+    /** The input that has come and not been taken; more is read until it is {@code max} bytes long. */
+    public byte[] peek(int max) throws IOException {
+        while (peeked.length < max && !inputEnded) {
+            ByteBuffer scratch = ports.scratch(max - peeked.length);
+            int count = channel.read(scratch);
+            if (count <= 0) {
+                inputEnded = count < 0;
+                break;
+            }
+            peeked = Arrays.copyOf(peeked, peeked.length + count);
+            scratch.get(0, peeked, peeked.length - count, count);
+            if (scratch.hasRemaining()) break;
+        }
+        return peeked;
+    }
+
+    public void skip(int count) {
+        peeked = count == peeked.length ? NOTHING : Arrays.copyOfRange(peeked, count, peeked.length);
+    }
+
+    byte[] take(int max) throws IOException {
+        byte[] all = peek(max);
+        byte[] taken = all.length <= max ? all : Arrays.copyOf(all, max);
+        skip(taken.length);
+        return taken;
+    }
+
+    /** Whether no more will come. Some of what did come may not have been taken yet. */
+    public boolean hasInputEnded() {
+        return inputEnded;
+    }
+
+    public void watchInput(boolean watch) {
+        watchingInput = watch;
+        updateInterest();
+    }
+
+    /** Sends all of it, sooner or later. Callers keep {@link #backlog} bounded. */
+    public void send(byte[] bytes) {
+        queued.add(ByteBuffer.wrap(bytes));
+        queuedBytes += bytes.length;
+        try {
+            flush();
+        } catch (IOException _) {
+            // The selector reports it again, at a moment when the handler can be told.
+        }
+        updateInterest();
+    }
+
+    public int backlog() {
+        return queuedBytes;
+    }
+
+    /** Sends what fits just now. */
+    int write(ByteBuffer bytes) throws IOException {
+        return queued.isEmpty() ? channel.write(bytes) : 0;
+    }
+
+    void watchOutput(boolean watch) {
+        watchingOutput = watch;
+        updateInterest();
+    }
+
+    void shutOutputOnceSent() throws IOException {
+        shuttingOutput = true;
+        flush();
+    }
+
+    boolean isOutputShut() {
+        return outputShut;
+    }
+
+    /** From now on even the death of this process looks like a reset, and not like the end of the data. */
+    void resetUnlessClosedInOrder() {
+        linger(0);
+    }
+
+    /** Says a last word. The socket stays open for a moment, since closing it on unread input would be a reset. */
+    public void closeWith(byte[] lastWord) {
+        if (!channel.isOpen()) return;
+        Handler previous = handler;
+        var deadline = ports.reactor().after(FAREWELL_MILLIS, this::close);
+        handler = () -> {
+            shutOutputOnceSent();
+            take(Frame.MAX_DATA);
+            if (!inputEnded || !outputShut) return;
+            deadline.cancel();
+            close();
+        };
+        watchingInput = true;
+        watchingOutput = false;
+        send(lastWord);
+        previous.onClosed();
+        wake();
+    }
+
+    public void close() {
+        linger(-1);
+        end();
+    }
+
+    public void reset() {
+        linger(0);
+        end();
+    }
+
+    /** Lets the handler look again, as if the socket had become ready. */
+    public void wake() {
+        if (!channel.isOpen()) return;
+        try {
+            flush();
+            handler.onReady();
+            updateInterest();
+        } catch (IOException _) {
+            reset();
+        }
+    }
+
+    private void flush() throws IOException {
+        for (ByteBuffer next = queued.peek(); next != null; next = queued.peek()) {
+            queuedBytes -= channel.write(next);
+            if (next.hasRemaining()) return;
+            queued.remove();
+        }
+        if (shuttingOutput && !outputShut) {
+            channel.shutdownOutput();
+            outputShut = true;
+        }
+    }
+
+    private void updateInterest() {
+        if (!key.isValid()) return;
+        key.interestOps((watchingInput && !inputEnded ? SelectionKey.OP_READ : 0)
+                | (watchingOutput || !queued.isEmpty() ? SelectionKey.OP_WRITE : 0));
+    }
+
+    private void linger(int seconds) {
+        try {
+            channel.setOption(StandardSocketOptions.SO_LINGER, seconds);
+        } catch (IOException _) {
+            // It is closed or broken already.
+        }
+    }
+
+    private void end() {
+        if (!channel.isOpen()) return;
+        ports.unregister(channel);
+        handler.onClosed();
+    }
+}

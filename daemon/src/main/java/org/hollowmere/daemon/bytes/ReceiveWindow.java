@@ -1,0 +1,102 @@
+package org.hollowmere.daemon.bytes;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.node.Reactor;
+
+/** The bytes that have come and not been read, and the credit that keeps them bounded. */
+final class ReceiveWindow {
+    /** Both ends start with this much credit, so a small exchange needs no word about it. */
+    static final int FIRST = 64 << 10;
+
+    static final int WIDEST = 2 << 20;
+
+    /** The window gains this many bytes for each one read lately: it must outgrow the congestion window below it. */
+    private static final int GROWTH = 3;
+
+    private static final long LATELY_HALVES_MILLIS = 4_000;
+
+    private static final int SMALL_PIECE = 512;
+
+    private final Allowance allowance;
+    private final Reactor reactor;
+    private final ArrayDeque<ByteBuffer> pieces = new ArrayDeque<>();
+    private int unread;
+    private int peerCredit = FIRST;
+    private int widening;
+    private int readSinceGrant;
+    private long readLately;
+    private long halvedAt;
+
+    ReceiveWindow(Allowance allowance, Reactor reactor) {
+        this.allowance = allowance;
+        this.reactor = reactor;
+        halvedAt = reactor.now();
+    }
+
+    boolean isEmpty() {
+        return unread == 0;
+    }
+
+    void add(byte[] data) throws Malformed {
+        if (data.length > peerCredit) throw new Malformed("more bytes than credit");
+        if (data.length == 0) return;
+        peerCredit -= data.length;
+        setUnread(unread + data.length);
+        ByteBuffer last = pieces.peekLast();
+        if (last != null && last.remaining() < SMALL_PIECE) {
+            // Otherwise a peer that sends single bytes would cost a buffer's overhead for each.
+            pieces.add(ByteBuffer.allocate(last.remaining() + data.length)
+                    .put(pieces.removeLast())
+                    .put(data)
+                    .flip());
+        } else {
+            pieces.add(ByteBuffer.wrap(data));
+        }
+    }
+
+    void drainTo(ByteStream.Sink sink) throws IOException {
+        for (ByteBuffer piece = pieces.peek(); piece != null; piece = pieces.peek()) {
+            int taken = sink.write(piece);
+            setUnread(unread - taken);
+            countRead(taken);
+            if (piece.hasRemaining()) return;
+            pieces.remove();
+        }
+    }
+
+    /** Whether there is enough new credit to be worth a message of its own. */
+    boolean isGrantDue() {
+        return readSinceGrant >= Math.max(FIRST / 2, (FIRST + widening) / 8);
+    }
+
+    /** The credit to put in a message that is being sent. */
+    int grant() {
+        int wanted = readLately < FIRST / 2 ? 0 : (int) Math.min(WIDEST - FIRST, GROWTH * readLately);
+        widening = allowance.widen(widening, Math.max(wanted, unread + peerCredit - FIRST));
+        int credit = (FIRST + widening - unread - peerCredit) / Frame.CREDIT_UNIT * Frame.CREDIT_UNIT;
+        peerCredit += credit;
+        readSinceGrant = 0;
+        return credit;
+    }
+
+    void discard() {
+        pieces.clear();
+        setUnread(0);
+        widening = allowance.widen(widening, 0);
+    }
+
+    private void countRead(int bytes) {
+        long halvings = (reactor.now() - halvedAt) / LATELY_HALVES_MILLIS;
+        halvedAt += halvings * LATELY_HALVES_MILLIS;
+        readLately = (readLately >> Math.min(halvings, Long.SIZE - 1)) + bytes;
+        readSinceGrant += bytes;
+    }
+
+    private void setUnread(int bytes) {
+        allowance.hold(Math.min(bytes, FIRST) - Math.min(unread, FIRST));
+        unread = bytes;
+    }
+}

@@ -1,0 +1,119 @@
+package org.hollowmere.daemon.bytes;
+
+import java.io.IOException;
+import java.util.function.Function;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.daemon.node.Reactor;
+import org.jspecify.annotations.Nullable;
+
+/** Joins a local TCP connection to a byte stream: bytes, half-closes and resets cross in both directions. */
+public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
+    /**
+     * Some SAM clients lose whatever shares a read with the bridge's reply. So unless a client has spoken, which shows
+     * that it is past the reply or does not mind, the peer's first bytes keep this far behind it.
+     */
+    public static final long PAUSE_AFTER_REPLY_MILLIS = 50;
+
+    /** What a proxy tells its client about a call: one of the two, once. */
+    public record Replies(byte[] connected, Function<Reason, byte[]> failed) {}
+
+    private final LocalSocket socket;
+    private final ByteStream stream;
+    private final Timer pause;
+    private @Nullable Replies owed;
+    private boolean clientSpoke;
+    private boolean done;
+
+    private Splice(LocalSocket socket, ByteStream stream, @Nullable Replies owed, Reactor reactor) {
+        this.socket = socket;
+        this.stream = stream;
+        this.owed = owed;
+        pause = reactor.timer(this::onProgress);
+        socket.handOver(this);
+        socket.resetUnlessClosedInOrder();
+        stream.observe(this);
+    }
+
+    /** Makes a call, with whatever the client has already written in its first message. */
+    public static void call(LocalSocket socket, ByteStream stream, @Nullable Replies replies, Reactor reactor) {
+        new Splice(socket, stream, replies, reactor).onProgress();
+        stream.call();
+    }
+
+    /** Accepts a call. */
+    public static void answer(LocalSocket socket, ByteStream call, Reactor reactor) {
+        var splice = new Splice(socket, call, null, reactor);
+        call.accept();
+        splice.onProgress();
+    }
+
+    @Override
+    public void onReady() throws IOException {
+        if (done) return;
+        pumpToPeer();
+        pumpToSocket();
+        if (stream.isAtEnd() && stream.isOverForWriting() && socket.isOutputShut()) {
+            end();
+            socket.close();
+        }
+    }
+
+    @Override
+    public void onProgress() {
+        try {
+            onReady();
+        } catch (IOException _) {
+            end();
+            socket.reset();
+        }
+    }
+
+    @Override
+    public void onBroken(Reason reason) {
+        end();
+        if (owed != null) socket.closeWith(owed.failed().apply(reason));
+        else socket.reset();
+    }
+
+    @Override
+    public void onClosed() {
+        end();
+    }
+
+    private void pumpToPeer() throws IOException {
+        for (int room = stream.room(); room > 0; room = stream.room()) {
+            byte[] data = socket.take(room);
+            if (data.length > 0) {
+                clientSpoke = true;
+                pause.cancel();
+                stream.write(data);
+            } else if (socket.hasInputEnded()) {
+                stream.finish();
+            } else {
+                break;
+            }
+        }
+        socket.watchInput(stream.room() > 0);
+    }
+
+    private void pumpToSocket() throws IOException {
+        if (!stream.isAccepted()) return;
+        if (owed != null) {
+            socket.send(owed.connected());
+            owed = null;
+            if (!clientSpoke) pause.after(PAUSE_AFTER_REPLY_MILLIS);
+        }
+        if (pause.isSet()) return;
+        stream.drainTo(socket::write);
+        socket.watchOutput(stream.hasUnread());
+        if (stream.isAtEnd()) socket.shutOutputOnceSent();
+    }
+
+    private void end() {
+        if (done) return;
+        done = true;
+        pause.cancel();
+        stream.close();
+    }
+}

@@ -1,0 +1,111 @@
+package org.hollowmere.daemon.sam;
+
+import java.net.InetSocketAddress;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.bytes.Heading;
+import org.hollowmere.daemon.bytes.I2pKeys;
+import org.hollowmere.daemon.bytes.LocalSocket;
+import org.hollowmere.daemon.bytes.Ports;
+import org.jspecify.annotations.Nullable;
+
+/** Repliable or raw datagrams. They reach the client over UDP if it named a PORT, or else on its session's socket. */
+final class DatagramSubsession implements Subsession {
+    static final int MAX_PAYLOAD = 32 << 10;
+
+    /** A client that is this far behind in reading loses datagrams. */
+    private static final int MAX_BACKLOG = 128 << 10;
+
+    private static final int MAX_PROTOCOL = 255;
+
+    private final Session session;
+    private final boolean raw;
+    private final Heading defaults;
+    private final Listening listening;
+    private final boolean rawHeader;
+    private final @Nullable InetSocketAddress target;
+    private final LocalSocket control;
+    private final Version version;
+    private final DatagramPort udp;
+
+    DatagramSubsession(
+            Session session, boolean raw, Command command, LocalSocket control, Version version, DatagramPort udp)
+            throws SamError {
+        this.session = session;
+        this.raw = raw;
+        this.control = control;
+        this.version = version;
+        this.udp = udp;
+        defaults =
+                heading(command, raw, new Heading(raw ? Heading.RAW_DATAGRAM : Heading.REPLIABLE_DATAGRAM, Ports.NONE));
+        listening = session.isPrimary()
+                ? new Listening(
+                        raw ? rawProtocol(command, "LISTEN_PROTOCOL", defaults.protocol()) : defaults.protocol(),
+                        command.number("LISTEN_PORT", defaults.ports().from(), Command.MAX_PORT))
+                : new Listening(defaults.protocol(), Listening.ANY);
+        rawHeader = command.flag("HEADER");
+        target = command.number("PORT", 0, Command.MAX_PORT) == 0 ? null : command.localTarget();
+        udp.open();
+    }
+
+    @Override
+    public Session session() {
+        return session;
+    }
+
+    @Override
+    public Listening listening() {
+        return listening;
+    }
+
+    @Override
+    public void close() {}
+
+    /** One for a name that cannot be found, or that is too large, is dropped. */
+    void send(String to, Command options, byte[] payload) throws SamError {
+        if (payload.length > MAX_PAYLOAD) return;
+        Heading heading = heading(options, raw, defaults);
+        Names.find(to, session.host(), peer -> session.host().sendDatagram(peer, heading, payload), _ -> {});
+    }
+
+    void onDatagram(Address from, Heading heading, byte[] payload) {
+        if (payload.length > MAX_PAYLOAD) return;
+        if (target != null) {
+            udp.send(join(forwardedLine(from, heading), payload), target);
+        } else if (control.backlog() < MAX_BACKLOG) {
+            control.send(join(receivedLine(from, heading, payload.length), payload));
+        }
+    }
+
+    /** Ports that nobody set are left out, since some clients agree to 3.3 and take this line for the destination. */
+    private String forwardedLine(Address from, Heading heading) {
+        Ports ports = heading.ports();
+        if (!raw) {
+            return I2pKeys.revealDestination(from) + (ports.equals(Ports.NONE) ? "" : version.portFields(ports)) + "\n";
+        }
+        if (!rawHeader) return "";
+        return "FROM_PORT=" + ports.from() + " TO_PORT=" + ports.to() + " PROTOCOL=" + heading.protocol() + "\n";
+    }
+
+    private String receivedLine(Address from, Heading heading, int size) {
+        String fields = "SIZE=" + size + version.portFields(heading.ports());
+        if (!raw) return "DATAGRAM RECEIVED DESTINATION=" + I2pKeys.revealDestination(from) + " " + fields + "\n";
+        return "RAW RECEIVED " + fields + (version.knowsPorts() ? " PROTOCOL=" + heading.protocol() : "") + "\n";
+    }
+
+    private static Heading heading(Command command, boolean raw, Heading fallback) throws SamError {
+        int protocol = raw ? rawProtocol(command, "PROTOCOL", fallback.protocol()) : fallback.protocol();
+        return new Heading(protocol, command.ports(fallback.ports()));
+    }
+
+    private static int rawProtocol(Command command, String key, int fallback) throws SamError {
+        int protocol = command.number(key, fallback, MAX_PROTOCOL);
+        if (!Listening.isRaw(protocol)) throw new SamError(key + " may not be that of streams or repliable datagrams");
+        return protocol;
+    }
+
+    private static byte[] join(String line, byte[] payload) {
+        return new WireWriter().bytes(Bytes.ascii(line)).bytes(payload).toBytes();
+    }
+}

@@ -1,0 +1,69 @@
+package org.hollowmere.daemon.sam;
+
+import java.util.function.Consumer;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.bytes.Host;
+import org.hollowmere.daemon.bytes.Hosts;
+import org.hollowmere.daemon.bytes.I2pKeys;
+import org.hollowmere.daemon.bytes.Name;
+import org.hollowmere.daemon.node.Reactor;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what clients call a destination into an address. There is no address book. */
+final class Names {
+    private static final long IDLE_MILLIS = 300_000;
+
+    private final Hosts hosts;
+    private final Timer idle;
+    private @Nullable Host asker;
+
+    Names(Hosts hosts, Reactor reactor) {
+        this.hosts = hosts;
+        idle = reactor.timer(this::closeAsker);
+    }
+
+    /** Answers once, perhaps from inside this call. */
+    static void find(String text, Host through, Consumer<Address> found, Consumer<Reason> failed) {
+        try {
+            parse(text).find(through, found, failed);
+        } catch (Malformed _) {
+            failed.accept(reasonForUnreadable(text));
+        }
+    }
+
+    /** For a connection with no session. Even that lookup goes through tunnels: those of a throwaway destination. */
+    void find(String text, Consumer<Address> found, Consumer<Reason> failed) {
+        try {
+            Name name = parse(text);
+            if (name.id() instanceof Address address) {
+                found.accept(address);
+                return;
+            }
+            if (asker == null) asker = hosts.throwaway();
+            idle.after(IDLE_MILLIS);
+            name.find(asker, found, failed);
+        } catch (Malformed _) {
+            failed.accept(reasonForUnreadable(text));
+        } catch (Refused refused) {
+            failed.accept(refused.reason());
+        }
+    }
+
+    private static Name parse(String text) throws Malformed {
+        return Name.isInside(text) ? Name.parse(text) : new Name(I2pKeys.parseDestination(text));
+    }
+
+    /** A host name from I2P's address books is well formed, but unknown here. */
+    private static Reason reasonForUnreadable(String text) {
+        return text.contains(".") && !Name.isInside(text) ? Reason.NOT_FOUND : Reason.BAD_ADDRESS;
+    }
+
+    private void closeAsker() {
+        if (asker != null) asker.close();
+        asker = null;
+    }
+}

@@ -1,0 +1,104 @@
+package org.hollowmere.daemon.sam;
+
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.bytes.I2pKeys;
+import org.hollowmere.daemon.bytes.LocalSocket;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * SESSION CREATE, ADD and REMOVE on one connection. Options for I2P's routers, such as {@code inbound.length}, are
+ * never read, so none can shorten a tunnel.
+ */
+final class SessionCommands {
+    private final LocalSocket socket;
+    private final SamBridge bridge;
+    private final Consumer<String> answerLate;
+    private @Nullable Session session;
+    private String id = "";
+
+    SessionCommands(LocalSocket socket, SamBridge bridge, Consumer<String> answerLate) {
+        this.socket = socket;
+        this.bridge = bridge;
+        this.answerLate = answerLate;
+    }
+
+    @Nullable
+    Session current() {
+        return session;
+    }
+
+    /** True if the answer is still to come. */
+    boolean obey(Command command, Version version) throws SamError {
+        String named = command.required("ID");
+        switch (command.verb()) {
+            case "SESSION CREATE" -> {
+                create(named, command, version);
+                return true;
+            }
+            case "SESSION ADD" -> bridge.sessions.add(named, subsession(primary(), command, version));
+            case "SESSION REMOVE" -> bridge.sessions.remove(named, primary());
+            default -> throw new SamError("unknown command");
+        }
+        socket.send(Connection.line("SESSION STATUS RESULT=OK ID=" + named));
+        return false;
+    }
+
+    /** The session that a datagram handed in on this connection is sent from. */
+    DatagramSubsession datagrams(Command send) throws SamError {
+        String named = send.option("ID");
+        if (bridge.sessions.find(named == null ? id : named) instanceof DatagramSubsession found) return found;
+        throw new SamError(SamError.Result.INVALID_ID, "there is no such datagram session");
+    }
+
+    void close() {
+        if (session != null) bridge.sessions.close(session);
+        session = null;
+    }
+
+    private void create(String named, Command command, Version version) throws SamError {
+        if (session != null) throw new SamError("this connection has a session already");
+        String given = command.required("DESTINATION");
+        String key =
+                given.equals("TRANSIENT") ? I2pKeys.revealPrivateKey(bridge.hosts.newKeys(), bridge.crypto) : given;
+        boolean primary = style(command).equals("PRIMARY") || style(command).equals("MASTER");
+        Session created = bridge.sessions.open(
+                named, parse(key), primary, () -> answerLate.accept("SESSION STATUS RESULT=OK DESTINATION=" + key));
+        try {
+            if (!primary) bridge.sessions.add(named, subsession(created, command, version));
+        } catch (SamError error) {
+            bridge.sessions.close(created);
+            throw error;
+        }
+        session = created;
+        id = named;
+    }
+
+    private Subsession subsession(Session of, Command command, Version version) throws SamError {
+        return switch (style(command)) {
+            case "STREAM" -> new StreamSubsession(of, command, bridge.ports);
+            case "DATAGRAM" -> new DatagramSubsession(of, false, command, socket, version, bridge.udp);
+            case "RAW" -> new DatagramSubsession(of, true, command, socket, version, bridge.udp);
+            default -> throw new SamError("STYLE must be STREAM, DATAGRAM, RAW or, for a new session, PRIMARY");
+        };
+    }
+
+    private Session primary() throws SamError {
+        if (session == null || !session.isPrimary()) throw new SamError("this connection has no primary session");
+        return session;
+    }
+
+    private Seed parse(String privateKey) throws SamError {
+        try {
+            return I2pKeys.parsePrivateKey(privateKey, bridge.crypto);
+        } catch (Malformed _) {
+            throw new SamError(SamError.Result.INVALID_KEY, "not a key from this kind of bridge; use DEST GENERATE");
+        }
+    }
+
+    private static String style(Command command) throws SamError {
+        return command.required("STYLE").toUpperCase(Locale.ROOT);
+    }
+}

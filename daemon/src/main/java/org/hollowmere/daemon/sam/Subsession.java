@@ -1,0 +1,22 @@
+package org.hollowmere.daemon.sam;
+
+import org.hollowmere.daemon.bytes.Heading;
+
+/** What an ID names: one kind of traffic on a session's destination. Only a primary session has several. */
+sealed interface Subsession permits StreamSubsession, DatagramSubsession {
+    Session session();
+
+    /** The protocol and port that it receives on; 0 in either stands for any. */
+    Listening listening();
+
+    void close();
+
+    record Listening(int protocol, int port) {
+        /** Any protocol, that is, of a raw datagram. */
+        static final int ANY = 0;
+
+        static boolean isRaw(int protocol) {
+            return protocol != Heading.STREAM && protocol != Heading.REPLIABLE_DATAGRAM;
+        }
+    }
+}

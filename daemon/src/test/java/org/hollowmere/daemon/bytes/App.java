@@ -1,0 +1,106 @@
+package org.hollowmere.daemon.bytes;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** An application's end of a TCP connection. While it waits, it turns the reactor. */
+public final class App implements AutoCloseable {
+    public enum Ending {
+        CLOSED,
+        RESET
+    }
+
+    private final TestReactor reactor;
+    private final SocketChannel channel;
+    private final ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
+    private final ByteArrayOutputStream received = new ByteArrayOutputStream();
+    private @Nullable Ending ending;
+
+    App(TestReactor reactor, SocketChannel channel) throws IOException {
+        this.reactor = reactor;
+        this.channel = channel;
+        channel.configureBlocking(false);
+        channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    }
+
+    public App write(String text) {
+        return write(text.getBytes(ISO_8859_1));
+    }
+
+    public App write(byte[] bytes) {
+        ByteBuffer rest = ByteBuffer.wrap(bytes);
+        reactor.runUntil(() -> offer(rest));
+        return this;
+    }
+
+    /** Writes what fits, and says whether that was all. */
+    public boolean offer(ByteBuffer bytes) {
+        try {
+            channel.write(bytes);
+            return !bytes.hasRemaining();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Reads what has come, and says how much is now waiting to be taken. */
+    public int poll() {
+        try {
+            while (ending == null && channel.read(buffer.clear()) != 0) {
+                if (buffer.position() == 0) ending = Ending.CLOSED;
+                received.write(buffer.array(), 0, buffer.position());
+            }
+        } catch (IOException _) {
+            ending = Ending.RESET;
+        }
+        return received.size();
+    }
+
+    public byte[] readBytes(int count) {
+        reactor.runUntil(() -> poll() >= count);
+        byte[] all = received.toByteArray();
+        received.reset();
+        received.write(all, count, all.length - count);
+        return Arrays.copyOf(all, count);
+    }
+
+    public String read(int count) {
+        return new String(readBytes(count), ISO_8859_1);
+    }
+
+    public String readLine() {
+        reactor.runUntil(() -> poll() > 0 && received.toString(ISO_8859_1).contains("\n"));
+        return read(received.toString(ISO_8859_1).indexOf('\n') + 1).strip();
+    }
+
+    public String ask(String line) {
+        return write(line + "\n").readLine();
+    }
+
+    public @Nullable Ending ending() {
+        reactor.runUntil(() -> poll() >= 0 && ending != null);
+        return ending;
+    }
+
+    public void shutOutput() throws IOException {
+        channel.shutdownOutput();
+    }
+
+    public void reset() throws IOException {
+        channel.setOption(StandardSocketOptions.SO_LINGER, 0);
+        close();
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

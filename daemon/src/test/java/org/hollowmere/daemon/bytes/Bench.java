@@ -1,0 +1,91 @@
+package org.hollowmere.daemon.bytes;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.channels.Channel;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Refused;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** What a test of a local port needs: a reactor, a network behind it, and applications in front. */
+public final class Bench implements AfterEachCallback {
+    public final TestReactor reactor = new TestReactor();
+    public final FakeNetwork network = new FakeNetwork(reactor);
+    public final LocalPorts ports = new LocalPorts(reactor);
+    public final Hosts hosts = new Hosts(network, reactor, new SplittableRandom(1));
+    private final List<Channel> opened = new ArrayList<>();
+
+    public static int freePort() throws IOException {
+        try (var probe = new ServerSocket(0, 1, LocalPorts.LOOPBACK)) {
+            return probe.getLocalPort();
+        }
+    }
+
+    public App connect(int port) throws IOException {
+        SocketChannel channel = SocketChannel.open(new InetSocketAddress(LocalPorts.LOOPBACK, port));
+        opened.add(channel);
+        return new App(reactor, channel);
+    }
+
+    public Server server() throws IOException {
+        return new Server();
+    }
+
+    /** A destination, ready when this returns, that forwards calls to a TCP port and notes them in {@code calls}. */
+    public Address site(int port, List<ByteStream> calls) throws Refused {
+        Host host = hosts.publish(hosts.newKeys(), new Host.Listener() {
+            @Override
+            public void onCall(ByteStream call) {
+                calls.add(call);
+                Forwarder.forward(call, new InetSocketAddress(LocalPorts.LOOPBACK, port), new byte[0], ports);
+            }
+        });
+        reactor.runUntil(host.destination()::isReady);
+        return host.destination().address();
+    }
+
+    @Override
+    public void afterEach(ExtensionContext context) throws IOException {
+        reactor.close();
+        for (Channel channel : opened) channel.close();
+    }
+
+    public final class Server {
+        private final ServerSocketChannel channel = ServerSocketChannel.open();
+        private final ArrayDeque<App> accepted = new ArrayDeque<>();
+
+        private Server() throws IOException {
+            opened.add(channel);
+            channel.bind(new InetSocketAddress(LocalPorts.LOOPBACK, 0), 512).configureBlocking(false);
+        }
+
+        public int port() {
+            return channel.socket().getLocalPort();
+        }
+
+        public App accept() {
+            reactor.runUntil(this::poll);
+            return accepted.remove();
+        }
+
+        private boolean poll() {
+            try {
+                SocketChannel next = channel.accept();
+                if (next == null) return false;
+                opened.add(next);
+                return accepted.add(new App(reactor, next));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,220 @@
+package org.hollowmere.daemon.bytes;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.daemon.node.Reactor;
+import org.jspecify.annotations.Nullable;
+
+/** Destinations and streams that keep the router's contract, with a fixed delay in place of everything below. */
+public final class FakeNetwork implements Hosts.Opener {
+    public static final long ONE_WAY_MILLIS = 500;
+    public static final long BUILD_MILLIS = 3_000;
+    private static final int WINDOW_MESSAGES = 256;
+
+    public final Crypto crypto = new SodiumCrypto();
+
+    /** Every message that any stream accepted, in order. */
+    public final List<byte[]> messages = new ArrayList<>();
+
+    public int maxDestinations = Integer.MAX_VALUE;
+
+    private final Reactor reactor;
+    private final Map<Address, Place> places = new HashMap<>();
+    private final ArrayDeque<Runnable> travelling = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> news = new ArrayDeque<>();
+
+    public FakeNetwork(Reactor reactor) {
+        this.reactor = reactor;
+    }
+
+    @Override
+    public Destination open(Seed keys, boolean publish, Destination.Listener listener) throws Refused {
+        if (places.size() >= maxDestinations) throw new Refused(Reason.NO_CAPACITY);
+        var place = new Place(keys.address(crypto), publish, listener);
+        places.put(place.address, place);
+        return place;
+    }
+
+    public Set<Address> online() {
+        return Set.copyOf(places.keySet());
+    }
+
+    /** As if its router had lost power: nothing more comes from it. */
+    public void kill(Address address) {
+        Place place = places.remove(address);
+        if (place != null) place.ends.forEach(end -> end.dead = true);
+    }
+
+    /** Queues keep the order, which alarms with one deadline do not. */
+    private void travel(Runnable arrival) {
+        travelling.add(arrival);
+        reactor.after(ONE_WAY_MILLIS, () -> travelling.remove().run());
+    }
+
+    private void tell(Runnable event) {
+        news.add(event);
+        reactor.after(0, () -> news.remove().run());
+    }
+
+    private final class Place implements Destination {
+        final Address address;
+        final boolean published;
+        final Listener listener;
+        final Set<End> ends = new LinkedHashSet<>();
+        final ArrayDeque<Runnable> waitingForTunnels = new ArrayDeque<>();
+        final Timer building = reactor.after(BUILD_MILLIS, this::becomeReady);
+
+        Place(Address address, boolean published, Listener listener) {
+            this.address = address;
+            this.published = published;
+            this.listener = listener;
+        }
+
+        void send(Runnable arrival) {
+            if (isReady()) travel(arrival);
+            else waitingForTunnels.add(arrival);
+        }
+
+        private void becomeReady() {
+            waitingForTunnels.forEach(FakeNetwork.this::travel);
+            listener.onReady();
+        }
+
+        @Override
+        public Address address() {
+            return address;
+        }
+
+        @Override
+        public Stream connect(Address peer) {
+            return new End(this, peer);
+        }
+
+        @Override
+        public boolean isReady() {
+            return !building.isSet();
+        }
+
+        @Override
+        public RouterStatus.OfDestination status() {
+            return new RouterStatus.OfDestination(isReady(), 2, 2, ends.size());
+        }
+
+        @Override
+        public void close() {
+            building.cancel();
+            places.remove(address, this);
+            List.copyOf(ends).forEach(end -> end.abort(Reason.STREAM_CLOSED));
+        }
+
+        @Override
+        public void resolve(Address wanted, long newerThan, Answer answer) {
+            throw new UnsupportedOperationException("byte streams leave lookups to the streams below them");
+        }
+    }
+
+    private final class End implements Stream {
+        final Place place;
+        final Address peer;
+        final ArrayDeque<Timer> deadlines = new ArrayDeque<>();
+
+        @Nullable
+        End other;
+
+        long sent;
+        long delivered;
+        boolean closing;
+        boolean dead;
+
+        End(Place place, Address peer) {
+            this.place = place;
+            this.peer = peer;
+            place.ends.add(this);
+        }
+
+        @Override
+        public Address peer() {
+            return peer;
+        }
+
+        @Override
+        public boolean hasRoom() {
+            return !closing && !dead && sent - delivered < WINDOW_MESSAGES;
+        }
+
+        @Override
+        public long send(Message message) throws Refused {
+            if (!hasRoom()) throw new Refused(closing || dead ? Reason.STREAM_CLOSED : Reason.NO_CAPACITY);
+            long seq = sent++;
+            messages.add(message.data());
+            deadlines.add(reactor.after(OUTCOME_WITHIN_MILLIS, () -> abort(Reason.TIMEOUT)));
+            place.send(() -> arrive(seq, message));
+            return seq;
+        }
+
+        @Override
+        public void ack(long seq) {
+            End sender = other;
+            if (!dead && sender != null) travel(() -> sender.confirm(seq));
+        }
+
+        @Override
+        public void close() {
+            closing = true;
+            if (delivered == sent) abort(Reason.STREAM_CLOSED);
+        }
+
+        @Override
+        public void abort(Reason reason) {
+            if (dead) return;
+            end(reason);
+            place.send(() -> {
+                if (other != null) other.end(reason);
+            });
+        }
+
+        private void arrive(long seq, Message message) {
+            Place far = places.get(peer);
+            if (other == null && far != null && far.published) {
+                other = new End(far, place.address);
+                other.other = this;
+            }
+            if (other == null) travel(() -> end(Reason.NOT_FOUND));
+            else if (!other.dead) other.place.listener.onMessage(other, seq, message, Long.MAX_VALUE);
+        }
+
+        private void confirm(long seq) {
+            while (!dead && delivered <= seq) {
+                boolean wasFull = !hasRoom();
+                deadlines.remove().cancel();
+                place.listener.onDelivered(this, delivered++);
+                if (wasFull && hasRoom()) place.listener.onRoom(this);
+            }
+            if (closing) close();
+        }
+
+        private void end(Reason reason) {
+            if (dead) return;
+            dead = true;
+            deadlines.forEach(Timer::cancel);
+            place.ends.remove(this);
+            tell(() -> place.listener.onClosed(this, reason));
+        }
+    }
+}

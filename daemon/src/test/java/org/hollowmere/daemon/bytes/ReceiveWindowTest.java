@@ -1,0 +1,75 @@
+package org.hollowmere.daemon.bytes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import org.hollowmere.core.wire.Malformed;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ReceiveWindowTest {
+    @AutoClose
+    private final TestReactor reactor = new TestReactor();
+
+    private final Allowance allowance = new Allowance();
+
+    @Test
+    void allWindowsTogetherStayWithinTheAllowanceAndGiveItBack() throws Exception {
+        var windows = new ArrayList<ReceiveWindow>();
+        long widening = 0;
+        for (int i = 0; i < 100; i++) {
+            windows.add(new ReceiveWindow(allowance, reactor));
+            widening += widen(windows.getLast()) - ReceiveWindow.FIRST;
+        }
+        assertThat(widening).isBetween(Allowance.MAX_WIDENING / 2L, (long) Allowance.MAX_WIDENING);
+
+        windows.forEach(ReceiveWindow::discard);
+        assertThat(widen(new ReceiveWindow(allowance, reactor))).isEqualTo(ReceiveWindow.WIDEST);
+    }
+
+    @Test
+    void aLongSlowConversationTakesNoneOfTheAllowance() throws Exception {
+        var window = new ReceiveWindow(allowance, reactor);
+        for (int second = 0; second < 300; second++) {
+            pass(window, Frame.CREDIT_UNIT);
+            assertThat(window.grant()).isEqualTo(Frame.CREDIT_UNIT);
+            reactor.runFor(1_000);
+        }
+    }
+
+    @Test
+    void stalledFirstWindowsAreNoticedWhenTheyAddUp() throws Malformed {
+        for (int i = 0; i < Allowance.MAX_HELD_IN_FIRST_WINDOWS / ReceiveWindow.FIRST; i++) {
+            new ReceiveWindow(allowance, reactor).add(new byte[ReceiveWindow.FIRST]);
+        }
+        assertThat(allowance.isOverbooked()).isFalse();
+        var last = new ReceiveWindow(allowance, reactor);
+        last.add(new byte[1]);
+        assertThat(allowance.isOverbooked()).isTrue();
+        last.discard();
+        assertThat(allowance.isOverbooked()).isFalse();
+    }
+
+    /** The credit that a peer who always uses all of it ends up with. */
+    private static int widen(ReceiveWindow window) throws Exception {
+        int credit = ReceiveWindow.FIRST;
+        for (int round = 0; round < 5; round++) {
+            pass(window, credit);
+            credit = window.grant();
+        }
+        return credit;
+    }
+
+    private static void pass(ReceiveWindow window, int bytes) throws Malformed, IOException {
+        window.add(new byte[bytes]);
+        window.drainTo(ReceiveWindowTest::takeAll);
+    }
+
+    private static int takeAll(ByteBuffer bytes) {
+        int count = bytes.remaining();
+        bytes.position(bytes.limit());
+        return count;
+    }
+}

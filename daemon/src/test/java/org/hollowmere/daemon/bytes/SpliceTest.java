@@ -1,0 +1,160 @@
+package org.hollowmere.daemon.bytes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.daemon.bytes.App.Ending.CLOSED;
+import static org.hollowmere.daemon.bytes.App.Ending.RESET;
+import static org.hollowmere.daemon.bytes.FakeNetwork.ONE_WAY_MILLIS;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.WireWriter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Two TCP connections joined by a byte stream. Times are virtual, so they count round trips and not speed. */
+class SpliceTest {
+    @RegisterExtension
+    final Bench bench = new Bench();
+
+    private final TestReactor reactor = bench.reactor;
+    private final List<ByteStream> calls = new ArrayList<>();
+    private final Host visitor = bench.hosts.throwaway();
+    private final Bench.Server server = bench.server();
+    private final Address site = bench.site(server.port(), calls);
+    private final int port = Bench.freePort();
+
+    SpliceTest() throws IOException, Refused {
+        bench.ports.listen(port, socket -> {
+            try {
+                Splice.call(socket, visitor.connect(site, new Ports(7, 80)), null, reactor);
+            } catch (Refused e) {
+                throw new AssertionError(e);
+            }
+        });
+    }
+
+    @Test
+    void aRequestAndItsAnswerAreTwoMessagesAndOneRoundTrip() throws IOException {
+        long start = reactor.now();
+        App client = bench.connect(port).write("question\n");
+        App service = server.accept();
+        assertThat(service.readLine()).isEqualTo("question");
+        service.write("answer\n");
+
+        assertThat(client.readLine()).isEqualTo("answer");
+        assertThat(reactor.now() - start).isLessThan(3 * ONE_WAY_MILLIS);
+        reactor.runFor(10_000);
+        assertThat(bench.network.messages).hasSize(2);
+        assertThat(calls.getFirst().ports()).isEqualTo(new Ports(7, 80));
+    }
+
+    @Test
+    void oneDirectionClosesWhileTheOtherCarriesOn() throws IOException {
+        App client = bench.connect(port).write("all of it\n");
+        client.shutOutput();
+        App service = server.accept();
+        assertThat(service.ending()).isEqualTo(CLOSED);
+        assertThat(service.readLine()).isEqualTo("all of it");
+
+        reactor.runFor(200_000);
+        service.write("late answer\n").close();
+        assertThat(client.ending()).isEqualTo(CLOSED);
+        assertThat(client.readLine()).isEqualTo("late answer");
+        reactor.runUntil(visitor::isIdle);
+    }
+
+    @Test
+    void aResetCrossesAsAResetBehindWhatWasWritten() throws IOException {
+        App client = bench.connect(port);
+        server.accept().write("half a page\n").reset();
+
+        assertThat(client.readLine()).isEqualTo("half a page");
+        assertThat(client.ending()).isEqualTo(RESET);
+    }
+
+    @Test
+    void aReaderIsResetWhenTheWritersRouterDiesSilently() throws IOException {
+        App client = bench.connect(port);
+        server.accept().write("half a page\n");
+        assertThat(client.readLine()).isEqualTo("half a page");
+
+        bench.network.kill(site);
+        assertThat(client.ending()).isEqualTo(RESET);
+    }
+
+    @Test
+    void aReaderThatStallsForMinutesHoldsTheWriterBackAndLosesNothing() throws IOException {
+        byte[] file = Bytes.random(new SplittableRandom(2), 40 << 20);
+        App client = bench.connect(port);
+        App service = server.accept();
+        ByteBuffer rest = ByteBuffer.wrap(file);
+        long resume = reactor.now() + 290_000;
+        reactor.runUntil(() -> offerSome(service, rest, resume));
+        assertThat(bytesSent()).isLessThan(file.length / 2);
+
+        reactor.runUntil(() -> client.poll() >= 0 && offerSome(service, rest, Long.MAX_VALUE));
+        service.close();
+        assertThat(client.ending()).isEqualTo(CLOSED);
+        assertThat(client.readBytes(client.poll())).isEqualTo(file);
+    }
+
+    @Test
+    void creditLetsAMegabyteThroughInEachRoundTrip() throws IOException {
+        int megabytes = 24;
+        App client = bench.connect(port);
+        App service = server.accept();
+        ByteBuffer rest = ByteBuffer.allocate(megabytes << 20);
+        long start = reactor.now();
+        reactor.runUntil(() -> {
+            offerSome(service, rest, 0);
+            return client.poll() == rest.capacity();
+        });
+        assertThat((reactor.now() - start) / (2 * ONE_WAY_MILLIS)).isLessThan(megabytes);
+    }
+
+    @Test
+    void aPeerThatSendsBeyondItsCreditIsCutOff() throws Refused {
+        Stream hostile = visitor.destination().connect(site);
+        WireWriter opening = new Heading(Heading.STREAM, Ports.NONE).write(new WireWriter());
+        hostile.send(new Message(new Frame(false, 0, new byte[1]).write(opening).toBytes()));
+        App service = server.accept();
+        hostile.send(new Message(new Frame(false, 0, new byte[ReceiveWindow.FIRST])
+                .write(new WireWriter())
+                .toBytes()));
+
+        assertThat(service.ending()).isEqualTo(RESET);
+        assertThat(service.poll()).isEqualTo(1);
+    }
+
+    @Test
+    void aMessageThatIsNoOpeningNeverReachesTheService() throws Refused {
+        Stream stranger = visitor.destination().connect(site);
+        stranger.send(new Message(Bytes.ascii("GET / HTTP/1.0\r\n\r\n")));
+
+        reactor.runFor(3 * ONE_WAY_MILLIS);
+        assertThat(stranger.hasRoom()).isFalse();
+        assertThat(calls).isEmpty();
+    }
+
+    /** Whether everything is written, or it is time to stop. Small pieces spare the JDK from copying all each time. */
+    private boolean offerSome(App writer, ByteBuffer rest, long stopAt) {
+        ByteBuffer piece = rest.slice(rest.position(), Math.min(rest.remaining(), 256 << 10));
+        writer.offer(piece);
+        rest.position(rest.position() + piece.position());
+        return !rest.hasRemaining() || reactor.now() >= stopAt;
+    }
+
+    private int bytesSent() {
+        return bench.network.messages.stream()
+                .mapToInt(message -> message.length)
+                .sum();
+    }
+}

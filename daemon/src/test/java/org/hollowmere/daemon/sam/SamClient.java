@@ -1,0 +1,42 @@
+package org.hollowmere.daemon.sam;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Objects;
+import org.hollowmere.daemon.bytes.App;
+import org.hollowmere.daemon.bytes.Bench;
+
+/** A bridge on the bench, and the steps that every client takes. */
+final class SamClient {
+    final int port = Bench.freePort();
+    private final Bench bench;
+
+    SamClient(Bench bench) throws IOException {
+        this.bench = bench;
+        SamBridge.start(port, bench.ports, bench.hosts, bench.network.crypto);
+    }
+
+    record Created(App control, String privateKey, String destination) {}
+
+    static String field(String reply, String key) {
+        return Objects.requireNonNull(new Command(reply).option(key), reply);
+    }
+
+    App hello(String version) throws IOException {
+        App app = bench.connect(port);
+        assertThat(app.ask("HELLO VERSION MIN=" + version + " MAX=" + version))
+                .isEqualTo("HELLO REPLY RESULT=OK VERSION=" + version);
+        return app;
+    }
+
+    App hello() throws IOException {
+        return hello("3.3");
+    }
+
+    Created create(String options) throws IOException {
+        App control = hello();
+        String key = field(control.ask("SESSION CREATE DESTINATION=TRANSIENT " + options), "DESTINATION");
+        return new Created(control, key, field(control.ask("NAMING LOOKUP NAME=ME"), "VALUE"));
+    }
+}

@@ -1,0 +1,121 @@
+package org.hollowmere.daemon.sam;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.daemon.sam.SamClient.field;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Base64;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.bytes.App;
+import org.hollowmere.daemon.bytes.Bench;
+import org.hollowmere.daemon.bytes.I2pKeys;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SamSessionTest {
+    @RegisterExtension
+    final Bench bench = new Bench();
+
+    private final SamClient sam = new SamClient(bench);
+
+    SamSessionTest() throws IOException {}
+
+    @ParameterizedTest
+    @CsvSource({
+        "HELLO VERSION, RESULT=OK VERSION=3.3",
+        "HELLO VERSION MIN=3.0 MAX=3.0, RESULT=OK VERSION=3.0",
+        "HELLO VERSION MIN=3 MAX=3.2, RESULT=OK VERSION=3.2",
+        "HELLO VERSION MIN=1 MAX=4.0, RESULT=OK VERSION=3.3",
+        "HELLO VERSION MIN=3.4, RESULT=NOVERSION",
+        "HELLO VERSION MAX=2.0, RESULT=NOVERSION"
+    })
+    void theNewestCommonVersionIsAgreed(String hello, String reply) throws IOException {
+        assertThat(bench.connect(sam.port).ask(hello)).startsWith("HELLO REPLY " + reply);
+    }
+
+    @Test
+    void commandsBehindAnHttpRequestAreNotObeyed() throws IOException {
+        App page = bench.connect(sam.port)
+                .write(
+                        "POST / HTTP/1.1\r\n\r\nHELLO VERSION\nSESSION CREATE STYLE=STREAM ID=a DESTINATION=TRANSIENT\n");
+        assertThat(page.readLine()).contains("I2P_ERROR");
+        assertThat(page.ending()).isEqualTo(App.Ending.CLOSED);
+        assertThat(bench.network.online()).isEmpty();
+    }
+
+    @Test
+    void aLineWithoutEndIsCutOff() throws IOException {
+        assertThat(sam.hello().write("x".repeat(Connection.MAX_LINE)).ending()).isEqualTo(App.Ending.RESET);
+    }
+
+    @Test
+    void generatedKeysHaveTheLayoutThatClientsParse() throws IOException {
+        String reply = sam.hello().ask("DEST GENERATE SIGNATURE_TYPE=EdDSA_SHA512_Ed25519");
+        byte[] destination = decode(field(reply, "PUB"));
+        byte[] privateKey = decode(field(reply, "PRIV"));
+
+        assertThat(field(reply, "PUB")).matches("[A-Za-z0-9~=-]{516,528}");
+        assertThat(field(reply, "PRIV").length()).isGreaterThanOrEqualTo(884);
+        assertThat(destination).hasSize(387 + Bytes.u16(destination, 385));
+        assertThat(Arrays.copyOf(privateKey, destination.length)).isEqualTo(destination);
+    }
+
+    @Test
+    void aKeptKeyBringsTheSameDestinationBackAtOnceEvenWithoutItsPadding() throws IOException {
+        var first = sam.create("STYLE=STREAM ID=a");
+        String create = "SESSION CREATE STYLE=STREAM ID=b DESTINATION="
+                + first.privateKey().replace("=", "");
+        assertThat(sam.hello().ask(create)).contains("RESULT=DUPLICATED_DEST");
+        assertThat(sam.hello().ask("SESSION CREATE STYLE=STREAM ID=a DESTINATION=TRANSIENT"))
+                .contains("RESULT=DUPLICATED_ID");
+
+        first.control().close();
+        App again = sam.hello();
+        assertThat(again.ask(create))
+                .isEqualTo("SESSION STATUS RESULT=OK DESTINATION="
+                        + first.privateKey().replace("=", ""));
+        assertThat(field(again.ask("NAMING LOOKUP NAME=ME"), "VALUE")).isEqualTo(first.destination());
+        assertThat(bench.network.online()).hasSize(1);
+    }
+
+    @Test
+    void aSessionEndsWithItsConnectionEvenBeforeItIsReady() throws IOException {
+        App impatient = sam.hello().write("SESSION CREATE STYLE=STREAM ID=a DESTINATION=TRANSIENT\n");
+        bench.reactor.runUntil(() -> !bench.network.online().isEmpty());
+        impatient.close();
+        bench.reactor.runFor(500);
+        assertThat(bench.network.online()).isEmpty();
+    }
+
+    @Test
+    void aKeyFromARealI2pRouterIsRefusedRatherThanGivenAnotherName() throws IOException {
+        String key = field(sam.hello().ask("DEST GENERATE"), "PRIV");
+        String foreign = (key.startsWith("A") ? "B" : "A") + key.substring(1);
+        assertThat(sam.hello().ask("SESSION CREATE STYLE=STREAM ID=a DESTINATION=" + foreign))
+                .contains("RESULT=INVALID_KEY");
+    }
+
+    @Test
+    void namesAreLookedUpAndPipelinedCommandsAnsweredInOrder() throws IOException, Malformed {
+        App client = sam.hello();
+        client.write("SESSION CREATE STYLE=STREAM ID=\"my app\" DESTINATION=TRANSIENT inbound.length=0\n"
+                + "NAMING LOOKUP NAME=ME\nPING one two\nNAMING LOOKUP NAME=forum.i2p\n");
+        assertThat(client.readLine()).startsWith("SESSION STATUS RESULT=OK DESTINATION=");
+        String me = field(client.readLine(), "VALUE");
+        assertThat(client.readLine()).isEqualTo("PONG one two");
+        assertThat(client.readLine()).isEqualTo("NAMING REPLY RESULT=KEY_NOT_FOUND NAME=forum.i2p");
+
+        Address address = I2pKeys.parseDestination(me);
+        assertThat(field(sam.hello().ask("NAMING LOOKUP NAME=" + address.revealText()), "VALUE"))
+                .isEqualTo(me);
+    }
+
+    private static byte[] decode(String text) {
+        return Base64.getDecoder().decode(text.replace('-', '+').replace('~', '/'));
+    }
+}

@@ -1,0 +1,138 @@
+package org.hollowmere.daemon.sam;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.daemon.sam.SamClient.field;
+
+import java.io.IOException;
+import org.hollowmere.daemon.bytes.App;
+import org.hollowmere.daemon.bytes.Bench;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class SamStreamTest {
+    private static final String OK = "STREAM STATUS RESULT=OK";
+
+    @RegisterExtension
+    final Bench bench = new Bench();
+
+    private final SamClient sam = new SamClient(bench);
+    private final SamClient.Created alice = sam.create("STYLE=STREAM ID=alice");
+    private final SamClient.Created bob = sam.create("STYLE=STREAM ID=bob");
+
+    SamStreamTest() throws IOException {}
+
+    @Test
+    void dataBehindConnectRidesWithTheOpening() throws IOException {
+        Bench.Server service = bench.server();
+        assertThat(sam.hello().ask("STREAM FORWARD ID=bob SILENT=true PORT=" + service.port()))
+                .isEqualTo(OK);
+        App caller = sam.hello().write(connect(bob) + "\nearly\n");
+
+        assertThat(service.accept().readLine()).isEqualTo("early");
+        assertThat(caller.readLine()).isEqualTo(OK);
+        assertThat(bench.network.messages).hasSize(1);
+    }
+
+    @Test
+    void severalAcceptsWaitAndOnlyNewClientsHearOfPorts() throws IOException {
+        App old = sam.hello("3.1");
+        App recent = sam.hello("3.2");
+        assertThat(old.ask("STREAM ACCEPT ID=bob")).isEqualTo(OK);
+        assertThat(recent.ask("STREAM ACCEPT ID=bob")).isEqualTo(OK);
+
+        assertThat(sam.hello().ask(connect(bob) + " FROM_PORT=5 TO_PORT=6")).isEqualTo(OK);
+        assertThat(sam.hello().ask(connect(bob) + " FROM_PORT=7 TO_PORT=8")).isEqualTo(OK);
+        assertThat(old.readLine()).isEqualTo(alice.destination());
+        assertThat(recent.readLine()).isEqualTo(alice.destination() + " FROM_PORT=7 TO_PORT=8");
+    }
+
+    @Test
+    void aStatusLineArrivesAloneEvenWhenMoreIsWaiting() throws IOException {
+        App caller = sam.hello().write(connect(bob) + "\n");
+        bench.reactor.runFor(2_000);
+        App acceptor = sam.hello();
+        assertThat(acceptor.ask("STREAM ACCEPT ID=bob")).isEqualTo(OK);
+        assertThat(acceptor.poll()).isZero();
+        acceptor.write("the server speaks first\n");
+
+        assertThat(caller.readLine()).isEqualTo(OK);
+        assertThat(caller.poll()).isZero();
+        assertThat(caller.readLine()).isEqualTo("the server speaks first");
+    }
+
+    @Test
+    void anAcceptThatWasAbandonedTakesNoCall() throws IOException {
+        App gone = sam.hello();
+        gone.ask("STREAM ACCEPT ID=bob");
+        gone.close();
+        App silent = sam.hello().write("STREAM ACCEPT ID=bob SILENT=true\n");
+        sam.hello().write(connect(bob) + " SILENT=true\nhello\n");
+
+        assertThat(silent.readLine()).isEqualTo("hello");
+    }
+
+    @Test
+    void failuresSayWhoseFaultTheyAre() throws IOException {
+        String nobody = field(sam.hello().ask("DEST GENERATE"), "PUB");
+        assertThat(result("STREAM CONNECT ID=alice DESTINATION=" + nobody)).isEqualTo("CANT_REACH_PEER");
+        assertThat(result(connect(bob))).as("nobody accepts").isEqualTo("CANT_REACH_PEER");
+        assertThat(result("STREAM CONNECT ID=alice DESTINATION=AAAA")).isEqualTo("INVALID_KEY");
+        assertThat(result("STREAM CONNECT ID=carol DESTINATION=" + nobody)).isEqualTo("INVALID_ID");
+        assertThat(result("STREAM FORWARD ID=bob PORT=80 HOST=192.0.2.1")).isEqualTo("I2P_ERROR");
+        assertThat(result("STREAM FORWARD ID=bob PORT=80 HOST=example.org")).isEqualTo("I2P_ERROR");
+    }
+
+    @Test
+    void whatAClientWroteBeforeLeavingStillArrivesWhole() throws IOException {
+        App acceptor = sam.hello().write("STREAM ACCEPT ID=bob SILENT=true\n");
+        App caller = sam.hello();
+        assertThat(caller.ask(connect(bob))).isEqualTo(OK);
+        acceptor.write(new byte[100_000]).close();
+        bob.control().close();
+
+        assertThat(caller.ending()).isEqualTo(App.Ending.CLOSED);
+        assertThat(caller.poll()).isEqualTo(100_000);
+        bench.reactor.runUntil(() -> bench.network.online().size() == 1);
+    }
+
+    @Test
+    void theEndOfASessionResetsItsOpenStreams() throws IOException {
+        App acceptor = sam.hello().write("STREAM ACCEPT ID=bob SILENT=true\n");
+        App caller = sam.hello();
+        assertThat(caller.ask(connect(bob))).isEqualTo(OK);
+        bob.control().close();
+
+        assertThat(acceptor.ending()).isEqualTo(App.Ending.RESET);
+        assertThat(caller.ending()).isEqualTo(App.Ending.RESET);
+    }
+
+    @Test
+    void aPrimarySessionSortsCallsByPort() throws IOException {
+        var primary = sam.create("STYLE=MASTER ID=main");
+        assertThat(primary.control().ask("SESSION ADD STYLE=STREAM ID=web FROM_PORT=80"))
+                .contains("RESULT=OK");
+        assertThat(primary.control().ask("SESSION ADD STYLE=STREAM ID=rest")).contains("RESULT=OK");
+        assertThat(primary.control().ask("SESSION ADD STYLE=STREAM ID=twin LISTEN_PORT=80"))
+                .contains("I2P_ERROR");
+        assertThat(bob.control().ask("SESSION ADD STYLE=STREAM ID=extra")).contains("I2P_ERROR");
+        App web = sam.hello().write("STREAM ACCEPT ID=web SILENT=true\n");
+        App rest = sam.hello().write("STREAM ACCEPT ID=rest SILENT=true\n");
+
+        sam.hello().write(connect(primary) + " TO_PORT=25\nmail\n");
+        sam.hello().write(connect(primary) + " TO_PORT=80\npage\n");
+        assertThat(web.readLine()).isEqualTo("page");
+        assertThat(rest.readLine()).isEqualTo("mail");
+
+        assertThat(primary.control().ask("SESSION REMOVE ID=bob")).contains("INVALID_ID");
+        assertThat(primary.control().ask("SESSION REMOVE ID=web")).contains("RESULT=OK");
+        assertThat(result("STREAM ACCEPT ID=web")).isEqualTo("INVALID_ID");
+    }
+
+    private String result(String command) throws IOException {
+        return field(sam.hello().ask(command), "RESULT");
+    }
+
+    private static String connect(SamClient.Created to) {
+        return "STREAM CONNECT ID=alice DESTINATION=" + to.destination();
+    }
+}

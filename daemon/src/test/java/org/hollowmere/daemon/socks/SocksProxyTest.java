@@ -1,0 +1,142 @@
+package org.hollowmere.daemon.socks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.daemon.bytes.FakeNetwork.ONE_WAY_MILLIS;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.bytes.App;
+import org.hollowmere.daemon.bytes.Bench;
+import org.hollowmere.daemon.bytes.ByteStream;
+import org.hollowmere.daemon.bytes.FakeNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class SocksProxyTest {
+    @RegisterExtension
+    final Bench bench = new Bench();
+
+    private final List<ByteStream> calls = new ArrayList<>();
+    private final Bench.Server server = bench.server();
+    private final String site = bench.site(server.port(), calls).revealText();
+    private final int port = Bench.freePort();
+
+    SocksProxyTest() throws IOException, Refused {
+        SocksProxy.start(port, bench.ports, bench.hosts);
+        bench.reactor.runFor(FakeNetwork.BUILD_MILLIS + 1);
+    }
+
+    @Test
+    void aFirstVisitWaitsForNoTunnelsAndEarlyBytesRideWithTheOpening() throws IOException {
+        long start = bench.reactor.now();
+        App client = greet().write(request("www." + site.toUpperCase(Locale.ROOT) + ".") + "GET /\n");
+
+        assertThat(code(client)).isEqualTo(Reply.SUCCEEDED);
+        assertThat(bench.reactor.now() - start).isLessThan(3 * ONE_WAY_MILLIS);
+        assertThat(server.accept().readLine()).isEqualTo("GET /");
+        assertThat(bench.network.messages).hasSize(1);
+        assertThat(calls.getFirst().ports().to()).isEqualTo(80);
+    }
+
+    @Test
+    void aHandshakeMayComeOneByteAtATime() throws IOException {
+        App client = bench.connect(port);
+        for (char next : ("\5\2\0\2" + "\1\2me\2pw" + request(site)).toCharArray()) {
+            client.write(String.valueOf(next));
+            bench.reactor.runFor(1);
+        }
+        assertThat(client.read(4)).isEqualTo("\5\2\1\0");
+        assertThat(code(client)).isEqualTo(Reply.SUCCEEDED);
+    }
+
+    @Test
+    void eachSiteAndLoginIsVisitedFromADestinationOfItsOwn() throws IOException, Refused {
+        String other = bench.site(server.port(), calls).revealText();
+        Address plain = sourceOf(greet(), site);
+        Address alice = sourceOf(logIn("alice"), site);
+
+        assertThat(List.of(
+                        plain,
+                        alice,
+                        sourceOf(logIn("bob"), site),
+                        sourceOf(greet(), other),
+                        sourceOf(logIn("alice"), other)))
+                .doesNotHaveDuplicates();
+        assertThat(sourceOf(greet(), site)).isEqualTo(plain);
+        assertThat(sourceOf(logIn("alice"), site)).isEqualTo(alice);
+    }
+
+    @Test
+    void anIdleDestinationIsClosedAndABusyOneIsNot() throws IOException {
+        App leaving = logIn("leaving");
+        Address idle = sourceOf(leaving, site);
+        leaving.reset();
+        Address busy = sourceOf(greet(), site);
+
+        bench.reactor.runFor(2 * Visitors.IDLE_MILLIS);
+        assertThat(bench.network.online()).contains(busy).doesNotContain(idle);
+    }
+
+    @Test
+    void atTheCeilingAnIdleDestinationMakesWayAndNoneIsShared() throws IOException {
+        bench.network.maxDestinations = 2;
+        App first = logIn("first");
+        Address firstSource = sourceOf(first, site);
+        assertThat(code(logIn("second").write(request(site)))).isEqualTo(Reply.GENERAL_FAILURE);
+
+        first.reset();
+        bench.reactor.runFor(4 * ONE_WAY_MILLIS);
+        assertThat(sourceOf(logIn("second"), site)).isNotEqualTo(firstSource);
+    }
+
+    @Test
+    void nothingOutsideTheNetworkIsDialled() throws IOException {
+        String loopback = "\5\1\0\1\177\0\0\1" + (char) (server.port() >> 8) + (char) (server.port() & 0xff);
+        assertThat(code(greet().write(loopback))).isEqualTo(Reply.ADDRESS_TYPE_NOT_SUPPORTED);
+        for (String name : List.of("localhost", "127.0.0.1", "example.org", site + ".example.org", "")) {
+            assertThat(code(greet().write(request(name)))).isEqualTo(Reply.NOT_ALLOWED);
+        }
+        assertThat(bench.network.messages).isEmpty();
+    }
+
+    @Test
+    void eachFailureHasItsCode() throws IOException, Refused {
+        String nobody = bench.hosts.newKeys().address(bench.network.crypto).revealText();
+        String closed = bench.site(Bench.freePort(), calls).revealText();
+
+        assertThat(code(greet().write(request(nobody)))).isEqualTo(Reply.HOST_UNREACHABLE);
+        assertThat(code(greet().write(request("mistyped.hollow")))).isEqualTo(Reply.HOST_UNREACHABLE);
+        assertThat(code(greet().write(request(closed)))).isEqualTo(Reply.CONNECTION_REFUSED);
+        assertThat(code(greet().write("\5\2" + request(site).substring(2)))).isEqualTo(Reply.COMMAND_NOT_SUPPORTED);
+        assertThat(bench.connect(port).write("\5\1\1").read(2)).isEqualTo("\5\377");
+    }
+
+    private App greet() throws IOException {
+        App client = bench.connect(port).write("\5\1\0");
+        assertThat(client.read(2)).isEqualTo("\5\0");
+        return client;
+    }
+
+    private App logIn(String name) throws IOException {
+        App client = bench.connect(port).write("\5\2\0\2" + "\1" + (char) name.length() + name + "\1x");
+        assertThat(client.read(4)).isEqualTo("\5\2\1\0");
+        return client;
+    }
+
+    private Address sourceOf(App client, String host) {
+        assertThat(code(client.write(request(host)))).isEqualTo(Reply.SUCCEEDED);
+        return calls.getLast().peer();
+    }
+
+    private static String request(String host) {
+        return "\5\1\0\3" + (char) host.length() + host + "\0" + (char) 80;
+    }
+
+    private static Reply code(App client) {
+        return Reply.values()[client.readBytes(10)[1]];
+    }
+}
