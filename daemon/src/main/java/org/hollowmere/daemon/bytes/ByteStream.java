@@ -87,7 +87,7 @@ public final class ByteStream {
 
     /** Makes the call, unless bytes that were written have made it already. */
     void call() {
-        if (lastSent < 0 && !closing) send(NOTHING, false);
+        if (caller && lastSent < 0 && !closing && stream.hasRoom()) send(NOTHING, false);
     }
 
     /** The receipt for the first message is what tells the caller. */
@@ -190,6 +190,7 @@ public final class ByteStream {
     void onRoom() {
         grantIfDue();
         if (observer != null) observer.onProgress();
+        call();
     }
 
     /** If the peer had finished and none of our bytes are in doubt, nothing was lost, however the stream ended. */

@@ -103,8 +103,12 @@ class SamSessionTest {
     @Test
     void namesAreLookedUpAndPipelinedCommandsAnsweredInOrder() throws IOException, Malformed {
         App client = sam.hello();
-        client.write("SESSION CREATE STYLE=STREAM ID=\"my app\" DESTINATION=TRANSIENT inbound.length=0\n"
-                + "NAMING LOOKUP NAME=ME\nPING one two\nNAMING LOOKUP NAME=forum.i2p\n");
+        client.write("""
+                SESSION CREATE STYLE=STREAM ID="my app" DESTINATION=TRANSIENT inbound.length=0
+                NAMING LOOKUP NAME=ME
+                PING one two
+                NAMING LOOKUP NAME=forum.i2p
+                """);
         assertThat(client.readLine()).startsWith("SESSION STATUS RESULT=OK DESTINATION=");
         String me = field(client.readLine(), "VALUE");
         assertThat(client.readLine()).isEqualTo("PONG one two");
