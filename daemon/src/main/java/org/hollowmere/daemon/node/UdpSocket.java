@@ -115,6 +115,6 @@ public final class UdpSocket implements PacketSink, Closeable {
     }
 
     private static int slot(int hash) {
-        return (hash * 0x9e3779b9 >>> 16) % REMEMBERED_PEERS;
+        return ((hash * 0x9e3779b9) >>> 16) % REMEMBERED_PEERS;
     }
 }

@@ -1,0 +1,180 @@
+package org.hollowmere.client;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to a router, which holds at most one destination. Any thread may use it.
+ *
+ * {@snippet :
+ * try (Client router = Client.connect(dataDirectory)) {
+ *     router.openThrowaway();
+ *     router.send("greeting", address, "hello".getBytes(UTF_8));
+ *     if (router.next() instanceof Event.Delivered) System.out.println("They have it.");
+ * }
+ * }
+ *
+ * <p>Methods that return a future are pipelined. Futures complete on the thread that reads the socket, so do not wait
+ * for the router inside their callbacks; they fail with a {@link Refusal}, or with another {@link IOException} if the
+ * connection has ended.
+ */
+public final class Client implements Closeable {
+    private static final int MAX_LINE = 256 << 20;
+
+    private final SocketChannel channel;
+    private final Inbox inbox = new Inbox();
+    private final ReentrantLock writing = new ReentrantLock();
+
+    private Client(SocketChannel channel) {
+        this.channel = channel;
+    }
+
+    public static Client connect(Path dataDirectory) throws IOException {
+        var client = new Client(SocketPath.use(dataDirectory.resolve("api.sock"), SocketChannel::open));
+        Thread.ofPlatform().name("hollowmere-client").daemon().start(client::readAll);
+        return client;
+    }
+
+    /** Opens a destination whose keys are kept under {@code name}, and returns its address once it can be found. */
+    public String open(String name) throws IOException {
+        return await(request("open", "name", name)).text("address");
+    }
+
+    /** Like {@link #open}, but the destination stays up without us, and keeps its messages until we acknowledge them. */
+    public String openMailbox(String name) throws IOException {
+        return await(request("open", "name", name, "mailbox", true)).text("address");
+    }
+
+    /** Opens a destination that is used once and never published: it can start streams, and hear answers on them. */
+    public String openThrowaway() throws IOException {
+        return await(request("open", "publish", false)).text("address");
+    }
+
+    /** Yields the message's number once it is accepted. One {@link Event.Delivered} or {@link Event.Failed} follows. */
+    public CompletableFuture<Long> send(String stream, String to, byte[] data) {
+        return seqOf(request("send", "stream", stream, "to", to, "data", data));
+    }
+
+    /** A mailbox stores only one of the messages that this destination sends it with the same {@code key}. */
+    public CompletableFuture<Long> send(String stream, String to, byte[] data, String key) {
+        return seqOf(request("send", "stream", stream, "to", to, "data", data, "key", key));
+    }
+
+    /** Sends on the stream that a message came by. */
+    public CompletableFuture<Long> answer(String stream, byte[] data) {
+        return seqOf(request("send", "stream", stream, "data", data));
+    }
+
+    /** Says that the application has every message of the stream up to and including {@code seq}. */
+    public CompletableFuture<Fields> ack(String stream, long seq) {
+        return request("ack", "stream", stream, "seq", seq);
+    }
+
+    public CompletableFuture<Fields> closeStream(String stream) {
+        return request("close", "stream", stream);
+    }
+
+    public Fields lookup(String address) throws IOException {
+        return await(request("lookup", "address", address));
+    }
+
+    public Fields status() throws IOException {
+        return await(request("status"));
+    }
+
+    /** Any request, given as its fields' names and values in turn. Blocks while the router is pushing back. */
+    public CompletableFuture<Fields> request(String op, Object... fields) {
+        var reply = new CompletableFuture<Fields>();
+        try {
+            Map<String, Object> request = Json.object("id", inbox.expect(reply), "op", op);
+            request.putAll(Json.object(fields));
+            write(ByteBuffer.wrap(Json.line(request)));
+        } catch (IOException e) {
+            reply.completeExceptionally(e);
+        }
+        return reply;
+    }
+
+    /** Waits for an event. Throws once the connection has ended and every event that came before has been taken. */
+    public Event next() throws IOException {
+        while (true) {
+            if (poll(Duration.ofDays(1)) instanceof Event event) return event;
+        }
+    }
+
+    /** Like {@link #next}, but null if none comes in time. */
+    public @Nullable Event poll(Duration patience) throws IOException {
+        return inbox.poll(patience);
+    }
+
+    /** Waits for one of this class's futures. */
+    public static <T> T await(CompletableFuture<T> reply) throws IOException {
+        try {
+            return reply.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    /** The destination goes offline, unless it is a mailbox. Messages that have no outcome yet will never get one. */
+    @Override
+    public void close() throws IOException {
+        inbox.end(new IOException("the connection was closed"));
+        channel.close();
+    }
+
+    private static CompletableFuture<Long> seqOf(CompletableFuture<Fields> reply) {
+        return reply.thenApply(fields -> fields.number("seq"));
+    }
+
+    private void write(ByteBuffer line) throws IOException {
+        writing.lock();
+        try {
+            while (line.hasRemaining()) channel.write(line);
+        } finally {
+            writing.unlock();
+        }
+    }
+
+    private void readAll() {
+        var lines = new LineBuffer(MAX_LINE);
+        try (channel) {
+            while (lines.next(this::onLine) || lines.fill(channel)) {}
+            inbox.end(new EOFException("the router closed the connection"));
+        } catch (IOException e) {
+            inbox.end(e);
+        } catch (RuntimeException e) {
+            inbox.end(new IOException("the router sent a line that makes no sense", e));
+        }
+    }
+
+    private void onLine(byte[] bytes, int offset, int length, boolean whole) throws IOException {
+        var line = new Fields(new LinkedHashMap<>());
+        Json.read(bytes, offset, length, line.all());
+        if (line.all().remove("id") instanceof Long id && inbox.claim(id) instanceof CompletableFuture<Fields> reply) {
+            if (line.flag("ok")) reply.complete(line);
+            else reply.completeExceptionally(new Refusal(line.text("error"), line.text("hint")));
+        } else if (line.all().containsKey("event") && Event.of(line) instanceof Event event) {
+            try {
+                inbox.add(event);
+            } catch (InterruptedException _) {
+                throw new InterruptedIOException();
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package org.hollowmere.client;
+
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/** What the router says without being asked. */
+public sealed interface Event {
+    /** {@code again} warns that a mailbox may have shown it before. Its sender waits for {@link Client#ack}. */
+    record Message(String stream, String from, long seq, byte[] data, boolean again) implements Event {}
+
+    /** The far application has the message, or its mailbox has it on disk. */
+    record Delivered(String stream, long seq) implements Event {}
+
+    /** {@code outcome} is {@code not_delivered} only when that is certain, and otherwise {@code unknown}. */
+    record Failed(String stream, long seq, String outcome, String reason) implements Event {}
+
+    record Closed(String stream, String reason) implements Event {}
+
+    record Published(long version) implements Event {}
+
+    /** Null for a kind that needs no action, or that a later router has added. */
+    static @Nullable Event of(Fields line) {
+        return switch (line.text("event")) {
+            case "message" -> new Message(
+                    line.text("stream"),
+                    line.text("from"),
+                    line.number("seq"),
+                    Base64.getDecoder().decode(line.text("data")),
+                    line.flag("again"));
+            case "delivered" -> new Delivered(line.text("stream"), line.number("seq"));
+            case "failed" -> new Failed(line.text("stream"), line.number("seq"), line.text("outcome"), line.text("reason"));
+            case "closed" -> new Closed(line.text("stream"), line.text("reason"));
+            case "published" -> new Published(line.number("version"));
+            default -> null;
+        };
+    }
+}

@@ -1,0 +1,77 @@
+package org.hollowmere.client;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Where the thread that reads the socket meets the application's threads. */
+final class Inbox {
+    private static final long MAX_UNREAD_BYTES = 8 << 20;
+
+    private final Map<Long, CompletableFuture<Fields>> replies = new HashMap<>();
+    private final Queue<Event> events = new ArrayDeque<>();
+    private long unreadBytes;
+    private long nextId;
+    private @Nullable IOException end;
+
+    /** Returns the id to put on the request. */
+    synchronized long expect(CompletableFuture<Fields> reply) throws IOException {
+        if (end != null) throw end;
+        replies.put(nextId, reply);
+        notifyAll();
+        return nextId++;
+    }
+
+    synchronized @Nullable CompletableFuture<Fields> claim(long id) {
+        return replies.remove(id);
+    }
+
+    /** Holds the reader back while events go unread, unless a reply is due, which could be behind more of them. */
+    synchronized void add(Event event) throws InterruptedException {
+        events.add(event);
+        unreadBytes += size(event);
+        notifyAll();
+        while (unreadBytes > MAX_UNREAD_BYTES && replies.isEmpty() && end == null) wait();
+    }
+
+    synchronized @Nullable Event poll(Duration patience) throws IOException {
+        long start = System.nanoTime();
+        while (events.isEmpty()) {
+            long left = patience.toNanos() - (System.nanoTime() - start);
+            if (end != null) throw end;
+            if (left <= 0) return null;
+            try {
+                TimeUnit.NANOSECONDS.timedWait(this, left);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+            }
+        }
+        if (unreadBytes > MAX_UNREAD_BYTES) notifyAll();
+        unreadBytes -= size(events.element());
+        return events.remove();
+    }
+
+    void end(IOException cause) {
+        List<CompletableFuture<Fields>> unanswered;
+        synchronized (this) {
+            if (end == null) end = cause;
+            unanswered = List.copyOf(replies.values());
+            replies.clear();
+            notifyAll();
+        }
+        unanswered.forEach(reply -> reply.completeExceptionally(cause));
+    }
+
+    private static int size(Event event) {
+        return 128 + (event instanceof Event.Message message ? message.data().length : 0);
+    }
+}

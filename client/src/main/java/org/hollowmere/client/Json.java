@@ -1,0 +1,104 @@
+package org.hollowmere.client;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lines of the application socket, as maps. Values are strings, longs, doubles, booleans, lists and maps; a null
+ * reads as if it were absent, and a {@code byte[]} is written as base64.
+ */
+public final class Json {
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(16).build())
+            .build();
+
+    private Json() {}
+
+    /** An object with these names and values, in this order. */
+    public static Map<String, Object> object(Object... namesAndValues) {
+        var object = new LinkedHashMap<String, Object>();
+        for (int i = 0; i < namesAndValues.length; i += 2) object.put((String) namesAndValues[i], namesAndValues[i + 1]);
+        return object;
+    }
+
+    /** Reads one object. If that fails, {@code fields} has those that came before the mistake. */
+    public static void read(byte[] bytes, int offset, int length, Map<String, Object> fields) throws IOException {
+        try (JsonParser in = FACTORY.createParser(bytes, offset, length)) {
+            if (in.nextToken() != JsonToken.START_OBJECT) throw new IOException("not an object");
+            readFields(in, fields);
+            if (in.nextToken() != null) throw new IOException("more than one object");
+        }
+    }
+
+    /** The object and a newline. */
+    public static byte[] line(Map<String, ?> object) {
+        var bytes = new ByteArrayOutputStream(128);
+        try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
+            write(object, out);
+            out.writeRaw('\n');
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    private static Map<String, Object> readFields(JsonParser in, Map<String, Object> fields) throws IOException {
+        for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+            Object value = readValue(in, in.nextToken());
+            if (value != null) fields.put(name, value);
+        }
+        return fields;
+    }
+
+    private static @Nullable Object readValue(JsonParser in, JsonToken token) throws IOException {
+        return switch (token) {
+            case START_OBJECT -> readFields(in, new LinkedHashMap<>());
+            case START_ARRAY -> readList(in);
+            case VALUE_STRING -> in.getText();
+            case VALUE_NUMBER_INT -> in.getLongValue();
+            case VALUE_NUMBER_FLOAT -> in.getDoubleValue();
+            case VALUE_TRUE, VALUE_FALSE -> in.getBooleanValue();
+            default -> null;
+        };
+    }
+
+    private static List<Object> readList(JsonParser in) throws IOException {
+        var list = new ArrayList<>();
+        for (JsonToken token = in.nextToken(); token != JsonToken.END_ARRAY; token = in.nextToken()) {
+            Object value = readValue(in, token);
+            if (value != null) list.add(value);
+        }
+        return list;
+    }
+
+    private static void write(@Nullable Object value, JsonGenerator out) throws IOException {
+        switch (value) {
+            case Map<?, ?> object -> {
+                out.writeStartObject();
+                for (Map.Entry<?, ?> field : object.entrySet()) {
+                    out.writeFieldName((String) field.getKey());
+                    write(field.getValue(), out);
+                }
+                out.writeEndObject();
+            }
+            case Collection<?> list -> {
+                out.writeStartArray();
+                for (Object element : list) write(element, out);
+                out.writeEndArray();
+            }
+            case null, default -> out.writeObject(value);
+        }
+    }
+}

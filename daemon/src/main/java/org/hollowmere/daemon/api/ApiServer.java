@@ -1,0 +1,89 @@
+package org.hollowmere.daemon.api;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.hollowmere.client.SocketPath;
+import org.hollowmere.daemon.node.Budget;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.store.PrivateFiles;
+import org.slf4j.LoggerFactory;
+
+/** The application socket, served on the router's thread. docs/application-socket.md describes it. */
+public final class ApiServer implements Closeable {
+    /** Further connections wait in the kernel's queue until one ends. */
+    private static final int MAX_CONNECTIONS = 512;
+
+    private static final long RETRY_MILLIS = 200;
+
+    private final Services services;
+    private final ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+    private final ByteBuffer scratch = ByteBuffer.allocateDirect(64 << 10);
+    private final Budget unreadMessages = new Budget(48 << 20);
+    private final Budget waitingSends = new Budget(24 << 20);
+    private int connections;
+
+    private ApiServer(Services services) throws IOException {
+        this.services = services;
+        bindPrivately(services.directory().apiSocket());
+        services.loop().register(listener, SelectionKey.OP_ACCEPT, this::accept);
+    }
+
+    /** The caller holds the data directory's lock, so a socket that is already there is a dead router's. */
+    public static ApiServer open(Services services) throws Problem {
+        try {
+            return new ApiServer(services);
+        } catch (IOException e) {
+            throw Problem.cannot(
+                    "open the socket " + services.directory().apiSocket(),
+                    e,
+                    "Choose a --data on a local disk that has room.");
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        Files.deleteIfExists(services.directory().apiSocket());
+    }
+
+    /** A socket is born with the umask's permissions, so it is born where nobody else can reach it, and then moved. */
+    private void bindPrivately(Path socket) throws IOException {
+        Path nursery = socket.resolveSibling(".api");
+        Path draft = nursery.resolve("s");
+        Files.deleteIfExists(draft);
+        Files.deleteIfExists(nursery);
+        PrivateFiles.createDirectories(nursery);
+        SocketPath.use(draft, address -> listener.bind(address, MAX_CONNECTIONS));
+        Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-------"));
+        Files.move(draft, socket, StandardCopyOption.ATOMIC_MOVE);
+        Files.delete(nursery);
+    }
+
+    private void accept(SelectionKey key) {
+        try {
+            if (connections < MAX_CONNECTIONS) {
+                if (listener.accept() instanceof SocketChannel channel) serve(channel);
+                return;
+            }
+        } catch (IOException e) {
+            LoggerFactory.getLogger("api").debug("Cannot accept an application just now: {}", e.getMessage());
+        }
+        key.interestOps(0);
+        services.loop().after(RETRY_MILLIS, () -> key.interestOps(SelectionKey.OP_ACCEPT));
+    }
+
+    private void serve(SocketChannel channel) throws IOException {
+        new Connection(
+                channel, services, scratch, unreadMessages.share(24 << 20), waitingSends.share(8 << 20), () -> connections--);
+        connections++;
+    }
+}

@@ -1,0 +1,135 @@
+package org.hollowmere.daemon.api;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.daemon.mail.Labels;
+import org.hollowmere.daemon.node.Budget;
+import org.hollowmere.daemon.node.RouterLoop;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's streams by their labels: sending on them, and telling the application what came of it. */
+final class Conversations {
+    /** Past this, the oldest is forgotten, and using it again opens a new stream. */
+    private static final int REMEMBERED_LABELS = 32_768;
+    /** How long one stream that does not move may keep the connection's other requests from being read. */
+    private static final long LONGEST_BLOCKAGE_MILLIS = 10_000;
+
+    private final RouterLoop loop;
+    private final Outbox outbox;
+    private final Budget waitingSends;
+    private final Map<String, Conversation> byLabel = new HashMap<>();
+    private final Map<Stream, Conversation> byStream = new HashMap<>();
+    private final SequencedSet<String> ended = new LinkedHashSet<>();
+    private final Timer blockage;
+
+    Conversations(RouterLoop loop, Outbox outbox, Budget waitingSends) {
+        this.loop = loop;
+        this.outbox = outbox;
+        this.waitingSends = waitingSends;
+        blockage = loop.timer(this::unblock);
+    }
+
+    boolean canTakeMore() {
+        if (waitingSends.hasRoom()) blockage.cancel();
+        else blockage.noLaterThan(loop.now() + LONGEST_BLOCKAGE_MILLIS);
+        return waitingSends.hasRoom();
+    }
+
+    void send(Object label, @Nullable Address to, Message message, Tenant tenant, Reply reply) throws Rejection {
+        Conversation conversation = find(label, tenant);
+        if (conversation == null) {
+            if (to == null || ended.contains(label.toString())) throw whyUnknown(label.toString());
+            try {
+                conversation = add(label, tenant.destination().connect(to));
+            } catch (Refused e) {
+                throw Rejection.of(e.reason());
+            }
+        }
+        if (to != null && !to.equals(conversation.stream().peer())) {
+            throw Rejection.badRequest("That stream leads to another address. Use a new label.");
+        }
+        conversation.send(message, reply);
+    }
+
+    void close(Object label, Tenant tenant, Reply reply) throws Rejection {
+        Conversation conversation = find(label, tenant);
+        if (conversation == null) throw whyUnknown(label.toString());
+        conversation.close();
+        reply.ok();
+    }
+
+    Conversation add(Object label, Stream stream) {
+        var conversation = new Conversation(label, stream, loop, waitingSends);
+        byLabel.put(label.toString(), conversation);
+        byStream.put(stream, conversation);
+        return conversation;
+    }
+
+    @Nullable
+    Conversation of(Stream stream) {
+        return byStream.get(stream);
+    }
+
+    @Nullable
+    Conversation named(String label) {
+        return byLabel.get(label);
+    }
+
+    Rejection whyUnknown(String label) {
+        if (ended.contains(label) || Labels.isRouters(label)) return Rejection.of(Reason.STREAM_CLOSED);
+        return Rejection.badRequest("No stream has that label. A \"send\" with \"to\" opens one.");
+    }
+
+    void onDelivered(Stream stream, long seq) {
+        if (of(stream) instanceof Conversation it) outbox.event("delivered", "stream", it.label(), "seq", seq);
+    }
+
+    void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
+        if (!(of(stream) instanceof Conversation it)) return;
+        outbox.event("failed", "stream", it.label(), "seq", seq, "outcome", outcome.code(), "reason", reason.code());
+    }
+
+    void onRoom(Stream stream) {
+        if (of(stream) instanceof Conversation it) it.proceed();
+    }
+
+    void onClosed(Stream stream, Reason reason) {
+        if (!(byStream.remove(stream) instanceof Conversation it)) return;
+        byLabel.remove(it.label().toString());
+        ended.add(it.label().toString());
+        if (ended.size() > REMEMBERED_LABELS) ended.removeFirst();
+        it.refuseMore(Reason.STREAM_CLOSED);
+        outbox.event("closed", "stream", it.label(), "reason", reason.code());
+    }
+
+    void abortAll() {
+        blockage.cancel();
+        for (Conversation conversation : byStream.values()) {
+            conversation.refuseMore(Reason.STREAM_CLOSED);
+            conversation.stream().abort(Reason.STREAM_CLOSED);
+        }
+    }
+
+    private @Nullable Conversation find(Object label, Tenant tenant) {
+        Conversation known = named(label.toString());
+        return known == null && tenant.incoming(label.toString()) instanceof Stream stream ? add(label, stream) : known;
+    }
+
+    private void unblock() {
+        if (byStream.size() == 1) return; // It is in nobody's way.
+        byStream.values().stream()
+                .filter(Conversation::isWaiting)
+                .max(Comparator.comparingLong(Conversation::waitingBytes))
+                .ifPresent(stuck -> stuck.giveUp(Reason.NO_CAPACITY));
+    }
+}

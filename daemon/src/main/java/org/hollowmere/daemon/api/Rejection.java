@@ -1,0 +1,44 @@
+package org.hollowmere.daemon.api;
+
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.daemon.problem.Problem;
+
+/** Why a request gets {@code "ok": false}: a stable code, and a hint as the message. */
+final class Rejection extends Exception {
+    private static final long serialVersionUID = 1;
+    private final String code;
+
+    private Rejection(String code, String hint) {
+        super(hint, null, false, false);
+        this.code = code;
+    }
+
+    static Rejection badRequest(String hint) {
+        return new Rejection("bad_request", hint);
+    }
+
+    static Rejection inUse(String hint) {
+        return new Rejection("in_use", hint);
+    }
+
+    /** What a job on the disk threw. */
+    static Rejection of(Exception failure) {
+        return switch (failure) {
+            case Rejection rejection -> rejection;
+            case Problem problem -> new Rejection("storage", problem.what() + " " + problem.hint());
+            default -> new Rejection("storage", "The router's disk failed (" + failure.getMessage() + "). Is it full?");
+        };
+    }
+
+    static Rejection of(Reason reason) {
+        return of(reason, Advice.on(reason));
+    }
+
+    static Rejection of(Reason reason, String hint) {
+        return new Rejection(reason.code(), hint);
+    }
+
+    String code() {
+        return code;
+    }
+}

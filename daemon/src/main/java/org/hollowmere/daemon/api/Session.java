@@ -1,0 +1,148 @@
+package org.hollowmere.daemon.api;
+
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.mail.Mailbox;
+import org.hollowmere.daemon.node.Budget;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.store.DataDirectory;
+import org.jspecify.annotations.Nullable;
+
+/** What one connection's requests mean. */
+final class Session {
+    private final Services services;
+    private final Outbox outbox;
+    private final Runnable onUnblocked;
+    private final Runnable hangUp;
+    private final Conversations conversations;
+    private final Errands errands;
+    private @Nullable Opening opening;
+    private @Nullable Tenant tenant;
+
+    Session(Services services, Outbox outbox, Budget waitingSends, Runnable onUnblocked, Runnable hangUp) {
+        this.services = services;
+        this.outbox = outbox;
+        this.onUnblocked = onUnblocked;
+        this.hangUp = hangUp;
+        conversations = new Conversations(services.loop(), outbox, waitingSends);
+        errands = new Errands(services.loop());
+    }
+
+    /** Requests that are pipelined behind an {@code open} wait for its keys to come off the disk, but no longer. */
+    boolean canTakeRequests() {
+        return (opening == null || tenant != null) && conversations.canTakeMore();
+    }
+
+    void onRequest(Request request) {
+        Reply reply = request.reply();
+        try {
+            switch (request.text("op")) {
+                case "send" -> send(request);
+                case "ack" -> ack(request);
+                case "close" -> conversations.close(request.label(), tenant(), reply);
+                case "open" -> open(request);
+                case "lookup" -> errands.lookup(request.address("address"), tenant == null ? null : tenant.destination(), reply);
+                case "ping" -> errands.ping(request.address("address"), reply);
+                case "status" -> reply.ok(StatusReport.of(services.loop(), services.mailboxes()));
+                case "relay_records" -> relayRecords(reply);
+                default -> throw Rejection.badRequest(
+                        "\"op\" must be open, send, ack, close, lookup, ping, status or relay_records.");
+            }
+        } catch (Rejection rejection) {
+            reply.reject(rejection);
+        }
+    }
+
+    void onFlushed() {
+        if (tenant != null) tenant.onFlushed();
+    }
+
+    void close() {
+        vacate();
+        errands.close();
+    }
+
+    private void send(Request request) throws Rejection {
+        var to = request.has("to") ? request.address("to") : null;
+        conversations.send(request.label(), to, request.message(), tenant(), request.reply());
+    }
+
+    private void ack(Request request) throws Rejection {
+        tenant().ack(request.label().toString(), request.count("seq"), request.reply());
+    }
+
+    private void relayRecords(Reply reply) throws Rejection {
+        if (!services.testnet()) throw Rejection.badRequest("A router shows its records only under --testnet.");
+        reply.ok("records", services.loop().router().relayRecords());
+    }
+
+    private void open(Request request) throws Rejection {
+        if (opening != null) throw Rejection.badRequest("A connection holds one destination. Make another connection.");
+        boolean mailbox = request.flag("mailbox", false);
+        boolean publish = request.flag("publish", true);
+        String name = request.has("name") ? name(request) : null;
+        if (mailbox && (name == null || !publish)) throw Rejection.badRequest("A mailbox needs a name, and must publish.");
+
+        var attempt = new Opening(request.reply(), services.loop(), this::vacate);
+        opening = attempt;
+        if (name == null) {
+            host(attempt, Seed.generate(new SecureRandom()), publish);
+        } else if (mailbox) {
+            services.mailboxes().open(name, box -> read(attempt, box), failure -> attempt.fail(Rejection.of(failure)));
+        } else {
+            services.disk().run(() -> keysOf(name), keys -> host(attempt, keys, publish), failure -> attempt.fail(Rejection.of(failure)));
+        }
+    }
+
+    private static String name(Request request) throws Rejection {
+        try {
+            return DataDirectory.checkName(request.text("name"));
+        } catch (Problem e) {
+            throw Rejection.badRequest(e.what() + " " + e.hint());
+        }
+    }
+
+    private Seed keysOf(String name) throws Problem, Rejection {
+        if (Files.exists(services.directory().mailFile(name))) {
+            throw Rejection.inUse("That name is a mailbox. Open it as one, or choose another name.");
+        }
+        return services.directory().destinationKeys(name);
+    }
+
+    private void host(Opening attempt, Seed keys, boolean publish) {
+        if (attempt.isAnswered()) return;
+        try {
+            if (services.loop().destinations().isOpen(keys)) attempt.fail(taken());
+            else tenant = new DirectTenant(services.loop(), keys, publish, attempt, conversations, outbox);
+        } catch (Refused e) {
+            attempt.fail(Rejection.of(e.reason()));
+        }
+        onUnblocked.run();
+    }
+
+    private void read(Opening attempt, Mailbox mailbox) {
+        if (attempt.isAnswered()) return;
+        if (mailbox.hasReader()) attempt.fail(taken());
+        else tenant = new MailTenant(mailbox, attempt, conversations, outbox, hangUp);
+        onUnblocked.run();
+    }
+
+    private static Rejection taken() {
+        return Rejection.inUse("Another application has that name open. Stop it, or choose another name.");
+    }
+
+    private Tenant tenant() throws Rejection {
+        if (tenant == null) throw Rejection.badRequest("Open a destination first, with the op \"open\".");
+        return tenant;
+    }
+
+    private void vacate() {
+        if (opening != null) opening.abandon();
+        conversations.abortAll();
+        if (tenant != null) tenant.close();
+        opening = null;
+        tenant = null;
+    }
+}

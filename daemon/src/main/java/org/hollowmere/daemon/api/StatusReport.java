@@ -1,0 +1,57 @@
+package org.hollowmere.daemon.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.hollowmere.client.Json;
+import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.daemon.mail.Mailboxes;
+import org.hollowmere.daemon.node.RouterLoop;
+
+/** The reply to {@code status}. It names no address and no path. */
+final class StatusReport {
+    private StatusReport() {}
+
+    static Map<String, Object> of(RouterLoop loop, Mailboxes mailboxes) {
+        RouterStatus status = loop.router().status();
+        List<RouterStatus.OfDestination> destinations = status.destinations();
+        var counters = new TreeMap<>(status.counters());
+        counters.putAll(loop.counters());
+        var warnings = new ArrayList<>(Advice.on(status));
+        warnings.addAll(mailboxes.problems());
+
+        Map<String, Object> report = Json.object("ready", status.ready());
+        report.put("reachability", status.reachability().name().toLowerCase(Locale.ROOT));
+        report.put("floodfill", status.floodfill());
+        report.put("clock", Json.object(
+                "sure", status.clockSure(), "wall_clock_wrong", Advice.isWallClockWrong(status), "wall_clock_error_ms", status.wallClockErrorMillis()));
+        report.put("known_relays", status.knownRelays());
+        report.put("known_floodfills", status.knownFloodfills());
+        report.put("links", status.links());
+        report.put("tunnels", tunnels(status));
+        report.put("reserved_share", status.reservedShare());
+        report.put("stored_records", status.storedRecords());
+        report.put("destinations", destinations.stream().map(StatusReport::destination).toList());
+        report.put("mailboxes", mailboxes.names());
+        report.put("warnings", warnings);
+        report.put("counters", counters);
+        return report;
+    }
+
+    private static Map<String, Object> tunnels(RouterStatus status) {
+        int inbound = 0;
+        int outbound = 0;
+        for (RouterStatus.OfDestination destination : status.destinations()) {
+            inbound += destination.inboundTunnels();
+            outbound += destination.outboundTunnels();
+        }
+        return Json.object("inbound", inbound, "outbound", outbound, "relayed", status.relayedTunnels());
+    }
+
+    private static Map<String, Object> destination(RouterStatus.OfDestination it) {
+        return Json.object(
+                "ready", it.ready(), "inbound", it.inboundTunnels(), "outbound", it.outboundTunnels(), "streams", it.streams());
+    }
+}

@@ -1,0 +1,22 @@
+package org.hollowmere.daemon.mail;
+
+import java.util.HexFormat;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The labels that the router gives to streams that peers open. They are random, so that they meet neither an
+ * application's own nor those of mail stored by an earlier run. They never leave the machine.
+ */
+public final class Labels {
+    private static final String PREFIX = "in-";
+
+    private Labels() {}
+
+    public static String next() {
+        return PREFIX + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    }
+
+    public static boolean isRouters(String label) {
+        return label.startsWith(PREFIX) && label.length() == PREFIX.length() + 2 * Long.BYTES;
+    }
+}

@@ -1,0 +1,113 @@
+package org.hollowmere.daemon.mail;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Properties;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.store.PrivateFiles;
+import org.sqlite.JDBC;
+import org.sqlite.SQLiteErrorCode;
+
+/** Makes and opens a mailbox's database, and tells damage from other trouble. */
+final class MailFile {
+    private static final long VERSION = 1;
+    private static final String[] SCHEMA = {
+        // AUTOINCREMENT, because a reader's place is an id, and a reused one would be behind it.
+        """
+        CREATE TABLE letters (
+            id INTEGER PRIMARY KEY AUTOINCREMENT, stream TEXT NOT NULL, seq INTEGER NOT NULL,
+            sender BLOB NOT NULL, checksum INTEGER NOT NULL, data BLOB NOT NULL)""",
+        "CREATE INDEX letters_by_stream ON letters (stream, seq)",
+        "CREATE TABLE keys (digest BLOB PRIMARY KEY, stored_at INTEGER NOT NULL) WITHOUT ROWID",
+        "PRAGMA user_version = " + VERSION
+    };
+    private static final String[] SETTINGS = {
+        "PRAGMA journal_mode = WAL",
+        "PRAGMA synchronous = FULL",
+        "PRAGMA fullfsync = ON",
+        "PRAGMA journal_size_limit = 4194304",
+        "PRAGMA secure_delete = ON",
+        "PRAGMA temp_store = MEMORY"
+    };
+
+    private MailFile() {}
+
+    /** A new file appears whole or not at all, so an empty or foreign one is damage, not a fresh start. */
+    static Connection open(Path file) throws Problem {
+        try {
+            if (Files.notExists(file)) create(file);
+            if (Files.size(file) == 0) throw damage("it is empty");
+            check(file);
+            Connection database = connect(file, "");
+            execute(database, SETTINGS);
+            return database;
+        } catch (IOException e) {
+            throw Problem.cannot("use the mail in " + file, e, "Check that the disk has room.");
+        } catch (SQLException e) {
+            throw explain(e, file);
+        }
+    }
+
+    static SQLException damage(String what) {
+        return new SQLException(what, null, SQLiteErrorCode.SQLITE_CORRUPT.code);
+    }
+
+    static boolean isDamage(Exception failure) {
+        return failure instanceof SQLException e
+                && (e.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code
+                        || e.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code);
+    }
+
+    static Problem explain(Exception failure, Path file) {
+        if (!isDamage(failure)) {
+            return new Problem("Cannot use the mail in " + file + ": " + failure.getMessage() + ".", "Check that the disk has room.");
+        }
+        return new Problem(
+                "The mail in " + file + " is damaged: " + failure.getMessage() + ".",
+                "The mailbox is offline, and the file has been left as it is. Restore it from a backup, or move it and"
+                        + " its -wal file away to start empty.");
+    }
+
+    static void execute(Connection database, String... commands) throws SQLException {
+        try (Statement statement = database.createStatement()) {
+            for (String command : commands) statement.execute(command);
+        }
+    }
+
+    static String ask(Connection database, String query) throws SQLException {
+        try (Statement statement = database.createStatement();
+                ResultSet row = statement.executeQuery(query)) {
+            row.next();
+            return row.getString(1);
+        }
+    }
+
+    private static void create(Path file) throws IOException, SQLException {
+        if (Files.exists(file.resolveSibling(file.getFileName() + "-wal"))) throw damage("only its -wal file is left");
+        Path draft = PrivateFiles.newDraft(file);
+        try (Connection database = connect(draft, "")) {
+            execute(database, "PRAGMA journal_mode = OFF", "PRAGMA synchronous = OFF");
+            execute(database, SCHEMA);
+        }
+        PrivateFiles.publish(draft, file);
+    }
+
+    /** Read-only, since closing a connection that can write would fold the log into a damaged file. */
+    private static void check(Path file) throws SQLException {
+        try (Connection database = connect(file, "?mode=ro")) {
+            if (!ask(database, "PRAGMA user_version").equals(Long.toString(VERSION))) {
+                throw damage("it is not a mailbox of this version");
+            }
+            if (!ask(database, "PRAGMA quick_check(1)").equals("ok")) throw damage("it fails SQLite's check");
+        }
+    }
+
+    private static Connection connect(Path file, String options) throws SQLException {
+        return JDBC.createConnection("jdbc:sqlite:" + file.toUri().toASCIIString() + options, new Properties());
+    }
+}

@@ -1,0 +1,210 @@
+package org.hollowmere.daemon.mail;
+
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.daemon.node.Deadline;
+import org.hollowmere.daemon.problem.Problem;
+
+/** A mailbox's disk. Each change is one transaction, synced before it returns. For one thread, not the router's. */
+final class MailStore implements AutoCloseable {
+    /** A letter with less time than this is not even begun, so that a sync hardly ever ends after a deadline. */
+    static final long SYNC_MARGIN_MILLIS = 1_000;
+    /** Seven days are promised; the eighth is for clocks that are wrong. */
+    private static final long KEY_LIFE_MILLIS = Duration.ofDays(8).toMillis();
+
+    private static final long SWEEP_EVERY_MILLIS = Duration.ofHours(1).toMillis();
+    private static final int ROW_OVERHEAD = 160;
+    private static final int MOST_BYTES_PER_READ = 1 << 20;
+    private static final int MOST_LETTERS_PER_READ = 2048;
+
+    record Arrival(Letter letter, byte[] key, Deadline deadline) {}
+
+    record Ack(String stream, long seq) {}
+
+    enum Verdict {
+        /** On disk: now, or since an earlier letter with its key. */
+        SAFE,
+        FULL,
+        LATE,
+        /** Left out because an earlier letter of its stream was. */
+        SKIPPED
+    }
+
+    @FunctionalInterface
+    private interface Change {
+        void apply() throws SQLException;
+    }
+
+    private final Connection database;
+    private final long quotaBytes;
+    private long sweptAt;
+
+    MailStore(Path file, long quotaBytes) throws Problem {
+        database = MailFile.open(file);
+        this.quotaBytes = quotaBytes;
+    }
+
+    /** The id of the newest letter, or 0. */
+    long newestId() throws SQLException {
+        return Long.parseLong(MailFile.ask(database, "SELECT coalesce(max(id), 0) FROM letters"));
+    }
+
+    /** Gives each its verdict, in order. */
+    List<Verdict> store(List<Arrival> arrivals, long wallClock) throws SQLException {
+        if (Math.abs(wallClock - sweptAt) > SWEEP_EVERY_MILLIS) {
+            MailFile.execute(database, "DELETE FROM keys WHERE stored_at < " + (wallClock - KEY_LIFE_MILLIS));
+            sweptAt = wallClock;
+        }
+        long newestBefore = newestId();
+        var verdicts = new ArrayList<Verdict>(arrivals.size());
+        var newKeys = new ArrayList<byte[]>();
+        transaction(() -> insert(arrivals, wallClock, verdicts, newKeys));
+
+        for (int i = 0; i < arrivals.size(); i++) {
+            if (verdicts.get(i) == Verdict.SAFE && arrivals.get(i).deadline.hasPassed()) {
+                // The disk stalled, or the process was frozen. No reader can have seen these yet, so none ever will.
+                transaction(() -> retract(newestBefore, newKeys));
+                return Collections.nCopies(arrivals.size(), Verdict.LATE);
+            }
+        }
+        return verdicts;
+    }
+
+    /** The next few letters by their ids; none if the reader has seen them all. */
+    SequencedMap<Long, Letter> read(long afterId) throws SQLException {
+        var letters = new TreeMap<Long, Letter>();
+        String query = "SELECT id, stream, seq, sender, data, checksum FROM letters WHERE id > ? ORDER BY id";
+        try (PreparedStatement select = database.prepareStatement(query);
+                ResultSet row = bind(select, afterId).executeQuery()) {
+            for (int bytes = 0; bytes < MOST_BYTES_PER_READ && letters.size() < MOST_LETTERS_PER_READ && row.next(); ) {
+                Letter letter = letter(row);
+                letters.put(row.getLong("id"), letter);
+                bytes += letter.data().length;
+            }
+        }
+        return letters;
+    }
+
+    /** Letters after {@code shownUpTo} stay whatever is said: the reader cannot have them. */
+    void remove(List<Ack> acks, long shownUpTo) throws SQLException {
+        // Stopping at the first letter that matches keeps a later stream's, if an application has reused a label.
+        String command = """
+                DELETE FROM letters WHERE stream = ?1 AND seq <= ?2 AND id <= ?3
+                AND id <= coalesce((SELECT min(id) FROM letters WHERE stream = ?1 AND seq = ?2), ?3)""";
+        transaction(() -> {
+            try (PreparedStatement delete = database.prepareStatement(command)) {
+                for (Ack ack : acks) bind(delete, ack.stream, ack.seq, shownUpTo).executeUpdate();
+            }
+        });
+    }
+
+    @Override
+    public void close() throws SQLException {
+        database.close();
+    }
+
+    private void insert(List<Arrival> arrivals, long wallClock, List<Verdict> verdicts, List<byte[]> newKeys)
+            throws SQLException {
+        long room = quotaBytes - usedBytes();
+        var broken = new HashSet<String>();
+        try (PreparedStatement findKey = database.prepareStatement("SELECT 1 FROM keys WHERE digest = ?");
+                PreparedStatement addKey = database.prepareStatement("INSERT INTO keys VALUES (?, ?)");
+                PreparedStatement addLetter = database.prepareStatement("INSERT INTO letters VALUES (NULL, ?, ?, ?, ?, ?)")) {
+            for (Arrival arrival : arrivals) {
+                Letter letter = arrival.letter;
+                byte[] digest = arrival.key.length == 0 ? null : digest(letter.from(), arrival.key);
+                boolean repeated = digest != null && finds(bind(findKey, (Object) digest));
+                int size = letter.data().length + ROW_OVERHEAD;
+
+                Verdict verdict = Verdict.SAFE;
+                if (broken.contains(letter.stream())) verdict = Verdict.SKIPPED;
+                else if (arrival.deadline.millisLeft() < SYNC_MARGIN_MILLIS) verdict = Verdict.LATE;
+                else if (size > room && !repeated) verdict = Verdict.FULL;
+                verdicts.add(verdict);
+                if (verdict != Verdict.SAFE) broken.add(letter.stream());
+                if (verdict != Verdict.SAFE || repeated) continue;
+
+                room -= size;
+                bind(addLetter, letter.stream(), letter.seq(), letter.from().reveal(), letter.checksum(), letter.data()).executeUpdate();
+                if (digest == null) continue;
+                bind(addKey, digest, wallClock).executeUpdate();
+                newKeys.add(digest);
+            }
+        }
+    }
+
+    private void retract(long afterId, List<byte[]> keys) throws SQLException {
+        MailFile.execute(database, "DELETE FROM letters WHERE id > " + afterId);
+        try (PreparedStatement delete = database.prepareStatement("DELETE FROM keys WHERE digest = ?")) {
+            for (byte[] key : keys) bind(delete, (Object) key).executeUpdate();
+        }
+    }
+
+    private long usedBytes() throws SQLException {
+        return Long.parseLong(MailFile.ask(
+                database,
+                "SELECT (page_count - freelist_count) * page_size"
+                        + " FROM pragma_page_count, pragma_freelist_count, pragma_page_size"));
+    }
+
+    private void transaction(Change change) throws SQLException {
+        MailFile.execute(database, "BEGIN IMMEDIATE");
+        try {
+            change.apply();
+            MailFile.execute(database, "COMMIT");
+        } catch (SQLException | RuntimeException e) {
+            try {
+                MailFile.execute(database, "ROLLBACK");
+            } catch (SQLException rolledBackAlready) {
+                e.addSuppressed(rolledBackAlready);
+            }
+            throw e;
+        }
+    }
+
+    private static Letter letter(ResultSet row) throws SQLException {
+        if (row.getString("stream") instanceof String stream
+                && row.getBytes("sender") instanceof byte[] sender
+                && row.getBytes("data") instanceof byte[] data
+                && sender.length == Address.SIZE) {
+            var letter = new Letter(stream, row.getLong("seq"), new Address(sender), data);
+            if (letter.checksum() == row.getLong("checksum")) return letter;
+        }
+        throw MailFile.damage("a letter's checksum is wrong");
+    }
+
+    /** Hashed, so that what outlives a letter does not say who sent it. */
+    private static byte[] digest(Address sender, byte[] key) {
+        try {
+            MessageDigest hash = MessageDigest.getInstance("SHA-256");
+            hash.update(sender.reveal());
+            return hash.digest(key);
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
+    }
+
+    private static PreparedStatement bind(PreparedStatement statement, Object... values) throws SQLException {
+        for (int i = 0; i < values.length; i++) statement.setObject(i + 1, values[i]);
+        return statement;
+    }
+
+    private static boolean finds(PreparedStatement query) throws SQLException {
+        try (ResultSet rows = query.executeQuery()) {
+            return rows.next();
+        }
+    }
+}

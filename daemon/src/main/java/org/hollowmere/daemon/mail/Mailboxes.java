@@ -1,0 +1,136 @@
+package org.hollowmere.daemon.mail;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.node.Budget;
+import org.hollowmere.daemon.node.RouterLoop;
+import org.hollowmere.daemon.node.Worker;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.store.DataDirectory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A router's mailboxes, by name. They share one thread for the disk; all else is on the router's. */
+public final class Mailboxes {
+    private static final Logger LOG = LoggerFactory.getLogger("mail");
+    private static final long WARN_EVERY_MILLIS = 60_000;
+
+    /** The name is online as a plain destination. */
+    public static final class InUse extends Exception {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final RouterLoop loop;
+    private final DataDirectory directory;
+    private final long quotaBytes;
+    private final Worker clerk;
+    private final Budget unsynced = new Budget(48 << 20);
+    // As many as the ceiling on tunnels allows destinations.
+    private final Map<String, Mailbox> online = new TreeMap<>();
+    private final Map<String, Problem> problems = new TreeMap<>();
+    private long nextWarning = Long.MIN_VALUE;
+
+    public Mailboxes(RouterLoop loop, DataDirectory directory, long quotaBytes) {
+        this.loop = loop;
+        this.directory = directory;
+        this.quotaBytes = quotaBytes;
+        clerk = new Worker("mail", loop);
+    }
+
+    /** Brings back the mailboxes on disk. One that cannot come back is reported, and keeps no other from it. */
+    public void restore() throws Problem {
+        for (String name : directory.mailboxNames()) {
+            open(name, _ -> {}, failure -> report(name, new Problem("The mailbox " + name + " is offline.", describe(failure))));
+        }
+    }
+
+    /** Makes the mailbox if need be. A failure is a {@link Problem}, {@link Refused} or {@link InUse}. */
+    public void open(String name, Consumer<Mailbox> onOpen, Consumer<Exception> onFailure) {
+        if (online.get(name) instanceof Mailbox mailbox) {
+            onOpen.accept(mailbox);
+            return;
+        }
+        // The keys come first, so that a name that is in use is not turned into a mailbox behind its user's back.
+        clerk.run(() -> directory.destinationKeys(name), keys -> {
+            if (online.get(name) instanceof Mailbox mailbox) onOpen.accept(mailbox);
+            else if (loop.destinations().isOpen(keys)) onFailure.accept(new InUse());
+            else clerk.run(() -> load(name, keys), contents -> bringUp(name, contents, onOpen, onFailure), onFailure);
+        }, onFailure);
+    }
+
+    public List<String> names() {
+        return List.copyOf(online.keySet());
+    }
+
+    /** Why mailboxes are offline. */
+    public List<String> problems() {
+        return problems.values().stream().map(Mailboxes::describe).toList();
+    }
+
+    /** After the router's thread has ended. Nothing that was confirmed depends on this. */
+    public void close(Duration patience) throws InterruptedException {
+        online.values().forEach(mailbox -> discard(mailbox.store()));
+        if (!clerk.finish(patience)) LOG.warn("Not waiting any longer for the mail's disk");
+    }
+
+    private Mailbox.Contents load(String name, Seed keys) throws Problem {
+        Path file = directory.mailFile(name);
+        var store = new MailStore(file, quotaBytes);
+        try {
+            return new Mailbox.Contents(keys, store, store.newestId());
+        } catch (SQLException e) {
+            throw MailFile.explain(e, file);
+        }
+    }
+
+    private void bringUp(String name, Mailbox.Contents contents, Consumer<Mailbox> onOpen, Consumer<Exception> onFailure) {
+        Mailbox mailbox = online.get(name);
+        try {
+            if (mailbox != null) discard(contents.store());
+            else mailbox = new Mailbox(loop, clerk, contents, unsynced.share(32 << 20), failure -> onTrouble(name, contents.store(), failure));
+        } catch (Refused e) {
+            discard(contents.store());
+            onFailure.accept(e);
+            return;
+        }
+        online.put(name, mailbox);
+        problems.remove(name);
+        onOpen.accept(mailbox);
+    }
+
+    private void onTrouble(String name, MailStore store, Exception failure) {
+        Problem problem = MailFile.explain(failure, store.file());
+        if (MailFile.isDamage(failure) && online.remove(name) instanceof Mailbox mailbox) {
+            report(name, problem);
+            mailbox.stop(problem);
+        } else if (loop.now() >= nextWarning) {
+            nextWarning = loop.now() + WARN_EVERY_MILLIS;
+            LOG.warn("{}", describe(problem));
+        }
+    }
+
+    private void report(String name, Problem problem) {
+        problems.put(name, problem);
+        LOG.error("{}", describe(problem));
+    }
+
+    private void discard(MailStore store) {
+        clerk.run(() -> {
+            store.close();
+            return store;
+        }, _ -> {}, failure -> LOG.warn("A mailbox did not close cleanly: {}", failure.getMessage()));
+    }
+
+    private static String describe(Exception failure) {
+        boolean noTunnels = failure instanceof Refused refused && refused.reason() == Reason.NO_CAPACITY;
+        return noTunnels ? "It needs more tunnels than --max-tunnels allows." : String.valueOf(failure.getMessage());
+    }
+}

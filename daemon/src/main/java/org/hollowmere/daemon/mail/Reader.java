@@ -1,0 +1,34 @@
+package org.hollowmere.daemon.mail;
+
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.daemon.problem.Problem;
+import org.jspecify.annotations.Nullable;
+
+/** The application at a mailbox. It hears what a destination's listener would, but letters in place of messages. */
+public interface Reader {
+    /** If not, it calls {@link Reading#proceed} when that changes. */
+    boolean wantsLetters();
+
+    void onLetter(Letter letter, boolean again);
+
+    /** The mailbox has gone offline, because its mail is damaged. */
+    void onStopped(Problem problem);
+
+    /** The reader's own label, if the stream is one that it opened. */
+    @Nullable
+    String labelOf(Stream stream);
+
+    void onReady();
+
+    void onPublished(long version);
+
+    void onDelivered(Stream stream, long seq);
+
+    void onFailed(Stream stream, long seq, Outcome outcome, Reason reason);
+
+    void onRoom(Stream stream);
+
+    void onClosed(Stream stream, Reason reason);
+}

@@ -1,0 +1,141 @@
+package org.hollowmere.daemon.node;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.router.Router;
+import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.wire.Bytes;
+
+/**
+ * How every part of the daemon opens a destination. It sees to it that no keys are online twice, and it answers pings
+ * without the owner hearing of them.
+ */
+public final class Destinations {
+    /** An application's keys are hashed to 32 bytes, so none can be mistaken for this one. */
+    private static final String PING_KEY = "ping";
+
+    private final Router router;
+    private final Set<Seed> online = new HashSet<>();
+
+    Destinations(Router router) {
+        this.router = router;
+    }
+
+    /** As the first message of a stream, this is confirmed by the far router itself, which then closes the stream. */
+    public static Message ping() {
+        return new Message(new byte[0], Bytes.ascii(PING_KEY));
+    }
+
+    public boolean isOpen(Seed keys) {
+        return online.contains(keys);
+    }
+
+    /** Refuses with NO_CAPACITY past the ceiling on tunnels, and also if the keys are {@link #isOpen open}. */
+    public Destination open(Seed keys, boolean publish, Destination.Listener owner) throws Refused {
+        if (isOpen(keys)) throw new Refused(Reason.NO_CAPACITY);
+        return new Hosted(keys, publish, owner);
+    }
+
+    private final class Hosted implements Destination, Destination.Listener {
+        private final Seed keys;
+        private final Destination.Listener owner;
+        private final Destination destination;
+        private final Set<Stream> known = new HashSet<>();
+        private final Set<Stream> pings = new HashSet<>();
+        private boolean closed;
+
+        Hosted(Seed keys, boolean publish, Destination.Listener owner) throws Refused {
+            this.keys = keys;
+            this.owner = owner;
+            destination = router.open(keys, publish, this);
+            online.add(keys);
+        }
+
+        @Override
+        public Address address() {
+            return destination.address();
+        }
+
+        @Override
+        public Stream connect(Address peer) throws Refused {
+            Stream stream = destination.connect(peer);
+            known.add(stream);
+            return stream;
+        }
+
+        @Override
+        public void resolve(Address address, long newerThan, Answer answer) {
+            destination.resolve(address, newerThan, answer);
+        }
+
+        @Override
+        public boolean isReady() {
+            return destination.isReady();
+        }
+
+        @Override
+        public RouterStatus.OfDestination status() {
+            return destination.status();
+        }
+
+        @Override
+        public void close() {
+            if (closed) return;
+            closed = true;
+            online.remove(keys);
+            destination.close();
+        }
+
+        @Override
+        public void onMessage(Stream stream, long seq, Message message, long deadline) {
+            if (pings.contains(stream)) return;
+            if (known.add(stream) && Arrays.equals(message.key(), ping().key())) {
+                pings.add(stream);
+                stream.ack(seq);
+                stream.close();
+            } else {
+                owner.onMessage(stream, seq, message, deadline);
+            }
+        }
+
+        @Override
+        public void onDelivered(Stream stream, long seq) {
+            owner.onDelivered(stream, seq);
+        }
+
+        @Override
+        public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
+            owner.onFailed(stream, seq, outcome, reason);
+        }
+
+        @Override
+        public void onRoom(Stream stream) {
+            if (!pings.contains(stream)) owner.onRoom(stream);
+        }
+
+        @Override
+        public void onClosed(Stream stream, Reason reason) {
+            known.remove(stream);
+            if (!pings.remove(stream)) owner.onClosed(stream, reason);
+        }
+
+        @Override
+        public void onReady() {
+            owner.onReady();
+        }
+
+        @Override
+        public void onPublished(long version) {
+            owner.onPublished(version);
+        }
+    }
+}
