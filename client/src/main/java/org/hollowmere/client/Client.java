@@ -110,7 +110,8 @@ public final class Client implements Closeable {
     /** Waits for an event. Throws once the connection has ended and every event that came before has been taken. */
     public Event next() throws IOException {
         while (true) {
-            if (poll(Duration.ofDays(1)) instanceof Event event) return event;
+            Event event = poll(Duration.ofDays(1));
+            if (event != null) return event;
         }
     }
 
@@ -166,15 +167,18 @@ public final class Client implements Closeable {
     private void onLine(byte[] bytes, int offset, int length, boolean whole) throws IOException {
         var line = new Fields(new LinkedHashMap<>());
         Json.read(bytes, offset, length, line.all());
-        if (line.all().remove("id") instanceof Long id && inbox.claim(id) instanceof CompletableFuture<Fields> reply) {
-            if (line.flag("ok")) reply.complete(line);
-            else reply.completeExceptionally(new Refusal(line.text("error"), line.text("hint")));
-        } else if (line.all().containsKey("event") && Event.of(line) instanceof Event event) {
-            try {
-                inbox.add(event);
-            } catch (InterruptedException _) {
-                throw new InterruptedIOException();
-            }
+        CompletableFuture<Fields> reply = line.all().remove("id") instanceof Long id ? inbox.claim(id) : null;
+        if (reply == null) onEvent(line);
+        else if (line.flag("ok")) reply.complete(line);
+        else reply.completeExceptionally(new Refusal(line.text("error"), line.text("hint")));
+    }
+
+    private void onEvent(Fields line) throws IOException {
+        Event event = line.all().containsKey("event") ? Event.of(line) : null;
+        try {
+            if (event != null) inbox.add(event);
+        } catch (InterruptedException _) {
+            throw new InterruptedIOException();
         }
     }
 }

@@ -21,14 +21,16 @@ public sealed interface Event {
     /** Null for a kind that needs no action, or that a later router has added. */
     static @Nullable Event of(Fields line) {
         return switch (line.text("event")) {
-            case "message" -> new Message(
-                    line.text("stream"),
-                    line.text("from"),
-                    line.number("seq"),
-                    Base64.getDecoder().decode(line.text("data")),
-                    line.flag("again"));
+            case "message" ->
+                new Message(
+                        line.text("stream"),
+                        line.text("from"),
+                        line.number("seq"),
+                        Base64.getDecoder().decode(line.text("data")),
+                        line.flag("again"));
             case "delivered" -> new Delivered(line.text("stream"), line.number("seq"));
-            case "failed" -> new Failed(line.text("stream"), line.number("seq"), line.text("outcome"), line.text("reason"));
+            case "failed" ->
+                new Failed(line.text("stream"), line.number("seq"), line.text("outcome"), line.text("reason"));
             case "closed" -> new Closed(line.text("stream"), line.text("reason"));
             case "published" -> new Published(line.number("version"));
             default -> null;

@@ -2,14 +2,11 @@ package org.hollowmere.daemon;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.hollowmere.core.crypto.Crypto;
@@ -19,11 +16,16 @@ import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.router.RouterSetup;
 import org.hollowmere.core.wire.Internet;
+import org.hollowmere.daemon.api.ApiServer;
+import org.hollowmere.daemon.api.Services;
 import org.hollowmere.daemon.config.BootstrapFile;
 import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.node.Harness;
+import org.hollowmere.daemon.node.KeystreamRandom;
 import org.hollowmere.daemon.node.RouterLoop;
 import org.hollowmere.daemon.node.UdpSocket;
+import org.hollowmere.daemon.node.Worker;
 import org.hollowmere.daemon.problem.Problem;
 import org.hollowmere.daemon.store.DataDirectory;
 import org.slf4j.Logger;
@@ -35,13 +37,13 @@ public final class Daemon implements AutoCloseable {
     /** Long enough for the owners of the tunnels that we carry to hear that they must move. */
     private static final Duration DRAIN = Duration.ofMillis(500);
 
-    private static final long STOP_STEP_SECONDS = 2;
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(2);
 
     private final Deque<AutoCloseable> parts;
     private final DataDirectory directory;
-    private final ExecutorService disk = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("disk").daemon().factory());
     private final RouterLoop loop;
+    private final Worker disk;
+    private final Mailboxes mailboxes;
     private final Upkeep upkeep;
 
     private Daemon(Settings settings, Harness harness, Deque<AutoCloseable> parts) throws Problem {
@@ -50,7 +52,11 @@ public final class Daemon implements AutoCloseable {
         parts.push(directory.lock());
         Crypto crypto = new SodiumCrypto();
         loop = newLoop(settings, harness, crypto);
+        disk = new Worker("disk", loop);
         upkeep = new Upkeep(loop, directory, disk);
+        mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20);
+        mailboxes.restore();
+        parts.push(ApiServer.open(new Services(loop, directory, disk, mailboxes, settings.testnet())));
     }
 
     public static Daemon start(Settings settings) throws Problem {
@@ -99,9 +105,9 @@ public final class Daemon implements AutoCloseable {
             loop.execute(loop.router()::drain);
             loop.execute(upkeep::savePeers);
             loop.execute(() -> loop.after(DRAIN.toMillis(), loop::stop));
-            loop.stopped().get(STOP_STEP_SECONDS, TimeUnit.SECONDS);
-            disk.shutdown();
-            if (!disk.awaitTermination(STOP_STEP_SECONDS, TimeUnit.SECONDS)) throw new TimeoutException();
+            loop.stopped().get(STOP_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+            mailboxes.close(STOP_PATIENCE);
+            if (!disk.finish(STOP_PATIENCE)) throw new TimeoutException();
         } catch (ExecutionException | TimeoutException _) {
             LOG.warn("Stopping without waiting any longer");
         } catch (InterruptedException _) {
@@ -131,7 +137,7 @@ public final class Daemon implements AutoCloseable {
                             cards,
                             savedPeers,
                             crypto,
-                            new SecureRandom(),
+                            new KeystreamRandom(crypto),
                             network,
                             harness.instruments()));
         } catch (IOException e) {

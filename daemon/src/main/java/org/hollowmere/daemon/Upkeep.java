@@ -1,11 +1,10 @@
 package org.hollowmere.daemon;
 
-import java.io.IOException;
-import java.util.concurrent.Executor;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.api.Advice;
 import org.hollowmere.daemon.node.RouterLoop;
+import org.hollowmere.daemon.node.Worker;
 import org.hollowmere.daemon.store.DataDirectory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,13 +18,13 @@ final class Upkeep {
 
     private final RouterLoop loop;
     private final DataDirectory directory;
-    private final Executor disk;
+    private final Worker disk;
     private final Timer timer;
     private long nextWarning;
     private boolean joined;
     private long savePause = LOOK_MILLIS;
 
-    Upkeep(RouterLoop loop, DataDirectory directory, Executor disk) {
+    Upkeep(RouterLoop loop, DataDirectory directory, Worker disk) {
         this.loop = loop;
         this.directory = directory;
         this.disk = disk;
@@ -38,13 +37,9 @@ final class Upkeep {
     void savePeers() {
         if (!joined) return;
         byte[] peers = loop.router().savedPeers();
-        disk.execute(() -> {
-            try {
-                directory.savePeers(peers);
-            } catch (IOException e) {
-                LOG.warn("Cannot save the peers, so the next start may need --bootstrap: {}", e.getMessage());
-            }
-        });
+        disk.run(
+                () -> directory.savePeers(peers),
+                e -> LOG.warn("Cannot save the peers, so the next start may need --bootstrap: {}", e.getMessage()));
     }
 
     private void look() {

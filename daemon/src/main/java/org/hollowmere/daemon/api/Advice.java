@@ -3,9 +3,10 @@ package org.hollowmere.daemon.api;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.NetworkTime;
 
-/** What is wrong with a router, in words that say what to do about it. */
+/** What is wrong, in words that say what to do about it. */
 public final class Advice {
     private Advice() {}
 
@@ -19,6 +20,21 @@ public final class Advice {
                             .formatted(Math.abs(error) / 1000, error > 0 ? "ahead of" : "behind"));
         }
         return advice;
+    }
+
+    public static String on(Reason reason) {
+        return switch (reason) {
+            case BAD_ADDRESS -> "No destination can have that address. Copy it again.";
+            case TOO_LARGE -> "A message holds at most 1 MiB. Split it into several.";
+            case NOT_FOUND -> "That address is not online. Check it, or try again when its owner's router is running.";
+            case NOT_READY -> "The router has no working tunnels yet. `hollowmere status` says why.";
+            case NO_CAPACITY ->
+                "The router is at one of its limits. Slow down, close what is unused, or raise --max-tunnels.";
+            case TIMEOUT -> "Nothing answered in time. Try again, on a new stream.";
+            case PEER_RESTARTED -> "The far end has restarted. Try again, on a new stream.";
+            case PEER_FULL -> "The far end has no room. Try again later, on a new stream.";
+            case STREAM_CLOSED -> "That stream has ended. Open another, with a new label.";
+        };
     }
 
     static boolean isWallClockWrong(RouterStatus status) {

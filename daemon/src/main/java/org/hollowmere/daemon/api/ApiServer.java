@@ -71,7 +71,8 @@ public final class ApiServer implements Closeable {
     private void accept(SelectionKey key) {
         try {
             if (connections < MAX_CONNECTIONS) {
-                if (listener.accept() instanceof SocketChannel channel) serve(channel);
+                SocketChannel channel = listener.accept();
+                if (channel != null) serve(channel);
                 return;
             }
         } catch (IOException e) {
@@ -83,7 +84,12 @@ public final class ApiServer implements Closeable {
 
     private void serve(SocketChannel channel) throws IOException {
         new Connection(
-                channel, services, scratch, unreadMessages.share(24 << 20), waitingSends.share(8 << 20), () -> connections--);
+                channel,
+                services,
+                scratch,
+                unreadMessages.share(24 << 20),
+                waitingSends.share(8 << 20),
+                () -> connections--);
         connections++;
     }
 }

@@ -91,20 +91,24 @@ final class Conversations {
     }
 
     void onDelivered(Stream stream, long seq) {
-        if (of(stream) instanceof Conversation it) outbox.event("delivered", "stream", it.label(), "seq", seq);
+        Conversation it = of(stream);
+        if (it != null) outbox.event("delivered", "stream", it.label(), "seq", seq);
     }
 
     void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
-        if (!(of(stream) instanceof Conversation it)) return;
+        Conversation it = of(stream);
+        if (it == null) return;
         outbox.event("failed", "stream", it.label(), "seq", seq, "outcome", outcome.code(), "reason", reason.code());
     }
 
     void onRoom(Stream stream) {
-        if (of(stream) instanceof Conversation it) it.proceed();
+        Conversation it = of(stream);
+        if (it != null) it.proceed();
     }
 
     void onClosed(Stream stream, Reason reason) {
-        if (!(byStream.remove(stream) instanceof Conversation it)) return;
+        Conversation it = byStream.remove(stream);
+        if (it == null) return;
         byLabel.remove(it.label().toString());
         ended.add(it.label().toString());
         if (ended.size() > REMEMBERED_LABELS) ended.removeFirst();
@@ -122,7 +126,9 @@ final class Conversations {
 
     private @Nullable Conversation find(Object label, Tenant tenant) {
         Conversation known = named(label.toString());
-        return known == null && tenant.incoming(label.toString()) instanceof Stream stream ? add(label, stream) : known;
+        if (known != null) return known;
+        Stream incoming = tenant.incoming(label.toString());
+        return incoming == null ? null : add(label, incoming);
     }
 
     private void unblock() {

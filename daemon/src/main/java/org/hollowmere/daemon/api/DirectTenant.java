@@ -23,7 +23,8 @@ final class DirectTenant implements Tenant, Destination.Listener {
     private final Destination destination;
     private final Map<Stream, Inflow> inflows = new HashMap<>();
 
-    DirectTenant(RouterLoop loop, Seed keys, boolean publish, Opening opening, Conversations conversations, Outbox outbox)
+    DirectTenant(
+            RouterLoop loop, Seed keys, boolean publish, Opening opening, Conversations conversations, Outbox outbox)
             throws Refused {
         this.loop = loop;
         this.opening = opening;
@@ -44,8 +45,10 @@ final class DirectTenant implements Tenant, Destination.Listener {
 
     @Override
     public void ack(String label, long seq, Reply reply) throws Rejection {
-        if (!(conversations.named(label) instanceof Conversation conversation)) throw conversations.whyUnknown(label);
-        if (!(inflows.get(conversation.stream()) instanceof Inflow inflow) || seq > inflow.handedOver) {
+        Conversation conversation = conversations.named(label);
+        if (conversation == null) throw conversations.whyUnknown(label);
+        Inflow inflow = inflows.get(conversation.stream());
+        if (inflow == null || seq > inflow.handedOver) {
             throw Rejection.badRequest("That message has not been shown yet, so it cannot be acknowledged.");
         }
         conversation.stream().ack(seq);

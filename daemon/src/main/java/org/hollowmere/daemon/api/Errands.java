@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.crypto.Address;
@@ -63,18 +64,20 @@ final class Errands implements Destination.Listener {
     public void onReady() {
         ready = true;
         patience.cancel();
-        if (throwaway instanceof Destination from) waiting.forEach(errand -> errand.action.accept(from));
+        for (Errand errand : waiting) errand.action.accept(Objects.requireNonNull(throwaway));
         waiting.clear();
     }
 
     @Override
     public void onDelivered(Stream stream, long seq) {
-        if (pings.remove(stream) instanceof Ping ping) ping.reply.ok("wait_ms", loop.now() - ping.sentAt);
+        Ping ping = pings.remove(stream);
+        if (ping != null) ping.reply.ok("wait_ms", loop.now() - ping.sentAt);
     }
 
     @Override
     public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
-        if (pings.remove(stream) instanceof Ping ping) ping.reply.reject(Rejection.of(reason));
+        Ping ping = pings.remove(stream);
+        if (ping != null) ping.reply.reject(Rejection.of(reason));
     }
 
     @Override

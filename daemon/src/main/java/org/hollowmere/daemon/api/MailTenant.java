@@ -69,7 +69,16 @@ final class MailTenant implements Tenant, Reader {
     @Override
     public void onLetter(Letter letter, boolean again) {
         Map<String, Object> line = Json.object(
-                "event", "message", "stream", letter.stream(), "from", letter.from().revealText(), "seq", letter.seq(), "data", letter.data());
+                "event",
+                "message",
+                "stream",
+                letter.stream(),
+                "from",
+                letter.from().revealText(),
+                "seq",
+                letter.seq(),
+                "data",
+                letter.data());
         if (again) line.put("again", true);
         outbox.add(line);
     }
@@ -86,7 +95,8 @@ final class MailTenant implements Tenant, Reader {
 
     @Override
     public @Nullable String labelOf(Stream stream) {
-        return conversations.of(stream) instanceof Conversation it ? it.label().toString() : null;
+        Conversation conversation = conversations.of(stream);
+        return conversation == null ? null : conversation.label().toString();
     }
 
     @Override

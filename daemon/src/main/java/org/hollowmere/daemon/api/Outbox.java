@@ -33,7 +33,8 @@ final class Outbox {
         void onMissed();
     }
 
-    private record Line(byte[] bytes, Budget budget, @Nullable Handover handover, int dataLength) {}
+    private record Line(
+            byte[] bytes, Budget budget, @Nullable Handover handover, int dataLength) {}
 
     private final ArrayDeque<Line> lines = new ArrayDeque<>();
     private final Budget replies = new Budget(MAX_REPLY_BYTES);

@@ -1,6 +1,8 @@
 package org.hollowmere.daemon.api;
 
 import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.problem.Problem;
 
 /** Why a request gets {@code "ok": false}: a stable code, and a hint as the message. */
@@ -21,10 +23,16 @@ final class Rejection extends Exception {
         return new Rejection("in_use", hint);
     }
 
+    static Rejection taken() {
+        return inUse("Another application has that name open. Stop it, or choose another name.");
+    }
+
     /** What a job on the disk threw. */
     static Rejection of(Exception failure) {
         return switch (failure) {
             case Rejection rejection -> rejection;
+            case Refused refused -> of(refused.reason());
+            case Mailboxes.InUse _ -> taken();
             case Problem problem -> new Rejection("storage", problem.what() + " " + problem.hint());
             default -> new Rejection("storage", "The router's disk failed (" + failure.getMessage() + "). Is it full?");
         };

@@ -43,12 +43,14 @@ final class Session {
                 case "ack" -> ack(request);
                 case "close" -> conversations.close(request.label(), tenant(), reply);
                 case "open" -> open(request);
-                case "lookup" -> errands.lookup(request.address("address"), tenant == null ? null : tenant.destination(), reply);
+                case "lookup" ->
+                    errands.lookup(request.address("address"), tenant == null ? null : tenant.destination(), reply);
                 case "ping" -> errands.ping(request.address("address"), reply);
                 case "status" -> reply.ok(StatusReport.of(services.loop(), services.mailboxes()));
                 case "relay_records" -> relayRecords(reply);
-                default -> throw Rejection.badRequest(
-                        "\"op\" must be open, send, ack, close, lookup, ping, status or relay_records.");
+                default ->
+                    throw Rejection.badRequest(
+                            "\"op\" must be open, send, ack, close, lookup, ping, status or relay_records.");
             }
         } catch (Rejection rejection) {
             reply.reject(rejection);
@@ -83,7 +85,8 @@ final class Session {
         boolean mailbox = request.flag("mailbox", false);
         boolean publish = request.flag("publish", true);
         String name = request.has("name") ? name(request) : null;
-        if (mailbox && (name == null || !publish)) throw Rejection.badRequest("A mailbox needs a name, and must publish.");
+        if (mailbox && (name == null || !publish))
+            throw Rejection.badRequest("A mailbox needs a name, and must publish.");
 
         var attempt = new Opening(request.reply(), services.loop(), this::vacate);
         opening = attempt;
@@ -92,7 +95,11 @@ final class Session {
         } else if (mailbox) {
             services.mailboxes().open(name, box -> read(attempt, box), failure -> attempt.fail(Rejection.of(failure)));
         } else {
-            services.disk().run(() -> keysOf(name), keys -> host(attempt, keys, publish), failure -> attempt.fail(Rejection.of(failure)));
+            services.disk()
+                    .run(
+                            () -> keysOf(name),
+                            keys -> host(attempt, keys, publish),
+                            failure -> attempt.fail(Rejection.of(failure)));
         }
     }
 
@@ -114,7 +121,7 @@ final class Session {
     private void host(Opening attempt, Seed keys, boolean publish) {
         if (attempt.isAnswered()) return;
         try {
-            if (services.loop().destinations().isOpen(keys)) attempt.fail(taken());
+            if (services.loop().destinations().isOpen(keys)) attempt.fail(Rejection.taken());
             else tenant = new DirectTenant(services.loop(), keys, publish, attempt, conversations, outbox);
         } catch (Refused e) {
             attempt.fail(Rejection.of(e.reason()));
@@ -124,13 +131,9 @@ final class Session {
 
     private void read(Opening attempt, Mailbox mailbox) {
         if (attempt.isAnswered()) return;
-        if (mailbox.hasReader()) attempt.fail(taken());
+        if (mailbox.hasReader()) attempt.fail(Rejection.taken());
         else tenant = new MailTenant(mailbox, attempt, conversations, outbox, hangUp);
         onUnblocked.run();
-    }
-
-    private static Rejection taken() {
-        return Rejection.inUse("Another application has that name open. Stop it, or choose another name.");
     }
 
     private Tenant tenant() throws Rejection {

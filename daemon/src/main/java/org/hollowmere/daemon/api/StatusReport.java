@@ -25,15 +25,24 @@ final class StatusReport {
         Map<String, Object> report = Json.object("ready", status.ready());
         report.put("reachability", status.reachability().name().toLowerCase(Locale.ROOT));
         report.put("floodfill", status.floodfill());
-        report.put("clock", Json.object(
-                "sure", status.clockSure(), "wall_clock_wrong", Advice.isWallClockWrong(status), "wall_clock_error_ms", status.wallClockErrorMillis()));
+        report.put(
+                "clock",
+                Json.object(
+                        "sure",
+                        status.clockSure(),
+                        "wall_clock_wrong",
+                        Advice.isWallClockWrong(status),
+                        "wall_clock_error_ms",
+                        status.wallClockErrorMillis()));
         report.put("known_relays", status.knownRelays());
         report.put("known_floodfills", status.knownFloodfills());
         report.put("links", status.links());
         report.put("tunnels", tunnels(status));
         report.put("reserved_share", status.reservedShare());
         report.put("stored_records", status.storedRecords());
-        report.put("destinations", destinations.stream().map(StatusReport::destination).toList());
+        report.put(
+                "destinations",
+                destinations.stream().map(StatusReport::destination).toList());
         report.put("mailboxes", mailboxes.names());
         report.put("warnings", warnings);
         report.put("counters", counters);
@@ -52,6 +61,13 @@ final class StatusReport {
 
     private static Map<String, Object> destination(RouterStatus.OfDestination it) {
         return Json.object(
-                "ready", it.ready(), "inbound", it.inboundTunnels(), "outbound", it.outboundTunnels(), "streams", it.streams());
+                "ready",
+                it.ready(),
+                "inbound",
+                it.inboundTunnels(),
+                "outbound",
+                it.outboundTunnels(),
+                "streams",
+                it.streams());
     }
 }

@@ -25,7 +25,7 @@ final class DataOption {
         return new DataDirectory(data);
     }
 
-    private static Path defaultDirectory() {
+    static Path defaultDirectory() {
         String xdg = System.getenv("XDG_DATA_HOME");
         if (xdg != null && xdg.startsWith("/")) return Path.of(xdg, "hollowmere");
         String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));

@@ -26,7 +26,16 @@ import picocli.CommandLine.UnmatchedArgumentException;
         scope = ScopeType.INHERIT)
 public final class Main {
     /** In the order of the help. */
-    private static final List<Class<?>> COMMANDS = List.of(RouterCommand.class, CardCommand.class);
+    private static final List<Class<?>> COMMANDS = List.of(
+            DemoCommand.class,
+            RouterCommand.class,
+            CardCommand.class,
+            TestnetCommand.class,
+            StatusCommand.class,
+            LookupCommand.class,
+            PingCommand.class,
+            SendCommand.class,
+            ListenCommand.class);
 
     private static final String LAB_COMMANDS = """
             In a source checkout:

@@ -50,7 +50,13 @@ final class Intake {
     private final List<Item> queue = new ArrayList<>();
     private boolean busy;
 
-    Intake(RouterLoop loop, Worker clerk, MailStore store, Budget budget, Runnable onStored, Consumer<Exception> onTrouble) {
+    Intake(
+            RouterLoop loop,
+            Worker clerk,
+            MailStore store,
+            Budget budget,
+            Runnable onStored,
+            Consumer<Exception> onTrouble) {
         this.loop = loop;
         this.clerk = clerk;
         this.store = store;
@@ -70,7 +76,8 @@ final class Intake {
     }
 
     void onClosed(Stream stream) {
-        if (byStream.remove(stream) instanceof Inflow inflow) byLabel.remove(inflow.label);
+        Inflow inflow = byStream.remove(stream);
+        if (inflow != null) byLabel.remove(inflow.label);
     }
 
     @Nullable

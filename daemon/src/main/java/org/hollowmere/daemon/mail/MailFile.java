@@ -65,7 +65,9 @@ final class MailFile {
 
     static Problem explain(Exception failure, Path file) {
         if (!isDamage(failure)) {
-            return new Problem("Cannot use the mail in " + file + ": " + failure.getMessage() + ".", "Check that the disk has room.");
+            return new Problem(
+                    "Cannot use the mail in " + file + ": " + failure.getMessage() + ".",
+                    "Check that the disk has room.");
         }
         return new Problem(
                 "The mail in " + file + " is damaged: " + failure.getMessage() + ".",

@@ -48,13 +48,19 @@ final class MailStore implements AutoCloseable {
         void apply() throws SQLException;
     }
 
+    private final Path file;
     private final Connection database;
     private final long quotaBytes;
     private long sweptAt;
 
     MailStore(Path file, long quotaBytes) throws Problem {
-        database = MailFile.open(file);
+        this.file = file;
         this.quotaBytes = quotaBytes;
+        database = MailFile.open(file);
+    }
+
+    Path file() {
+        return file;
     }
 
     /** The id of the newest letter, or 0. */
@@ -106,7 +112,8 @@ final class MailStore implements AutoCloseable {
                 AND id <= coalesce((SELECT min(id) FROM letters WHERE stream = ?1 AND seq = ?2), ?3)""";
         transaction(() -> {
             try (PreparedStatement delete = database.prepareStatement(command)) {
-                for (Ack ack : acks) bind(delete, ack.stream, ack.seq, shownUpTo).executeUpdate();
+                for (Ack ack : acks)
+                    bind(delete, ack.stream, ack.seq, shownUpTo).executeUpdate();
             }
         });
     }
@@ -122,7 +129,8 @@ final class MailStore implements AutoCloseable {
         var broken = new HashSet<String>();
         try (PreparedStatement findKey = database.prepareStatement("SELECT 1 FROM keys WHERE digest = ?");
                 PreparedStatement addKey = database.prepareStatement("INSERT INTO keys VALUES (?, ?)");
-                PreparedStatement addLetter = database.prepareStatement("INSERT INTO letters VALUES (NULL, ?, ?, ?, ?, ?)")) {
+                PreparedStatement addLetter =
+                        database.prepareStatement("INSERT INTO letters VALUES (NULL, ?, ?, ?, ?, ?)")) {
             for (Arrival arrival : arrivals) {
                 Letter letter = arrival.letter;
                 byte[] digest = arrival.key.length == 0 ? null : digest(letter.from(), arrival.key);
@@ -138,7 +146,8 @@ final class MailStore implements AutoCloseable {
                 if (verdict != Verdict.SAFE || repeated) continue;
 
                 room -= size;
-                bind(addLetter, letter.stream(), letter.seq(), letter.from().reveal(), letter.checksum(), letter.data()).executeUpdate();
+                bind(addLetter, letter.stream(), letter.seq(), letter.from().reveal(), letter.checksum(), letter.data())
+                        .executeUpdate();
                 if (digest == null) continue;
                 bind(addKey, digest, wallClock).executeUpdate();
                 newKeys.add(digest);
@@ -176,10 +185,10 @@ final class MailStore implements AutoCloseable {
     }
 
     private static Letter letter(ResultSet row) throws SQLException {
-        if (row.getString("stream") instanceof String stream
-                && row.getBytes("sender") instanceof byte[] sender
-                && row.getBytes("data") instanceof byte[] data
-                && sender.length == Address.SIZE) {
+        String stream = row.getString("stream");
+        byte[] sender = row.getBytes("sender");
+        byte[] data = row.getBytes("data");
+        if (stream != null && data != null && sender != null && sender.length == Address.SIZE) {
             var letter = new Letter(stream, row.getLong("seq"), new Address(sender), data);
             if (letter.checksum() == row.getLong("checksum")) return letter;
         }

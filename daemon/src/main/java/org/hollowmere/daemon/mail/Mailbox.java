@@ -27,7 +27,8 @@ public final class Mailbox implements Destination.Listener {
     private long shownUpTo;
     private @Nullable Reading reading;
 
-    Mailbox(RouterLoop loop, Worker clerk, Contents contents, Budget budget, Consumer<Exception> onTrouble) throws Refused {
+    Mailbox(RouterLoop loop, Worker clerk, Contents contents, Budget budget, Consumer<Exception> onTrouble)
+            throws Refused {
         this.clerk = clerk;
         this.store = contents.store;
         this.onTrouble = onTrouble;
@@ -100,10 +101,9 @@ public final class Mailbox implements Destination.Listener {
     void stop(Problem problem) {
         intake.stop();
         destination.close();
-        if (reading instanceof Reading last) {
-            last.stop();
-            last.reader().onStopped(problem);
-        }
+        if (reading == null) return;
+        reading.stop();
+        reading.reader().onStopped(problem);
     }
 
     MailStore store() {

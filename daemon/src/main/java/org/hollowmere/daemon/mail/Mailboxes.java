@@ -48,22 +48,20 @@ public final class Mailboxes {
     /** Brings back the mailboxes on disk. One that cannot come back is reported, and keeps no other from it. */
     public void restore() throws Problem {
         for (String name : directory.mailboxNames()) {
-            open(name, _ -> {}, failure -> report(name, new Problem("The mailbox " + name + " is offline.", describe(failure))));
+            open(
+                    name,
+                    _ -> {},
+                    failure -> report(name, new Problem("The mailbox " + name + " is offline.", describe(failure))));
         }
     }
 
     /** Makes the mailbox if need be. A failure is a {@link Problem}, {@link Refused} or {@link InUse}. */
     public void open(String name, Consumer<Mailbox> onOpen, Consumer<Exception> onFailure) {
-        if (online.get(name) instanceof Mailbox mailbox) {
-            onOpen.accept(mailbox);
+        if (online.containsKey(name)) {
+            onOpen.accept(online.get(name));
             return;
         }
-        // The keys come first, so that a name that is in use is not turned into a mailbox behind its user's back.
-        clerk.run(() -> directory.destinationKeys(name), keys -> {
-            if (online.get(name) instanceof Mailbox mailbox) onOpen.accept(mailbox);
-            else if (loop.destinations().isOpen(keys)) onFailure.accept(new InUse());
-            else clerk.run(() -> load(name, keys), contents -> bringUp(name, contents, onOpen, onFailure), onFailure);
-        }, onFailure);
+        clerk.run(() -> directory.destinationKeys(name), keys -> openWith(keys, name, onOpen, onFailure), onFailure);
     }
 
     public List<String> names() {
@@ -81,6 +79,13 @@ public final class Mailboxes {
         if (!clerk.finish(patience)) LOG.warn("Not waiting any longer for the mail's disk");
     }
 
+    /** The keys come first, so that a name that is in use is not turned into a mailbox behind its user's back. */
+    private void openWith(Seed keys, String name, Consumer<Mailbox> onOpen, Consumer<Exception> onFailure) {
+        if (online.containsKey(name)) onOpen.accept(online.get(name));
+        else if (loop.destinations().isOpen(keys)) onFailure.accept(new InUse());
+        else clerk.run(() -> load(name, keys), contents -> bringUp(name, contents, onOpen, onFailure), onFailure);
+    }
+
     private Mailbox.Contents load(String name, Seed keys) throws Problem {
         Path file = directory.mailFile(name);
         var store = new MailStore(file, quotaBytes);
@@ -91,11 +96,18 @@ public final class Mailboxes {
         }
     }
 
-    private void bringUp(String name, Mailbox.Contents contents, Consumer<Mailbox> onOpen, Consumer<Exception> onFailure) {
+    private void bringUp(
+            String name, Mailbox.Contents contents, Consumer<Mailbox> onOpen, Consumer<Exception> onFailure) {
         Mailbox mailbox = online.get(name);
         try {
             if (mailbox != null) discard(contents.store());
-            else mailbox = new Mailbox(loop, clerk, contents, unsynced.share(32 << 20), failure -> onTrouble(name, contents.store(), failure));
+            else
+                mailbox = new Mailbox(
+                        loop,
+                        clerk,
+                        contents,
+                        unsynced.share(32 << 20),
+                        failure -> onTrouble(name, contents.store(), failure));
         } catch (Refused e) {
             discard(contents.store());
             onFailure.accept(e);
@@ -108,7 +120,8 @@ public final class Mailboxes {
 
     private void onTrouble(String name, MailStore store, Exception failure) {
         Problem problem = MailFile.explain(failure, store.file());
-        if (MailFile.isDamage(failure) && online.remove(name) instanceof Mailbox mailbox) {
+        Mailbox mailbox = MailFile.isDamage(failure) ? online.remove(name) : null;
+        if (mailbox != null) {
             report(name, problem);
             mailbox.stop(problem);
         } else if (loop.now() >= nextWarning) {
@@ -123,10 +136,7 @@ public final class Mailboxes {
     }
 
     private void discard(MailStore store) {
-        clerk.run(() -> {
-            store.close();
-            return store;
-        }, _ -> {}, failure -> LOG.warn("A mailbox did not close cleanly: {}", failure.getMessage()));
+        clerk.run(store::close, failure -> LOG.warn("A mailbox did not close cleanly: {}", failure.getMessage()));
     }
 
     private static String describe(Exception failure) {

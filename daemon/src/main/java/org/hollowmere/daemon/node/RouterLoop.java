@@ -48,6 +48,7 @@ public final class RouterLoop implements Executor, Reactor {
     private final UdpSocket socket;
     private final Harness harness;
     private final Router router;
+    private final Destinations destinations;
     private volatile boolean running = true;
     private long wallClock;
     private boolean inTurn;
@@ -60,6 +61,7 @@ public final class RouterLoop implements Executor, Reactor {
         this.harness = harness;
         wallClock = harness.wallClock();
         router = Router.start(setup.apply(harness.outgoing(socket, this)), timers.now(), wallClock);
+        destinations = new Destinations(router);
         PacketSink incoming = harness.incoming(router::receive, this);
         register(socket.channel(), SelectionKey.OP_READ, _ -> receive(incoming));
     }
@@ -100,6 +102,16 @@ public final class RouterLoop implements Executor, Reactor {
 
     public Router router() {
         return router;
+    }
+
+    /** Use this to open a destination, not the router itself. */
+    public Destinations destinations() {
+        return destinations;
+    }
+
+    /** This turn's Unix milliseconds, as this machine believes them. */
+    public long wallClock() {
+        return wallClock;
     }
 
     /** This turn's monotonic milliseconds: the clock that the router's deadlines are on. */

@@ -9,12 +9,19 @@ import java.util.function.Consumer;
 
 /** A thread that waits for the disk so that the router's never does. Its callers each keep their jobs few. */
 public final class Worker {
+    /** A job with no result. */
+    @FunctionalInterface
+    public interface Chore {
+        void run() throws Exception;
+    }
+
     private final RouterLoop loop;
     private final ExecutorService thread;
 
     public Worker(String name, RouterLoop loop) {
         this.loop = loop;
-        thread = Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+        thread = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
     }
 
     /** Jobs run in order. One of the two callbacks follows, on the router's thread. */
@@ -23,6 +30,16 @@ public final class Worker {
             try {
                 T result = job.call();
                 loop.execute(() -> onDone.accept(result));
+            } catch (Exception e) {
+                loop.execute(() -> onFailure.accept(e));
+            }
+        });
+    }
+
+    public void run(Chore chore, Consumer<Exception> onFailure) {
+        thread.execute(() -> {
+            try {
+                chore.run();
             } catch (Exception e) {
                 loop.execute(() -> onFailure.accept(e));
             }

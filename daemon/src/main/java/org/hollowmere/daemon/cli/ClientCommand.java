@@ -1,0 +1,47 @@
+package org.hollowmere.daemon.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Json;
+import org.hollowmere.client.Refusal;
+import org.hollowmere.daemon.problem.Problem;
+import picocli.CommandLine.Mixin;
+
+/** A command that talks to a running router through its application socket. */
+abstract class ClientCommand implements Callable<Integer> {
+    @Mixin
+    DataOption data = new DataOption();
+
+    @Mixin
+    Output output = new Output();
+
+    abstract void talkTo(Client router) throws IOException, Problem;
+
+    @Override
+    public final Integer call() throws Problem {
+        try (Client router = connect()) {
+            talkTo(router);
+            return 0;
+        } catch (Refusal e) {
+            throw failure(e.code(), new Problem("That failed: " + e.code() + ".", e.hint()));
+        } catch (IOException e) {
+            throw failure("no_router", Problem.cannot("go on", e, "Check that the router is still running."));
+        }
+    }
+
+    private Client connect() throws Problem {
+        Path directory = data.directory().root();
+        try {
+            return Client.connect(directory);
+        } catch (IOException e) {
+            String hint = "Start one with `hollowmere router`, or name a running one's directory with --data.";
+            throw failure("no_router", Problem.cannot("reach a router at " + directory, e, hint));
+        }
+    }
+
+    private Problem failure(String code, Problem problem) {
+        return output.failure(Json.object("ok", false, "error", code, "hint", problem.hint()), problem);
+    }
+}

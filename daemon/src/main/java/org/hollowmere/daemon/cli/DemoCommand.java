@@ -1,0 +1,132 @@
+package org.hollowmere.daemon.cli;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Event;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.testnet.LocalRouter;
+import org.hollowmere.daemon.testnet.Testnet;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "demo",
+        description = {
+            "Start a private network on this machine, and send a message across it.",
+            "Ctrl-C stops it all and removes its files."
+        })
+final class DemoCommand implements Callable<Integer> {
+    private static final String TEXT = "The documents are real. Same place, Thursday.";
+
+    @Option(names = "--once", description = "Stop after the receipt.")
+    private boolean once;
+
+    @Option(
+            names = "--routers",
+            paramLabel = "N",
+            description = "How many router processes (default: ${DEFAULT-VALUE}).")
+    private int size = 20;
+
+    private final long start = System.nanoTime();
+    private volatile boolean keepLogs;
+    private volatile boolean stopping;
+
+    @Override
+    public Integer call() throws Problem {
+        try {
+            Testnet network = Testnet.plan(Files.createTempDirectory("hollowmere-demo"), size);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(network)));
+            say("Starting " + size + " routers, each a process of its own, in " + network.directory());
+            network.up(List.of(), ready -> {
+                if (ready % 5 == 0 || ready == size) say(ready + " of " + size + " have joined");
+            });
+            converse(network.routers().getLast(), network.routers().get(size - 2));
+        } catch (IOException e) {
+            return fail(Problem.cannot("finish the demonstration", e, "The routers' logs have been kept."));
+        } catch (Problem e) {
+            return fail(e);
+        }
+        return 0;
+    }
+
+    private void converse(LocalRouter newsroom, LocalRouter home) throws IOException, Problem {
+        try (Client journalist = Client.connect(newsroom.data());
+                Client source = Client.connect(home.data())) {
+            String address = journalist.open("journalist");
+            say("A journalist, on router " + newsroom.index() + ", has built tunnels and published the address\n"
+                    + " ".repeat(12) + address);
+            source.openThrowaway();
+            say("A source, on router " + home.index() + ", has built tunnels of its own, and sends: \"" + TEXT + "\"");
+
+            long sentAt = System.nanoTime();
+            Client.await(source.send("tip", address, TEXT.getBytes(StandardCharsets.UTF_8)));
+            Thread reader = Thread.ofPlatform().daemon().start(() -> readMessages(journalist));
+            if (source.next() instanceof Event.Failed failed) {
+                throw new Problem("The message failed (" + failed.reason() + ").", "The routers' logs have been kept.");
+            }
+            say("Receipt: delivered in " + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentAt)
+                    + " ms, through three relays of the source's choosing and three of the journalist's");
+            if (once) return;
+            suggest(address, home);
+            reader.join();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void readMessages(Client journalist) {
+        try {
+            while (true) {
+                if (!(journalist.next() instanceof Event.Message message)) continue;
+                say("The journalist reads: \""
+                        + ListenCommand.harmless(message.data()).strip() + "\"");
+                var _ = journalist.ack(message.stream(), message.seq());
+            }
+        } catch (IOException _) {
+            // The journalist's router has stopped, and the demonstration with it.
+        }
+    }
+
+    private static void suggest(String address, LocalRouter home) {
+        System.out.printf("""
+
+                The network is still running. In another terminal, try:
+
+                  %1$s send --data %2$s %3$s 'Hello'
+                  %1$s ping --data %2$s %3$s
+                  %1$s listen --data %2$s me
+                  %1$s status --data %2$s
+
+                Ctrl-C here stops everything.
+                """, LocalRouter.launcher(), home.data(), address);
+    }
+
+    private int fail(Problem problem) throws Problem {
+        if (stopping) return 1; // Ctrl-C took the routers away, which is nothing to report.
+        keepLogs = true;
+        throw problem;
+    }
+
+    private void cleanUp(Testnet network) {
+        stopping = true;
+        network.down();
+        say("All routers have stopped");
+        if (keepLogs) return;
+        try (var files = Files.walk(network.directory())) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) Files.delete(file);
+        } catch (IOException e) {
+            System.err.println("hollowmere: cannot remove " + network.directory() + ": " + e.getMessage());
+        }
+    }
+
+    private void say(String news) {
+        System.out.printf("[%5.1f s] %s%n", (System.nanoTime() - start) / 1e9, news);
+    }
+}

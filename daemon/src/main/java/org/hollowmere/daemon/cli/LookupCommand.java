@@ -1,0 +1,27 @@
+package org.hollowmere.daemon.cli;
+
+import java.io.IOException;
+import java.time.Instant;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Fields;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.daemon.problem.Problem;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "lookup", description = "Ask the network whether an address is online, without contacting it.")
+@SuppressWarnings("NullAway.Init") // picocli fills the fields.
+final class LookupCommand extends ClientCommand {
+    @Parameters(paramLabel = "ADDRESS", description = "The .hollow address.")
+    private Address address;
+
+    @Override
+    void talkTo(Client router) throws IOException, Problem {
+        Fields found = router.lookup(address.revealText());
+        var text = new StringBuilder("Online, with lease set version " + found.number("version") + ".");
+        for (Fields lease : found.objects("leases")) {
+            text.append("\n  a lease until ").append(Instant.ofEpochMilli(lease.number("expires_at")));
+        }
+        output.show(found.all(), text.toString());
+    }
+}

@@ -1,0 +1,30 @@
+package org.hollowmere.daemon.cli;
+
+import java.util.Map;
+import org.hollowmere.client.Json;
+import org.hollowmere.daemon.problem.Problem;
+import picocli.CommandLine.Option;
+
+/** A command's results, for people or for programs. Progress goes to standard error, and only for people. */
+final class Output {
+    @Option(names = "--json", description = "Print one JSON object a line.")
+    private boolean json;
+
+    /** Once this returns, the result has left the process. */
+    void show(Map<String, ?> forPrograms, String forPeople) throws Problem {
+        if (json) System.out.writeBytes(Json.line(forPrograms));
+        else System.out.println(forPeople);
+        if (System.out.checkError()) throw new Problem("Cannot write to standard output.", "Check where it leads.");
+    }
+
+    void progress(String text) {
+        if (!json) System.err.println(text);
+    }
+
+    /** Tells programs of a failure; throwing the result tells people. */
+    Problem failure(Map<String, ?> forPrograms, Problem problem) {
+        if (json) System.out.writeBytes(Json.line(forPrograms));
+        System.out.flush();
+        return problem;
+    }
+}

@@ -1,0 +1,37 @@
+package org.hollowmere.daemon.cli;
+
+import java.io.IOException;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Fields;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.daemon.problem.Problem;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "ping",
+        description = {
+            "Time the round trip to an address.",
+            "Its router answers; its application sees nothing. The first ping includes a lookup."
+        })
+@SuppressWarnings("NullAway.Init") // picocli fills the fields.
+final class PingCommand extends ClientCommand {
+    @Parameters(paramLabel = "ADDRESS", description = "The .hollow address.")
+    private Address address;
+
+    @Option(
+            names = {"-c", "--count"},
+            paramLabel = "N",
+            converter = Converters.Positive.class,
+            description = "How many pings to send (default: ${DEFAULT-VALUE}).")
+    private int count = 1;
+
+    @Override
+    void talkTo(Client router) throws IOException, Problem {
+        for (int i = 0; i < count; i++) {
+            Fields answer = Client.await(router.request("ping", "address", address.revealText()));
+            output.show(answer.all(), "Answered in " + answer.number("wait_ms") + " ms.");
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package org.hollowmere.daemon.cli;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Event;
+import org.hollowmere.client.Json;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.daemon.api.Advice;
+import org.hollowmere.daemon.problem.Problem;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "send",
+        description = {"Send one message, and wait for its receipt.", "Exits with 0 only if it was delivered."})
+@SuppressWarnings("NullAway.Init") // picocli fills the fields.
+final class SendCommand extends ClientCommand {
+    private static final String STREAM = "send";
+
+    @Parameters(index = "0", paramLabel = "ADDRESS", description = "The .hollow address.")
+    private Address address;
+
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "TEXT",
+            description = "The message. Without it, up to 1 MiB is read from standard input.")
+    private @Nullable String text;
+
+    @Option(
+            names = "--from",
+            paramLabel = "NAME",
+            description = "Send from this lasting address of yours, not from one that is used once.")
+    private @Nullable String from;
+
+    @Option(
+            names = "--key",
+            paramLabel = "KEY",
+            description = "With --from: a mailbox stores one message for each key, so sending again is safe.")
+    private @Nullable String key;
+
+    @Override
+    void talkTo(Client router) throws IOException, Problem {
+        if (key != null && from == null) {
+            throw new Problem("A key counts only among messages from one address.", "Add --from NAME.");
+        }
+        // One byte too many, so that the router refuses a long input and nothing is cut off in silence.
+        byte[] message =
+                text != null ? text.getBytes(StandardCharsets.UTF_8) : System.in.readNBytes(Message.MAX_DATA + 1);
+        output.progress("Building tunnels...");
+        if (from == null) router.openThrowaway();
+        else Client.await(router.request("open", "name", from, "publish", false));
+
+        long start = System.nanoTime();
+        String to = address.revealText();
+        long seq = Client.await(key == null ? router.send(STREAM, to, message) : router.send(STREAM, to, message, key));
+        output.progress("Sent; waiting for the receipt...");
+        awaitReceipt(router);
+        long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
+        output.show(
+                Json.object("ok", true, "event", "delivered", "seq", seq, "bytes", message.length, "wait_ms", millis),
+                "Delivered: they have all %d bytes. The receipt took %d ms.".formatted(message.length, millis));
+    }
+
+    private void awaitReceipt(Client router) throws IOException, Problem {
+        while (true) {
+            Event event = router.next();
+            if (event instanceof Event.Delivered) return;
+            if (!(event instanceof Event.Failed failed)) continue;
+            boolean certain = failed.outcome().equals(Outcome.NOT_DELIVERED.code());
+            String what = certain
+                    ? "The message was not delivered"
+                    : "No receipt came, so the message may or may not have arrived";
+            String hint = Advice.on(Reason.valueOf(failed.reason().toUpperCase(Locale.ROOT)));
+            throw output.failure(
+                    Json.object(
+                            "ok",
+                            false,
+                            "event",
+                            "failed",
+                            "seq",
+                            failed.seq(),
+                            "outcome",
+                            failed.outcome(),
+                            "reason",
+                            failed.reason()),
+                    new Problem(what + " (" + failed.reason() + ").", hint));
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package org.hollowmere.daemon.cli;
+
+import java.io.IOException;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Fields;
+import org.hollowmere.daemon.problem.Problem;
+import picocli.CommandLine.Command;
+
+@Command(name = "status", description = "Show how the router is doing.")
+final class StatusCommand extends ClientCommand {
+    @Override
+    void talkTo(Client router) throws IOException, Problem {
+        Fields status = router.status();
+        Fields tunnels = status.object("tunnels");
+        Fields counters = status.object("counters");
+        var text = new StringBuilder("""
+                Router        %s%s, %s
+                Network       %d relays and %d floodfills known, %d links open
+                Relaying      %d tunnels (%d builds accepted, %d refused)
+                Destinations  %d, with %d inbound and %d outbound tunnels""".formatted(
+                        status.flag("ready") ? "ready" : "not ready",
+                        status.flag("floodfill") ? ", floodfill" : "",
+                        reachability(status.text("reachability")),
+                        status.number("known_relays"),
+                        status.number("known_floodfills"),
+                        status.number("links"),
+                        tunnels.number("relayed"),
+                        counters.number("builds_accepted"),
+                        counters.number("builds_refused"),
+                        status.objects("destinations").size(),
+                        tunnels.number("inbound"),
+                        tunnels.number("outbound")));
+        status.texts("mailboxes")
+                .forEach(name -> text.append("\nMailbox       ").append(name));
+        status.texts("warnings").forEach(warning -> text.append("\n\n").append(warning));
+        output.show(status.all(), text.toString());
+    }
+
+    private static String reachability(String code) {
+        return switch (code) {
+            case "reachable" -> "reachable by others";
+            case "behind_nat" -> "behind NAT (it sends and hosts, but does not relay)";
+            default -> "finding out whether others can reach it";
+        };
+    }
+}

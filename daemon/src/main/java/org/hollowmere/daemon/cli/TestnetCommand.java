@@ -1,0 +1,98 @@
+package org.hollowmere.daemon.cli;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.client.Json;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.testnet.LocalRouter;
+import org.hollowmere.daemon.testnet.Testnet;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+
+@Command(
+        name = "testnet",
+        description = {
+            "Run a private network on this machine, in the background.",
+            "Router K keeps its data, log and pid in DIR/K, and DIR/bootstrap lets other routers join."
+        })
+final class TestnetCommand {
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            scope = ScopeType.INHERIT,
+            description = "Where the network keeps its files (default: ${DEFAULT-VALUE}).")
+    private Path directory = DataOption.defaultDirectory().resolve("testnet");
+
+    @Command(name = "up", description = "Start the network, and return when it is usable.")
+    void up(
+            @Option(names = "--routers", paramLabel = "N", defaultValue = "20", description = "How many (default: 20).")
+                    int size,
+            @Mixin Options options)
+            throws Problem {
+        Testnet network = Testnet.plan(directory, size);
+        System.err.println("Starting " + size + " routers...");
+        network.up(options.forRouters(), _ -> {});
+        System.out.printf(
+                "%d routers are up. Try: hollowmere status --data %s%n",
+                size, network.routers().getLast().data());
+    }
+
+    @Command(name = "start", description = "Start router K again, and return when it has rejoined.")
+    void start(
+            @Parameters(paramLabel = "K", description = "The router's number, from 0.") int index,
+            @Mixin Options options)
+            throws Problem {
+        Testnet network = Testnet.open(directory);
+        if (index < 0 || index >= network.routers().size()) {
+            throw new Problem(
+                    "There is no router " + index + ".",
+                    "They are numbered 0 to " + (network.routers().size() - 1) + ".");
+        }
+        LocalRouter router = network.routers().get(index);
+        router.start(options.forRouters());
+        network.awaitReady(router);
+        System.out.println("Router " + index + " is up.");
+    }
+
+    @Command(name = "status", description = "Show which routers are running and ready.")
+    void status(@Mixin Output output) throws Problem {
+        var rows = new ArrayList<Map<String, Object>>();
+        var text = new StringBuilder("router  port   role       pid      state");
+        for (LocalRouter router : Testnet.open(directory).routers()) {
+            long pid = router.process().map(ProcessHandle::pid).orElse(0L);
+            String state = pid == 0 ? "stopped" : router.isReady() ? "ready" : "not ready";
+            Map<String, Object> row = Json.object(
+                    "router", router.index(), "port", router.port(), "floodfill", router.floodfill(), "state", state);
+            if (pid != 0) row.put("pid", pid);
+            rows.add(row);
+            text.append("%n%6d  %-5d  %-9s  %-7s  %s"
+                    .formatted(
+                            router.index(),
+                            router.port(),
+                            router.floodfill() ? "floodfill" : "relay",
+                            pid == 0 ? "-" : pid,
+                            state));
+        }
+        output.show(Json.object("routers", rows), text.toString());
+    }
+
+    @Command(name = "down", description = "Stop every router. Their files stay.")
+    void down() throws Problem {
+        Testnet.open(directory).down();
+        System.out.println("The testnet is down.");
+    }
+
+    static final class Options {
+        @Option(names = "--log-level", paramLabel = "LEVEL", description = "The routers' log level (default: info).")
+        private RouterCommand.LogLevel logLevel = RouterCommand.LogLevel.INFO;
+
+        List<String> forRouters() {
+            return List.of("--log-level", logLevel.name());
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package org.hollowmere.daemon.testnet;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.hollowmere.client.Client;
+import org.hollowmere.daemon.problem.Problem;
+
+/** One router of a {@link Testnet}, as a process that is known only by the files in its data directory. */
+public record LocalRouter(int index, Path data, int port, boolean floodfill) {
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+    /** Loopback is no home line; this lets a test move megabytes without waiting for them. */
+    private static final int UP_KBIT = 200_000;
+
+    public static Path launcher() {
+        return Path.of(System.getProperty("hollowmere.home", "."), "hollowmere");
+    }
+
+    public InetSocketAddress address() {
+        return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port);
+    }
+
+    public Path log() {
+        return data.resolve("log");
+    }
+
+    /** Starts it in a session of its own, where there is a way to, so that it outlives this terminal. */
+    public void start(List<String> moreOptions) throws Problem {
+        if (process().isPresent())
+            throw new Problem("Router " + index + " is running already.", "Nothing was changed.");
+        var command = new ArrayList<String>();
+        if (Files.isExecutable(SETSID)) command.add(SETSID.toString());
+        command.addAll(List.of(launcher().toString(), "router", "--testnet", "--data", data.toString()));
+        command.addAll(List.of("--listen", "127.0.0.1:" + port, "--up-kbit", Integer.toString(UP_KBIT)));
+        command.addAll(List.of("--bootstrap", data.resolveSibling("bootstrap").toString()));
+        if (floodfill) command.add("--floodfill");
+        command.addAll(moreOptions);
+
+        var builder = new ProcessBuilder(command)
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(log().toFile()));
+        builder.environment().put("HOLLOWMERE_NO_BUILD", "1");
+        try {
+            Files.createDirectories(data);
+            Process process = builder.start();
+            try {
+                Files.writeString(data.resolve("pid"), process.pid() + "\n");
+            } catch (IOException e) {
+                process.destroyForcibly();
+                throw e;
+            }
+        } catch (IOException e) {
+            throw Problem.cannot("start router " + index, e, "Check that " + data + " is yours and its disk has room.");
+        }
+    }
+
+    /** Process ids are reused, so one counts only while its command line names this router's directory. */
+    public Optional<ProcessHandle> process() {
+        try {
+            return ProcessHandle.of(
+                            Long.parseLong(Files.readString(data.resolve("pid")).strip()))
+                    .filter(process -> process.info().commandLine().orElse("").contains(" --data " + data + " "));
+        } catch (IOException | NumberFormatException _) {
+            return Optional.empty();
+        }
+    }
+
+    public boolean isReady() {
+        try (Client client = Client.connect(data)) {
+            return Client.await(client.request("status").orTimeout(2, TimeUnit.SECONDS))
+                    .flag("ready");
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

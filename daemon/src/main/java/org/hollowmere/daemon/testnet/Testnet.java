@@ -1,0 +1,166 @@
+package org.hollowmere.daemon.testnet;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.hollowmere.client.Client;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.daemon.node.UdpSocket;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.store.DataDirectory;
+
+/** A private network of router processes on this machine. The first few are its floodfills. */
+public record Testnet(Path directory, List<LocalRouter> routers) {
+    /** Enough to agree on the time, and for tunnels that have no relay in common. */
+    public static final int MIN_ROUTERS = 10;
+
+    private static final int MAX_ROUTERS = 2000;
+    /** Below the range that the kernel hands out by itself, so that a stopped router finds its port free again. */
+    private static final int LOWEST_PORT = 10_000;
+
+    private static final int HIGHEST_PORT = 32_000;
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(8);
+
+    /** Gives each router its port and identity, keeping those of an earlier network in the same place. Starts none. */
+    public static Testnet plan(Path directory, int size) throws Problem {
+        if (size < MIN_ROUTERS || size > MAX_ROUTERS) {
+            throw new Problem("A testnet has " + MIN_ROUTERS + " to " + MAX_ROUTERS + " routers.", "Change --routers.");
+        }
+        var ports = new ArrayList<Integer>();
+        if (Files.exists(directory.resolve("ports"))) {
+            Testnet earlier = open(directory);
+            if (earlier.running() > 0) {
+                throw new Problem(
+                        "A testnet is running in " + directory + " already.",
+                        "Stop it with `hollowmere testnet down --dir " + directory + "`, or choose another --dir.");
+            }
+            earlier.routers.stream().limit(size).forEach(router -> ports.add(router.port()));
+        }
+        try {
+            for (var taken = new HashSet<>(ports); ports.size() < size; ) ports.add(freePort(taken));
+            Files.createDirectories(directory);
+            Files.write(
+                    directory.resolve("ports"),
+                    ports.stream().map(String::valueOf).toList());
+            Testnet network = open(directory);
+            Files.write(directory.resolve("bootstrap"), network.floodfillCards());
+            return network;
+        } catch (IOException e) {
+            throw Problem.cannot("set up a testnet in " + directory, e, "Choose another --dir.");
+        }
+    }
+
+    public static Testnet open(Path directory) throws Problem {
+        try {
+            Path root = directory.toRealPath();
+            List<String> ports = Files.readAllLines(root.resolve("ports"));
+            int floodfills = Math.max(Math.clamp(ports.size() / 4, 4, 5), Math.ceilDiv(ports.size(), 12));
+            var routers = new ArrayList<LocalRouter>();
+            for (int k = 0; k < ports.size(); k++) {
+                routers.add(new LocalRouter(
+                        k, root.resolve(Integer.toString(k)), Integer.parseInt(ports.get(k)), k < floodfills));
+            }
+            return new Testnet(root, List.copyOf(routers));
+        } catch (IOException | NumberFormatException _) {
+            throw new Problem(
+                    "There is no testnet in " + directory + ".",
+                    "Start one with `hollowmere testnet up`, or check --dir.");
+        }
+    }
+
+    /** Starts every router, and returns once a message has crossed the network. If that fails, none is left running. */
+    public void up(List<String> routerOptions, IntConsumer onReadyCount) throws Problem {
+        try {
+            for (LocalRouter router : routers) router.start(routerOptions);
+            for (LocalRouter router : routers) {
+                awaitReady(router);
+                onReadyCount.accept(router.index() + 1);
+            }
+            prove();
+        } catch (Problem e) {
+            down();
+            throw e;
+        }
+    }
+
+    public void awaitReady(LocalRouter router) throws Problem {
+        var patience = Duration.ofSeconds(60 + routers.size());
+        // A process has no command line for an instant while it execs, so one look does not show that it has died.
+        BooleanSupplier died =
+                () -> !within(POLL.multipliedBy(10), () -> router.process().isPresent());
+        if (within(patience, () -> router.isReady() || died.getAsBoolean()) && !died.getAsBoolean()) return;
+        throw new Problem(
+                "Router " + router.index() + " did not join the network.", "Its log says why: " + router.log());
+    }
+
+    public long running() {
+        return routers.stream().filter(router -> router.process().isPresent()).count();
+    }
+
+    /** Asks every router to stop, and kills those that do not. */
+    public void down() {
+        if (!signalUntilGone(ProcessHandle::destroy)) signalUntilGone(ProcessHandle::destroyForcibly);
+    }
+
+    /** Again and again, since a router may have been started only just now. */
+    private boolean signalUntilGone(Consumer<ProcessHandle> signal) {
+        return within(STOP_PATIENCE, () -> {
+            routers.forEach(router -> router.process().ifPresent(signal));
+            return running() == 0;
+        });
+    }
+
+    private void prove() throws Problem {
+        try (Client receiver = Client.connect(routers.getLast().data());
+                Client sender = Client.connect(routers.get(routers.size() - 2).data())) {
+            String address = Client.await(receiver.request("open")).text("address");
+            Client.await(sender.request("ping", "address", address));
+        } catch (IOException e) {
+            throw Problem.cannot("get a message across the new network", e, "The logs are in " + directory + "/*/log.");
+        }
+    }
+
+    private List<String> floodfillCards() throws Problem {
+        var crypto = new SodiumCrypto();
+        var cards = new ArrayList<String>();
+        for (LocalRouter router : routers) {
+            var identity = new DataDirectory(router.data()).routerIdentity();
+            if (!router.floodfill()) continue;
+            cards.add(RouterCard.introduction(identity, UdpSocket.endpointOf(router.address()), crypto)
+                    .revealText());
+        }
+        return cards;
+    }
+
+    private static int freePort(Set<Integer> taken) throws IOException {
+        for (int attempt = 0; ; attempt++) {
+            int port = ThreadLocalRandom.current().nextInt(LOWEST_PORT, HIGHEST_PORT);
+            try (var _ = new DatagramSocket(port, InetAddress.ofLiteral("127.0.0.1"))) {
+                if (taken.add(port)) return port;
+            } catch (IOException inUse) {
+                if (attempt >= 100) throw inUse;
+            }
+        }
+    }
+
+    private static boolean within(Duration patience, BooleanSupplier condition) {
+        for (long start = System.nanoTime(); !condition.getAsBoolean(); LockSupport.parkNanos(POLL.toNanos())) {
+            if (System.nanoTime() - start > patience.toNanos()) return false;
+        }
+        return true;
+    }
+}
