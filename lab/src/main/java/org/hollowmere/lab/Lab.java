@@ -4,6 +4,7 @@ import org.hollowmere.lab.report.CheckCommand;
 import org.hollowmere.lab.report.PlotCommand;
 import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.FloorCommand;
+import org.hollowmere.lab.sim.SimCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -14,7 +15,7 @@ import picocli.CommandLine.ScopeType;
         name = "hollowmere",
         scope = ScopeType.INHERIT,
         mixinStandardHelpOptions = true,
-        subcommands = {Lab.Tools.class})
+        subcommands = {SimCommand.class, Lab.Tools.class})
 public final class Lab {
     @Command(
             name = "lab",

@@ -8,6 +8,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.netdb.LookupObserver;
 import org.hollowmere.core.router.Instruments;
 import org.hollowmere.core.tunnel.Lease;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
     private final Names names;
     private final Timebase time;
     private final Runnable countParcel;
+    private final LookupObserver driver;
     private final List<Path> paths = new ArrayList<>(6);
 
     private static final class Path {
@@ -36,7 +38,14 @@ final class DestinationRecorder implements Instruments.OfDestination {
         }
     }
 
-    DestinationRecorder(int destination, HistoryWriter history, Names names, Timebase time, Runnable countParcel) {
+    DestinationRecorder(
+            int destination,
+            HistoryWriter history,
+            Names names,
+            Timebase time,
+            Runnable countParcel,
+            LookupObserver driver) {
+        this.driver = driver;
         this.destination = destination;
         this.history = history;
         this.names = names;
@@ -111,6 +120,12 @@ final class DestinationRecorder implements Instruments.OfDestination {
         long now = now();
         long took = Math.max(0, now - (requestedAt - time.monotonicZero()));
         history.add(Kind.RESOLVED, target, now, destination, took, bit(cached), leaseSet.version(), firstExpiry);
+    }
+
+    /** Not history, but a driver needs it to find the hot destinations' floodfills. */
+    @Override
+    public void onHomes(List<Contact> floodfills) {
+        driver.onHomes(floodfills);
     }
 
     private @Nullable Path path(int tunnel) {

@@ -82,7 +82,8 @@ public final class Recorder implements Instruments {
     public OfDestination destination(Address address) {
         int destination = names.destination(address);
         if (destination == HistoryWriter.NOBODY) return new OfDestination() {};
-        return new DestinationRecorder(destination, history, names, time, () -> parcels++);
+        return new DestinationRecorder(
+                destination, history, names, time, () -> parcels++, conduct.destination(address));
     }
 
     @Override

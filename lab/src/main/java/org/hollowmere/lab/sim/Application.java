@@ -1,0 +1,186 @@
+package org.hollowmere.lab.sim;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.router.Router;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.lab.scenario.Conversation;
+import org.hollowmere.lab.scenario.Payloads;
+import org.hollowmere.lab.scenario.PlannedRouter;
+import org.jspecify.annotations.Nullable;
+
+/** The program that hosts one router's destinations during one of its lives. It checks and acknowledges what comes. */
+final class Application {
+    private static final long SLOWEST_ACK_MILLIS = 80_000;
+    private static final long LONGEST_ABSENCE_MILLIS = 3_000;
+
+    private final World world;
+    private final Desk desk;
+    private final PlannedRouter planned;
+    private final Clock clock;
+    private final Router router;
+    private final Sender sender;
+    private final Chores chores;
+    private final RandomGenerator random;
+    private final List<Hosted> hosted = new ArrayList<>();
+
+    Application(
+            World world,
+            Desk desk,
+            PlannedRouter planned,
+            Clock clock,
+            Router router,
+            Sender sender,
+            Chores chores,
+            RandomGenerator random) {
+        this.world = world;
+        this.desk = desk;
+        this.planned = planned;
+        this.clock = clock;
+        this.router = router;
+        this.sender = sender;
+        this.chores = chores;
+        this.random = random;
+    }
+
+    void openDestinations() {
+        for (int i = 0; i < planned.destinations(); i++) {
+            hosted.add(new Hosted(planned.firstDestination() + i));
+            hosted.getLast().open();
+        }
+    }
+
+    Stream connect(int from, Address to) throws Refused {
+        Destination destination = hosted.get(from - planned.firstDestination()).destination;
+        if (destination == null) throw new Refused(Reason.NOT_READY);
+        return destination.connect(to);
+    }
+
+    void loseRouter() {
+        hosted.forEach(Hosted::goOffline);
+        sender.loseRouter();
+    }
+
+    /** A stream that a peer opened. */
+    private static final class Incoming {
+        final int from;
+        long received;
+
+        Incoming(int from) {
+            this.from = from;
+        }
+    }
+
+    private final class Hosted implements Destination.Listener {
+        private final int number;
+        private final Manner manner;
+        private final Map<Stream, Incoming> incoming = new IdentityHashMap<>(4);
+        private @Nullable Destination destination;
+        private boolean ready;
+
+        Hosted(int number) {
+            this.number = number;
+            this.manner =
+                    world.settings().unruly() ? Manner.draw(world.dice().stream("manner", number)) : Manner.PROMPT;
+        }
+
+        void open() {
+            try {
+                destination = router.open(world.plan().destinationKeys(number), true, this);
+            } catch (Refused e) {
+                throw new IllegalStateException("a destination within the ceiling was refused", e);
+            }
+        }
+
+        void goOffline() {
+            if (ready) desk.tally.readyDestinations--;
+            ready = false;
+            destination = null;
+        }
+
+        @Override
+        public void onReady() {
+            ready = true;
+            desk.tally.readyDestinations++;
+            desk.history.ready(clock.forHistory(), number);
+        }
+
+        @Override
+        public void onPublished(long version) {
+            desk.history.published(clock.forHistory(), number, version);
+        }
+
+        @Override
+        public void onMessage(Stream stream, long seq, Message message, long deadline) {
+            if (clock.monotonic() > deadline) {
+                stream.abort(Reason.TIMEOUT);
+                return;
+            }
+            Incoming state = incoming.computeIfAbsent(
+                    stream, _ -> new Incoming(world.directory().destination(stream.peer())));
+            long position = state.received++;
+            byte[] bytes = message.data();
+            if (!world.plan().payloads().isIntact(bytes, state.from, number)) {
+                desk.history.garbled(clock.forHistory(), number);
+            } else if (Conversation.isProbe(Payloads.conversationOf(bytes))) {
+                stream.ack(seq);
+            } else {
+                int conversation = Math.toIntExact(Payloads.conversationOf(bytes));
+                desk.history.handed(clock.forHistory(), conversation, Payloads.indexOf(bytes), seq, position, true);
+                respond(stream, seq);
+            }
+        }
+
+        private void respond(Stream stream, long seq) {
+            switch (manner) {
+                case PROMPT -> stream.ack(seq);
+                case SLOW ->
+                    chores.after(1 + random.nextLong(SLOWEST_ACK_MILLIS >> random.nextInt(8)), () -> stream.ack(seq));
+                case DEAF -> {}
+                case FICKLE -> {
+                    if (random.nextBoolean()) stream.ack(seq);
+                    int whim = random.nextInt(40);
+                    if (whim < 4) stream.close();
+                    else if (whim < 8) stream.abort(Reason.STREAM_CLOSED);
+                    else if (whim == 8) chores.after(1, this::stepOut);
+                }
+            }
+        }
+
+        private void stepOut() {
+            if (destination == null) return;
+            destination.close();
+            goOffline();
+            chores.after(1 + random.nextLong(LONGEST_ABSENCE_MILLIS), this::open);
+        }
+
+        @Override
+        public void onDelivered(Stream stream, long seq) {
+            sender.onDelivered(stream, seq);
+        }
+
+        @Override
+        public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
+            sender.onFailed(stream, seq, outcome, reason);
+        }
+
+        @Override
+        public void onRoom(Stream stream) {
+            sender.onRoom(stream);
+        }
+
+        @Override
+        public void onClosed(Stream stream, Reason reason) {
+            if (incoming.remove(stream) == null) sender.onClosed(stream, reason);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package org.hollowmere.lab.sim;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.core.router.Instruments;
+import org.hollowmere.core.router.Router;
+import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.core.router.RouterSetup;
+import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.lab.history.Kind;
+import org.hollowmere.lab.history.Recorder;
+import org.hollowmere.lab.hostile.Traitor;
+import org.hollowmere.lab.scenario.Change.Betrayal;
+import org.hollowmere.lab.scenario.PlannedRouter;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a router's process and its application, from a start to a kill. It plays the daemon's part. */
+final class Life {
+    private static final long FIRST_SAVE_PAUSE_MILLIS = 500;
+    private static final long LONGEST_SAVE_PAUSE_MILLIS = 120_000;
+    private static final int TUNNELS_PER_DESTINATION = 8;
+
+    private final World world;
+    private final Desk desk;
+    private final PlannedRouter planned;
+    private final Clock clock;
+    private final Disk disk;
+    private final Recorder recorder;
+    private final @Nullable Traitor traitor;
+    private final Router router;
+    private final Application application;
+    private final Chores chores;
+    private List<Contact> hotHomes = List.of();
+    private long savePause = FIRST_SAVE_PAUSE_MILLIS;
+    private long routerAt;
+    private long traitorAt = Timers.NEVER;
+
+    Life(
+            World world,
+            Desk desk,
+            PlannedRouter planned,
+            Clock clock,
+            Socket socket,
+            Disk disk,
+            Sender sender,
+            SplittableRandom random) {
+        this.world = world;
+        this.desk = desk;
+        this.planned = planned;
+        this.clock = clock;
+        this.disk = disk;
+        this.chores = new Chores(clock);
+        Instruments honest = new Honest();
+        this.traitor =
+                world.plan().mayBetray(planned.index()) ? new Traitor(honest, random.split(), clock.monotonic()) : null;
+        this.recorder = new Recorder(
+                planned.index(), desk.history, world.directory(), clock.timebase(), traitor == null ? honest : traitor);
+        PacketSink network = network(socket, recorder, world.directory(), desk, clock);
+        var setup = new RouterSetup(
+                config(planned),
+                disk.identity(),
+                planned.bootstrap().stream()
+                        .map(floodfill -> world.cards().introduce(floodfill, desk.crypto))
+                        .toList(),
+                disk.peers(),
+                desk.crypto,
+                random.split(),
+                traitor == null ? network : traitor.tap(network),
+                recorder);
+        this.router = Router.start(setup, clock.monotonic(), clock.wall());
+        this.application = new Application(world, desk, planned, clock, router, sender, chores, random);
+        this.routerAt = clock.now();
+        chores.after(0, application::openDestinations);
+        if (disk.isWorthWriting()) chores.after(savePause, this::savePeers);
+    }
+
+    private static RouterConfig config(PlannedRouter planned) {
+        return new RouterConfig(
+                Directory.endpoint(planned.index()),
+                Internet.PUBLIC,
+                planned.floodfill(),
+                planned.line().upKbit(),
+                Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * planned.destinations()));
+    }
+
+    private static PacketSink network(Socket socket, Recorder recorder, Directory directory, Desk desk, Clock clock) {
+        return (to, packet, length) -> {
+            recorder.onPacketSent(length);
+            desk.tally.packets++;
+            socket.send(clock.now(), directory.router(to), packet, length, desk.postbag);
+        };
+    }
+
+    Application application() {
+        return application;
+    }
+
+    RouterStatus status() {
+        return router.status();
+    }
+
+    /** The floodfills that hold this router's hot destination, if it has one. */
+    List<Contact> hotHomes() {
+        return hotHomes;
+    }
+
+    long wakeAt() {
+        return Math.min(routerAt, Math.min(chores.nextAt(), traitorAt));
+    }
+
+    void beginTurn() {
+        router.advance(clock.monotonic(), clock.wall());
+        chores.doDue();
+    }
+
+    void hear(Packet packet) {
+        router.receive(Directory.endpoint(packet.from), packet.bytes, packet.length);
+        desk.postbag.recycle(packet);
+    }
+
+    void finishTurn() {
+        if (traitor != null && traitorAt <= clock.now()) {
+            traitorAt = clock.fromMonotonic(traitor.act(router, clock.monotonic()));
+        }
+        routerAt = Math.max(clock.now() + 1, clock.fromMonotonic(router.finishTurn()));
+    }
+
+    void betray(Betrayal how) {
+        if (traitor == null) throw new IllegalStateException("the plan did not foresee this betrayal");
+        traitor.betray(how);
+        traitorAt = clock.now();
+    }
+
+    /** Searches what the router holds for others' addresses. */
+    void inspect(long historyTime) {
+        world.inspector().inspectRecords(historyTime, planned.index(), router.relayRecords(), desk.history);
+        if (disk.isWorthWriting()) {
+            world.inspector().inspect(historyTime, planned.index(), Kind.Place.DISK, disk.peers(), desk.history);
+        }
+    }
+
+    void kill() {
+        application.loseRouter();
+        finish();
+    }
+
+    void finish() {
+        recorder.finish();
+    }
+
+    /** As the daemon does: from when it has joined, at ever longer intervals. */
+    private void savePeers() {
+        if (router.status().ready()) {
+            disk.save(clock.now(), router.savedPeers());
+            savePause = Math.min(2 * savePause, LONGEST_SAVE_PAUSE_MILLIS);
+        }
+        chores.after(savePause, this::savePeers);
+    }
+
+    private final class Honest implements Instruments {
+        @Override
+        public RouterCard readCard(byte[] bytes, Crypto crypto) throws Malformed {
+            return world.cards().read(bytes, crypto);
+        }
+
+        @Override
+        public OfDestination destination(Address address) {
+            boolean hot = planned.hot() && world.directory().destination(address) == planned.firstDestination();
+            return new OfDestination() {
+                @Override
+                public void onHomes(List<Contact> floodfills) {
+                    if (hot) hotHomes = List.copyOf(floodfills);
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package org.hollowmere.lab.sim;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.lab.scenario.Change;
+import org.hollowmere.lab.scenario.Change.Betrayal;
+import org.hollowmere.lab.scenario.Conversation;
+import org.hollowmere.lab.scenario.Fault;
+import org.hollowmere.lab.scenario.PlannedRouter;
+import org.jspecify.annotations.Nullable;
+
+/** The computer on which one router runs, or is dead or frozen. It outlasts the router's lives. */
+final class Machine {
+    /** What a frozen router's socket holds, about the 4 MiB that the daemon asks for; later packets are lost. */
+    private static final int SOCKET_BUFFER_PACKETS = 2048;
+
+    private static final long MAX_UPTIME_MILLIS = 1L << 36;
+
+    private final World world;
+    private final Desk desk;
+    private final PlannedRouter planned;
+    private final SplittableRandom random;
+    private final Clock clock;
+    private final Socket socket;
+    private final Disk disk;
+    private final Sender sender;
+    private final ArrayDeque<Fault> faults = new ArrayDeque<>(1);
+    private final Set<Integer> pausedBy = new HashSet<>();
+    private final Set<Betrayal> betrayals = EnumSet.noneOf(Betrayal.class);
+    private final List<Packet> unread = new ArrayList<>();
+    private @Nullable Life life;
+    private boolean frozen;
+    private long faultAt = Timers.NEVER;
+    private long sendAt;
+
+    Machine(World world, Desk desk, PlannedRouter planned) {
+        this.world = world;
+        this.desk = desk;
+        this.planned = planned;
+        this.random = world.dice().stream("machine", planned.index());
+        this.clock = new Clock(
+                world.plan().trafficStart(),
+                world.settings().start().toEpochMilli(),
+                random.nextLong(MAX_UPTIME_MILLIS));
+        this.socket = new Socket(planned.index(), planned.line(), world.wires(), random.split());
+        this.disk = new Disk(world.plan(), planned);
+        this.sender = new Sender(world, desk, clock, world.plan().itinerary(planned.index()));
+        this.sendAt = sender.nextAt();
+    }
+
+    void expect(Packet packet) {
+        socket.expect(packet);
+    }
+
+    /** Faults come in order, and no later than the window in which they fall. */
+    void expect(Fault fault) {
+        faults.add(fault);
+        faultAt = faults.element().at();
+    }
+
+    void expect(Conversation probes) {
+        sender.add(probes);
+        sendAt = sender.nextAt();
+    }
+
+    Optional<Life> life() {
+        return Optional.ofNullable(life);
+    }
+
+    /** Does everything that falls before {@code end}, and says when there is more. */
+    long runUntil(long end) {
+        try {
+            long at = nextAt();
+            for (; at < end; at = nextAt()) step(at);
+            return at;
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            throw new RouterCrash(world.plan().scenario().seed(), planned.index(), clock.forHistory(), e);
+        }
+    }
+
+    /** The run is over. Messages that a frozen router was never offered still belong in the history. */
+    void finish(long now) {
+        clock.advance(now);
+        sender.skipDue();
+        if (life != null) life.finish();
+    }
+
+    private long nextAt() {
+        long outside = Math.min(faultAt, socket.nextArrival());
+        if (frozen) return outside;
+        return Math.min(Math.min(outside, sendAt), life == null ? Timers.NEVER : life.wakeAt());
+    }
+
+    private void step(long now) {
+        clock.advance(now);
+        while (faultAt <= now) {
+            Fault fault = faults.remove();
+            faultAt = faults.isEmpty() ? Timers.NEVER : faults.element().at();
+            apply(fault);
+        }
+        if (life != null && !frozen) {
+            turn(life, now);
+            return;
+        }
+        for (Packet packet; (packet = socket.receive(now, desk.postbag)) != null; ) {
+            if (frozen && unread.size() < SOCKET_BUFFER_PACKETS) unread.add(packet);
+            else desk.postbag.recycle(packet);
+        }
+        if (life == null) {
+            sender.skipDue();
+            sendAt = sender.nextAt();
+        }
+    }
+
+    private void turn(Life running, long now) {
+        running.beginTurn();
+        for (Packet packet; (packet = socket.receive(now, desk.postbag)) != null; ) running.hear(packet);
+        if (sendAt <= now) {
+            sender.sendDue(running.application());
+            sendAt = sender.nextAt();
+        }
+        running.finishTurn();
+    }
+
+    private void apply(Fault fault) {
+        switch (fault.change()) {
+            case Change.Join _ -> boot();
+            case Change.Restart(var state) -> {
+                disk.restore(fault, state);
+                boot();
+            }
+            case Change.Kill _ -> kill();
+            case Change.Pause _ -> {
+                pausedBy.add(fault.event());
+                frozen = true;
+            }
+            case Change.Wake _ -> {
+                if (pausedBy.remove(fault.event()) && pausedBy.isEmpty()) wake();
+            }
+            case Change.Skew(long millis) -> clock.skew(millis);
+            case Change.Betray(var how) -> {
+                betrayals.add(how);
+                if (life != null) life.betray(how);
+            }
+            case Change.Cut _, Change.Heal _, Change.Degrade _, Change.Mend _ -> {}
+        }
+    }
+
+    private void boot() {
+        life = new Life(world, desk, planned, clock, socket, disk, sender, random.split());
+        betrayals.forEach(life::betray);
+    }
+
+    private void kill() {
+        if (life != null) life.kill();
+        life = null;
+        frozen = false;
+        pausedBy.clear();
+        unread.clear();
+    }
+
+    private void wake() {
+        frozen = false;
+        if (life == null) return;
+        life.beginTurn();
+        unread.forEach(life::hear);
+        unread.clear();
+        life.finishTurn();
+    }
+}

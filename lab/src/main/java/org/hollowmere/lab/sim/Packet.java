@@ -1,0 +1,26 @@
+package org.hollowmere.lab.sim;
+
+import org.jspecify.annotations.Nullable;
+
+/** A UDP packet on its way. It is in one linked list at a time, and is used again once it has been heard. */
+final class Packet {
+    static final int MAX_LENGTH = 1500;
+
+    final byte[] bytes = new byte[MAX_LENGTH];
+    int length;
+    int from;
+    int to;
+    /** Counts the sender's packets. */
+    long serial;
+
+    long arrivesAt;
+
+    @Nullable
+    Packet next;
+
+    /** The order in which a router hears its packets, whichever threads posted them. */
+    boolean isBefore(Packet other) {
+        if (arrivesAt != other.arrivesAt) return arrivesAt < other.arrivesAt;
+        return from != other.from ? from < other.from : serial < other.serial;
+    }
+}

@@ -1,0 +1,24 @@
+package org.hollowmere.lab.sim;
+
+import java.time.Instant;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.SodiumCrypto;
+
+/**
+ * What a scenario leaves to the simulator.
+ *
+ * @param threads changes only how long the run takes
+ * @param start the true time at which the run begins
+ * @param unruly whether some applications are slow, deaf or fickle
+ */
+public record Settings(int threads, boolean standInCrypto, Instant start, boolean unruly) {
+    private static final Instant NOON = Instant.parse("2027-01-04T12:00:00Z");
+
+    public static Settings of(int threads, boolean standInCrypto) {
+        return new Settings(threads, standInCrypto, NOON, false);
+    }
+
+    Crypto newCrypto() {
+        return standInCrypto ? new StandInCrypto() : new SodiumCrypto();
+    }
+}

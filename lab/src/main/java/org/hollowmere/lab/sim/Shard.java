@@ -1,0 +1,47 @@
+package org.hollowmere.lab.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.lab.scenario.PlannedRouter;
+
+/** Some of the machines, run by one thread at a time. Each does all its work of a window in one go, while it is cached. */
+final class Shard {
+    final Desk desk;
+    final List<Machine> machines = new ArrayList<>();
+
+    private final int number;
+    private final Layout layout;
+    /** By slot, no later than the machine's next work. Kept apart so that an idle machine costs no cache miss. */
+    private final long[] dueAt;
+
+    Shard(World world, Layout layout, int number, Desk desk) {
+        this.number = number;
+        this.layout = layout;
+        this.desk = desk;
+        for (PlannedRouter router : world.plan().routers()) {
+            if (layout.shardOf(router.index()) == number) machines.add(new Machine(world, desk, router));
+        }
+        this.dueAt = new long[machines.size()];
+    }
+
+    /** A machine that is about to be given work, and so must be looked at in the coming window. */
+    Machine rouse(int router) {
+        dueAt[layout.slotOf(router)] = 0;
+        return machines.get(layout.slotOf(router));
+    }
+
+    void run(long start, long end, Postbag own, List<Postbag> all) {
+        desk.postbag = own;
+        for (Postbag postbag : all) {
+            Packet packet = postbag.collect(start, number);
+            while (packet != null) {
+                Packet next = packet.next;
+                rouse(packet.to).expect(packet);
+                packet = next;
+            }
+        }
+        for (int slot = 0; slot < dueAt.length; slot++) {
+            if (dueAt[slot] < end) dueAt[slot] = machines.get(slot).runUntil(end);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package org.hollowmere.lab.sim;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.hollowmere.lab.report.Reports;
+import org.hollowmere.lab.scenario.BadScenario;
+import org.hollowmere.lab.scenario.Plan;
+import org.hollowmere.lab.scenario.ScenarioOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "sim",
+        sortOptions = false,
+        description = "Run a scenario in virtual time, check every promise and write a report.")
+@SuppressWarnings("NullAway.Init") // Picocli fills the fields.
+public final class SimCommand implements Callable<Integer> {
+    private static final int MOST_ROUTERS_WITH_REAL_CRYPTO = 200;
+    /** With fewer routers to a thread, waiting for the others costs more than the thread gains. */
+    private static final int ROUTERS_PER_THREAD = 50;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(arity = "0..1", paramLabel = "SCENARIO", description = "A scenario file; see scenarios/FORMAT.md.")
+    private @Nullable Path file;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "Where the report and the history go.")
+    private @Nullable Path out;
+
+    @Mixin
+    private ScenarioOptions options;
+
+    @Option(
+            names = "--crypto",
+            paramLabel = "real|stand-in",
+            description = "Default: real up to 200 routers, and a cheap stand-in above that.")
+    private @Nullable String crypto;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Changes nothing but the time taken.")
+    private @Nullable Integer threads;
+
+    @Option(names = "--status", paramLabel = "S", description = "Sum up the routers' status every S virtual seconds.")
+    private int statusSeconds;
+
+    @Override
+    public Integer call() throws BadScenario, IOException, InterruptedException {
+        if (threads != null && threads < 1) throw usage("--threads must be at least 1");
+        if (statusSeconds < 0) throw usage("--status cannot be negative");
+        if (file == null || out == null) throw usage("Name a SCENARIO and an --out directory");
+        return simulate(file, out);
+    }
+
+    private int simulate(Path scenario, Path directory) throws BadScenario, IOException, InterruptedException {
+        var plan = new Plan(options.read(scenario));
+        int routers = plan.scenario().routers();
+        boolean standIn = isStandIn(routers > MOST_ROUTERS_WITH_REAL_CRYPTO);
+        var settings = Settings.of(threads(routers / ROUTERS_PER_THREAD), standIn);
+        String replay = "./hollowmere sim " + options.arguments(scenario) + " --crypto "
+                + (standIn ? "stand-in" : "real") + " --out " + directory;
+        try {
+            var progress = new Progress(plan, System.err, 1000L * statusSeconds);
+            return Reports.finish(directory, Simulation.run(plan, settings, directory, replay, progress), System.out);
+        } catch (RouterCrash crash) {
+            crash.printStackTrace(System.err);
+            System.err.println("To see it again: " + replay);
+            return ExitCode.SOFTWARE;
+        }
+    }
+
+    private int threads(int useful) {
+        return threads != null
+                ? threads
+                : Math.clamp(useful, 1, Runtime.getRuntime().availableProcessors());
+    }
+
+    private boolean isStandIn(boolean byDefault) {
+        return switch (crypto) {
+            case null -> byDefault;
+            case "stand-in" -> true;
+            case "real" -> false;
+            default -> throw usage("--crypto must be real or stand-in");
+        };
+    }
+
+    private ParameterException usage(String problem) {
+        return new ParameterException(spec.commandLine(), problem);
+    }
+}

@@ -1,0 +1,135 @@
+package org.hollowmere.lab.sim;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.lab.history.History;
+import org.hollowmere.lab.history.HistoryWriter;
+import org.hollowmere.lab.history.Run;
+import org.hollowmere.lab.scenario.Plan;
+import org.hollowmere.lab.scenario.PlannedRouter;
+
+/** Runs a plan on the shipped routers, packet by packet, in virtual time. The history depends on nothing but the plan. */
+public final class Simulation {
+    /** Told between windows how far the run has come, in the plan's time. */
+    interface Watcher {
+        void onProgress(Simulation simulation, long now);
+    }
+
+    private final World world;
+    private final Plan plan;
+    private final Layout layout;
+    private final List<Postbag> postbags;
+    private final List<Shard> shards = new ArrayList<>();
+
+    private Simulation(Plan plan, Settings settings) {
+        this.plan = plan;
+        this.world = World.of(plan, settings);
+        this.layout = Layout.of(plan, world.wires(), settings.threads());
+        this.postbags = Stream.generate(() -> new Postbag(layout))
+                .limit(settings.threads())
+                .toList();
+    }
+
+    /**
+     * Leaves the history in {@code out}, to be sealed and checked.
+     *
+     * @param replay the command that does this again
+     * @throws RouterCrash if a router throws anything
+     */
+    public static Run run(Plan plan, Settings settings, Path out, String replay)
+            throws IOException, InterruptedException {
+        return run(plan, settings, out, replay, (_, _) -> {});
+    }
+
+    static Run run(Plan plan, Settings settings, Path out, String replay, Watcher watcher)
+            throws IOException, InterruptedException {
+        long began = System.nanoTime();
+        History.clear(out);
+        var simulation = new Simulation(plan, settings);
+        simulation.play(out, watcher);
+        int destinations = plan.routers().stream()
+                .limit(plan.scenario().routers())
+                .mapToInt(PlannedRouter::destinations)
+                .sum();
+        Map<String, Number> notes = Map.of(
+                "wall_s",
+                (System.nanoTime() - began) / 1_000_000 / 1e3,
+                "threads",
+                settings.threads(),
+                "packets",
+                simulation.tally().packets);
+        var scenario = new ObjectMapper().readTree(plan.scenario().json());
+        return new Run("sim", scenario, destinations, settings.standInCrypto(), replay, notes);
+    }
+
+    Tally tally() {
+        var total = new Tally();
+        for (Shard shard : shards) total.add(shard.desk.tally);
+        return total;
+    }
+
+    /** Of every router that is up. */
+    List<RouterStatus> statuses() {
+        return shards.stream()
+                .flatMap(shard -> shard.machines.stream())
+                .flatMap(machine -> machine.life().stream())
+                .map(Life::status)
+                .toList();
+    }
+
+    private void play(Path out, Watcher watcher) throws IOException, InterruptedException {
+        try (var history = new HistoryWriter(out, "director")) {
+            for (int number = 0; number < layout.shards(); number++) {
+                var desk = new Desk(world.settings().newCrypto(), new HistoryWriter(out, "shard"), postbags.getFirst());
+                shards.add(new Shard(world, layout, number, desk));
+            }
+            var director = new Director(
+                    world, history, router -> shards.get(layout.shardOf(router)).rouse(router));
+            new Crew(postbags.size(), shards.size(), new Windows(director, watcher)).runToEnd();
+            for (Shard shard : shards) shard.machines.forEach(machine -> machine.finish(plan.end()));
+        } finally {
+            for (Shard shard : shards) shard.desk.history.close();
+        }
+    }
+
+    private final class Windows implements Crew.Work {
+        private final Director director;
+        private final Watcher watcher;
+        private long start;
+        private long end;
+
+        Windows(Director director, Watcher watcher) {
+            this.director = director;
+            this.watcher = watcher;
+        }
+
+        @Override
+        public boolean prepare() {
+            start = end;
+            watcher.onProgress(Simulation.this, start);
+            if (start > plan.end()) return false;
+            end = Math.min(start + layout.windowMillis(), plan.end() + 1);
+            world.cards().trim();
+            director.dealUntil(end);
+            return true;
+        }
+
+        @Override
+        public void run(int task, int thread) {
+            Shard shard = shards.get(task);
+            shard.run(start, end, postbags.get(thread), postbags);
+            if (start <= plan.trafficEnd() && plan.trafficEnd() < end) {
+                for (Machine machine : shard.machines) {
+                    machine.life()
+                            .ifPresent(life -> life.inspect(plan.scenario().durationMillis()));
+                }
+            }
+        }
+    }
+}
