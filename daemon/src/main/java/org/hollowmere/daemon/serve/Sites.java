@@ -1,0 +1,103 @@
+package org.hollowmere.daemon.serve;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.bytes.ByteStream;
+import org.hollowmere.daemon.bytes.Forwarder;
+import org.hollowmere.daemon.bytes.Host;
+import org.hollowmere.daemon.bytes.Hosts;
+import org.hollowmere.daemon.bytes.LocalPorts;
+
+/** The services that this router offers. Those with one name share a destination, which is online while any is. */
+public final class Sites {
+    private final Hosts hosts;
+    private final LocalPorts ports;
+    private final Map<Seed, Site> sites = new HashMap<>();
+
+    public Sites(Hosts hosts, LocalPorts ports) {
+        this.hosts = hosts;
+        this.ports = ports;
+    }
+
+    /** Whether the keys are another application's, or that port of theirs leads somewhere else already. */
+    public boolean isTaken(Seed keys, Service service) {
+        Site site = sites.get(keys);
+        if (site == null) return hosts.isOpen(keys);
+        return site.at(service.port()).filter(other -> !other.equals(service)).isPresent();
+    }
+
+    /** {@code whenReady} hears the address once visitors can find it, and never from inside this call. */
+    public Offer offer(Seed keys, Service service, Consumer<Address> whenReady) throws Refused {
+        Site site = sites.get(keys);
+        if (site == null) {
+            site = new Site(keys);
+            sites.put(keys, site);
+        }
+        var offer = new Offer(site, service, whenReady);
+        site.offers.add(offer);
+        if (site.ready) ports.reactor().after(0, offer::announce);
+        return offer;
+    }
+
+    public final class Offer {
+        private final Site site;
+        private final Service service;
+        private final Consumer<Address> whenReady;
+
+        private Offer(Site site, Service service, Consumer<Address> whenReady) {
+            this.site = site;
+            this.service = service;
+            this.whenReady = whenReady;
+        }
+
+        public void withdraw() {
+            if (!site.offers.remove(this) || !site.offers.isEmpty()) return;
+            sites.values().remove(site);
+            site.host.close();
+        }
+
+        private void announce() {
+            if (site.offers.contains(this)) whenReady.accept(site.host.destination().address());
+        }
+    }
+
+    private final class Site implements Host.Listener {
+        final List<Offer> offers = new ArrayList<>();
+        final Host host;
+        boolean ready;
+
+        Site(Seed keys) throws Refused {
+            host = hosts.publish(keys, this);
+        }
+
+        Optional<Service> at(int port) {
+            return offers.stream()
+                    .map(offer -> offer.service)
+                    .filter(service -> service.port() == port)
+                    .findFirst();
+        }
+
+        @Override
+        public void onReady() {
+            ready = true;
+            List.copyOf(offers).forEach(Offer::announce);
+        }
+
+        @Override
+        public void onCall(ByteStream call) {
+            at(call.ports().to())
+                    .or(() -> at(Service.ANY_PORT))
+                    .ifPresentOrElse(
+                            service -> Forwarder.forward(call, service.target(), new byte[0], ports),
+                            () -> call.refuse(Reason.STREAM_CLOSED));
+        }
+    }
+}
