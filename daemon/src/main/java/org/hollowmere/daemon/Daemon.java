@@ -27,6 +27,7 @@ import org.hollowmere.daemon.node.RouterLoop;
 import org.hollowmere.daemon.node.UdpSocket;
 import org.hollowmere.daemon.node.Worker;
 import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.daemon.store.DataDirectory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +57,8 @@ public final class Daemon implements AutoCloseable {
         upkeep = new Upkeep(loop, directory, disk);
         mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20);
         mailboxes.restore();
-        parts.push(ApiServer.open(new Services(loop, directory, disk, mailboxes, settings.testnet())));
+        Sites sites = Apps.start(settings.apps(), loop, directory, crypto);
+        parts.push(ApiServer.open(new Services(loop, directory, disk, mailboxes, sites, settings.testnet())));
     }
 
     public static Daemon start(Settings settings) throws Problem {

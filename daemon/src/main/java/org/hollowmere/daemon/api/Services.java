@@ -3,7 +3,9 @@ package org.hollowmere.daemon.api;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.node.RouterLoop;
 import org.hollowmere.daemon.node.Worker;
+import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.daemon.store.DataDirectory;
 
 /** What the application socket offers access to. */
-public record Services(RouterLoop loop, DataDirectory directory, Worker disk, Mailboxes mailboxes, boolean testnet) {}
+public record Services(
+        RouterLoop loop, DataDirectory directory, Worker disk, Mailboxes mailboxes, Sites sites, boolean testnet) {}

@@ -7,6 +7,8 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.mail.Mailbox;
 import org.hollowmere.daemon.node.Budget;
 import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.serve.Service;
+import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.daemon.store.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ final class Session {
     private final Errands errands;
     private @Nullable Opening opening;
     private @Nullable Tenant tenant;
+    private Sites.@Nullable Offer offer;
 
     Session(Services services, Outbox outbox, Budget waitingSends, Runnable onUnblocked, Runnable hangUp) {
         this.services = services;
@@ -32,7 +35,7 @@ final class Session {
 
     /** Requests that are pipelined behind an {@code open} wait for its keys to come off the disk, but no longer. */
     boolean canTakeRequests() {
-        return (opening == null || tenant != null) && conversations.canTakeMore();
+        return (opening == null || tenant != null || offer != null) && conversations.canTakeMore();
     }
 
     void onRequest(Request request) {
@@ -43,6 +46,7 @@ final class Session {
                 case "ack" -> ack(request);
                 case "close" -> conversations.close(request.label(), tenant(), reply);
                 case "open" -> open(request);
+                case "serve" -> serve(request);
                 case "lookup" ->
                     errands.lookup(request.address("address"), tenant == null ? null : tenant.destination(), reply);
                 case "ping" -> errands.ping(request.address("address"), reply);
@@ -50,7 +54,7 @@ final class Session {
                 case "relay_records" -> relayRecords(reply);
                 default ->
                     throw Rejection.badRequest(
-                            "\"op\" must be open, send, ack, close, lookup, ping, status or relay_records.");
+                            "\"op\" must be open, send, ack, close, serve, lookup, ping, status or relay_records.");
             }
         } catch (Rejection rejection) {
             reply.reject(rejection);
@@ -103,6 +107,23 @@ final class Session {
         }
     }
 
+    private void serve(Request request) throws Rejection {
+        if (opening != null) throw Rejection.badRequest("A connection holds one destination. Make another connection.");
+        Service service;
+        try {
+            service = Service.parse(request.text("name"), request.text("target"));
+        } catch (Problem e) {
+            throw Rejection.badRequest(e.what() + " " + e.hint());
+        }
+        var attempt = new Opening(request.reply(), services.loop(), this::vacate);
+        opening = attempt;
+        services.disk()
+                .run(
+                        () -> keysOf(service.name()),
+                        keys -> offer(attempt, keys, service),
+                        failure -> attempt.fail(Rejection.of(failure)));
+    }
+
     private static String name(Request request) throws Rejection {
         try {
             return DataDirectory.checkName(request.text("name"));
@@ -129,6 +150,17 @@ final class Session {
         onUnblocked.run();
     }
 
+    private void offer(Opening attempt, Seed keys, Service service) {
+        if (attempt.isAnswered()) return;
+        try {
+            if (services.sites().isTaken(keys, service)) attempt.fail(Rejection.taken());
+            else offer = services.sites().offer(keys, service, attempt::succeed);
+        } catch (Refused e) {
+            attempt.fail(Rejection.of(e.reason()));
+        }
+        onUnblocked.run();
+    }
+
     private void read(Opening attempt, Mailbox mailbox) {
         if (attempt.isAnswered()) return;
         if (mailbox.hasReader()) attempt.fail(Rejection.taken());
@@ -145,7 +177,9 @@ final class Session {
         if (opening != null) opening.abandon();
         conversations.abortAll();
         if (tenant != null) tenant.close();
+        if (offer != null) offer.withdraw();
         opening = null;
         tenant = null;
+        offer = null;
     }
 }

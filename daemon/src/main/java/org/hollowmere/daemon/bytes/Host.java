@@ -12,6 +12,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.daemon.node.Opener;
 import org.hollowmere.daemon.node.Reactor;
 
 /** A destination whose streams carry bytes or datagrams. */
@@ -35,7 +36,7 @@ public final class Host {
     private final Datagrams datagrams;
     private boolean closed;
 
-    Host(Hosts.Opener router, Seed keys, boolean publish, Listener listener, Allowance allowance, Reactor reactor)
+    Host(Opener router, Seed keys, boolean publish, Listener listener, Allowance allowance, Reactor reactor)
             throws Refused {
         this.listener = listener;
         this.allowance = allowance;

@@ -2,16 +2,12 @@ package org.hollowmere.daemon.bytes;
 
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.node.Opener;
 import org.hollowmere.daemon.node.Reactor;
 
 /** Opens the destinations that speak in byte streams and datagrams, and bounds what they use together. */
 public final class Hosts {
-    public interface Opener {
-        Destination open(Seed keys, boolean publish, Destination.Listener listener) throws Refused;
-    }
-
     private final Opener router;
     private final Reactor reactor;
     private final RandomGenerator random;
@@ -31,6 +27,11 @@ public final class Hosts {
     /** One that has never been used, that nobody can find, and that takes no calls. */
     public Host throwaway() throws Refused {
         return new Host(router, newKeys(), false, new Host.Listener() {}, allowance, reactor);
+    }
+
+    /** Whether any part of the daemon has these keys online. */
+    public boolean isOpen(Seed keys) {
+        return router.isOpen(keys);
     }
 
     public Seed newKeys() {

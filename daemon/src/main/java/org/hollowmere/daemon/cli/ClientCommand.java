@@ -19,8 +19,12 @@ abstract class ClientCommand implements Callable<Integer> {
 
     abstract void talkTo(Client router) throws IOException, Problem;
 
+    /** Finds bad usage that no converter can, before the router is looked for. */
+    void checkUsage() {}
+
     @Override
     public final Integer call() throws Problem {
+        checkUsage();
         try (Client router = connect()) {
             talkTo(router);
             return 0;

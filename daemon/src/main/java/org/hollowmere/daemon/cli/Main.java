@@ -35,7 +35,8 @@ public final class Main {
             LookupCommand.class,
             PingCommand.class,
             SendCommand.class,
-            ListenCommand.class);
+            ListenCommand.class,
+            ServeCommand.class);
 
     private static final String LAB_COMMANDS = """
             In a source checkout:

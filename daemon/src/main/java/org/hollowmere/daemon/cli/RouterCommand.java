@@ -65,6 +65,9 @@ final class RouterCommand implements Callable<Integer> {
             description = "The most disk that each mailbox may fill, in MiB (default: ${DEFAULT-VALUE}).")
     private int mailQuotaMib = Settings.DEFAULT_MAIL_QUOTA_MIB;
 
+    @Mixin
+    private AppOptions apps = new AppOptions();
+
     @Option(
             names = "--testnet",
             description = "Allow private addresses, and treat each IP:PORT as a subnet. This gives no anonymity.")
@@ -85,6 +88,14 @@ final class RouterCommand implements Callable<Integer> {
 
     Settings settings() {
         return new Settings(
-                data.directory().root(), listen, bootstrap, testnet, floodfill, upKbit, maxTunnels, mailQuotaMib);
+                data.directory().root(),
+                listen,
+                bootstrap,
+                testnet,
+                floodfill,
+                upKbit,
+                maxTunnels,
+                mailQuotaMib,
+                apps.settings());
     }
 }

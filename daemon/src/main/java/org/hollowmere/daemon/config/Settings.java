@@ -19,7 +19,8 @@ public record Settings(
         boolean floodfill,
         int upKbit,
         int maxTunnels,
-        int mailQuotaMib) {
+        int mailQuotaMib,
+        AppSettings apps) {
     public static final int DEFAULT_MAIL_QUOTA_MIB = 2048;
 
     /** A router of a private network, with defaults for all else. */
@@ -32,6 +33,7 @@ public record Settings(
                 floodfill,
                 upKbit,
                 RouterConfig.DEFAULT_MAX_TUNNELS,
-                DEFAULT_MAIL_QUOTA_MIB);
+                DEFAULT_MAIL_QUOTA_MIB,
+                AppSettings.NONE);
     }
 }

@@ -19,7 +19,7 @@ import org.hollowmere.core.wire.Bytes;
  * How every part of the daemon opens a destination. It sees to it that no keys are online twice, and it answers pings
  * without the owner hearing of them.
  */
-public final class Destinations {
+public final class Destinations implements Opener {
     /** An application's keys are hashed to 32 bytes, so none can be mistaken for this one. */
     private static final String PING_KEY = "ping";
 
@@ -35,11 +35,13 @@ public final class Destinations {
         return new Message(new byte[0], Bytes.ascii(PING_KEY));
     }
 
+    @Override
     public boolean isOpen(Seed keys) {
         return online.contains(keys);
     }
 
     /** Refuses with NO_CAPACITY past the ceiling on tunnels, and also if the keys are {@link #isOpen open}. */
+    @Override
     public Destination open(Seed keys, boolean publish, Destination.Listener owner) throws Refused {
         if (isOpen(keys)) throw new Refused(Reason.NO_CAPACITY);
         return new Hosted(keys, publish, owner);

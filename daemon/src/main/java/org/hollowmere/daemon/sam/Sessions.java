@@ -30,11 +30,11 @@ final class Sessions {
         requireUnused(id);
         Address address = keys.address(crypto);
         Session earlier = byAddress.get(address);
-        if (earlier != null) {
-            if (!earlier.isClosing()) throw new SamError(Result.DUPLICATED_DEST, "that destination is in use");
+        if (earlier != null && earlier.isClosing()) {
             byAddress.remove(address);
             earlier.closeNow();
         }
+        if (hosts.isOpen(keys)) throw new SamError(Result.DUPLICATED_DEST, "that destination is in use");
         try {
             var session = new Session(keys, primary, hosts, reactor, whenReady);
             byAddress.put(address, session);

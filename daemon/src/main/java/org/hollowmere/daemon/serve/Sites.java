@@ -65,7 +65,8 @@ public final class Sites {
         }
 
         private void announce() {
-            if (site.offers.contains(this)) whenReady.accept(site.host.destination().address());
+            if (site.offers.contains(this))
+                whenReady.accept(site.host.destination().address());
         }
     }
 

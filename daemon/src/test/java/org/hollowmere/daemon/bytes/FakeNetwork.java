@@ -18,11 +18,12 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
+import org.hollowmere.daemon.node.Opener;
 import org.hollowmere.daemon.node.Reactor;
 import org.jspecify.annotations.Nullable;
 
 /** Destinations and streams that keep the router's contract, with a fixed delay in place of everything below. */
-public final class FakeNetwork implements Hosts.Opener {
+public final class FakeNetwork implements Opener {
     public static final long ONE_WAY_MILLIS = 500;
     public static final long BUILD_MILLIS = 3_000;
     private static final int WINDOW_MESSAGES = 256;
@@ -49,6 +50,11 @@ public final class FakeNetwork implements Hosts.Opener {
         var place = new Place(keys.address(crypto), publish, listener);
         places.put(place.address, place);
         return place;
+    }
+
+    @Override
+    public boolean isOpen(Seed keys) {
+        return places.containsKey(keys.address(crypto));
     }
 
     public Set<Address> online() {

@@ -1,0 +1,61 @@
+package org.hollowmere.daemon;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.bytes.Hosts;
+import org.hollowmere.daemon.bytes.LocalPorts;
+import org.hollowmere.daemon.config.AppSettings;
+import org.hollowmere.daemon.node.RouterLoop;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.sam.SamBridge;
+import org.hollowmere.daemon.serve.Service;
+import org.hollowmere.daemon.serve.Sites;
+import org.hollowmere.daemon.socks.SocksProxy;
+import org.hollowmere.daemon.store.DataDirectory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts the services, the SOCKS proxy and the SAM bridge that the operator asked for. */
+final class Apps {
+    private static final Logger LOG = LoggerFactory.getLogger("router");
+
+    private Apps() {}
+
+    static Sites start(AppSettings settings, RouterLoop loop, DataDirectory directory, Crypto crypto) throws Problem {
+        var ports = new LocalPorts(loop);
+        var hosts = new Hosts(loop.destinations(), loop, new SecureRandom());
+        var sites = new Sites(hosts, ports);
+        for (Service service : settings.services()) offer(service, directory.destinationKeys(service.name()), sites);
+        try {
+            if (settings.socksPort() != null) SocksProxy.start(settings.socksPort(), ports, hosts);
+        } catch (IOException e) {
+            throw cannotListen(settings.socksPort(), "--socks", e);
+        }
+        try {
+            if (settings.samPort() != null) SamBridge.start(settings.samPort(), ports, hosts, crypto);
+        } catch (IOException e) {
+            throw cannotListen(settings.samPort(), "--sam", e);
+        }
+        return sites;
+    }
+
+    private static void offer(Service service, Seed keys, Sites sites) throws Problem {
+        String what = "Cannot serve '" + service.name() + "': ";
+        if (sites.isTaken(keys, service)) {
+            throw new Problem(what + "a mailbox or another service has that name.", "Choose another name.");
+        }
+        try {
+            sites.offer(keys, service, _ -> LOG.info("A service is online"));
+        } catch (Refused _) {
+            throw new Problem(what + "the router may build no more tunnels.", "Raise --max-tunnels.");
+        }
+    }
+
+    private static Problem cannotListen(Object port, String option, IOException cause) {
+        return Problem.cannot(
+                "listen on TCP port " + port, cause, "Stop whatever uses that port, or give " + option + " another.");
+    }
+}

@@ -1,0 +1,64 @@
+package org.hollowmere.daemon.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.daemon.config.AppSettings;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.serve.Service;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** The router's options for programs that know nothing of Hollowmere. */
+final class AppOptions {
+    @Option(
+            names = "--socks",
+            paramLabel = "PORT",
+            converter = Port.class,
+            description = "Offer a SOCKS5 proxy on this loopback port, for visiting .hollow sites.")
+    private @Nullable Integer socks;
+
+    @Option(
+            names = "--sam",
+            paramLabel = "PORT",
+            converter = Port.class,
+            description = "Offer SAM on this loopback port, for I2P applications; datagrams use the UDP port below.")
+    private @Nullable Integer sam;
+
+    @Option(
+            names = "--serve",
+            paramLabel = "NAME=HOST:PORT",
+            split = ",",
+            converter = NamedService.class,
+            description = "Keep a TCP service online, as the serve command does. May be repeated.")
+    private List<Service> services = new ArrayList<>();
+
+    AppSettings settings() {
+        return new AppSettings(socks, sam, List.copyOf(services));
+    }
+
+    static final class Port implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            try {
+                return Service.parsePort(text);
+            } catch (Problem e) {
+                throw new TypeConversionException(e.getMessage());
+            }
+        }
+    }
+
+    static final class NamedService implements ITypeConverter<Service> {
+        @Override
+        public Service convert(String text) {
+            String[] parts = text.split("=", 2);
+            if (parts.length < 2) throw new TypeConversionException("'" + text + "' is not NAME=HOST:PORT");
+            try {
+                return Service.parse(parts[0], parts[1]);
+            } catch (Problem e) {
+                throw new TypeConversionException(e.getMessage());
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package org.hollowmere.daemon.cli;
+
+import java.io.IOException;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Json;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.serve.Service;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "serve",
+        description = {
+            "Give a TCP service a lasting .hollow address, until Ctrl-C.",
+            "To have it come back with the router, name it under [serve] in the router's configuration file."
+        })
+@SuppressWarnings("NullAway.Init") // picocli fills the fields.
+final class ServeCommand extends ClientCommand {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(
+            index = "0",
+            paramLabel = "NAME",
+            description = "Your own name for the address. NAME:PORT takes only the visitors who ask for that port.")
+    private String name;
+
+    @Parameters(
+            index = "1",
+            paramLabel = "HOST:PORT",
+            description = "Where the service listens, such as 127.0.0.1:8080.")
+    private String target;
+
+    @Override
+    void checkUsage() {
+        try {
+            Service.parse(name, target);
+        } catch (Problem e) {
+            throw new ParameterException(spec.commandLine(), e.getMessage());
+        }
+    }
+
+    @Override
+    void talkTo(Client router) throws IOException, Problem {
+        output.progress("Building tunnels and publishing the address...");
+        String address = Client.await(router.request("serve", "name", name, "target", target))
+                .text("address");
+        output.show(Json.object("ok", true, "address", address), address);
+        output.progress("Serving. A visitor whose router has --socks 7480 can run:");
+        output.progress("  curl --socks5-hostname 127.0.0.1:7480 http://" + address + "/");
+        while (true) router.next(); // Ends when the router does.
+    }
+}
