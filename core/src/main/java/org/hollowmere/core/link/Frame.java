@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A frame on its way out. It is always in exactly one queue, or in the pool. */
 final class Frame {
-    static final long UNSENT = -1;
-
     /** Roughly what a frame's share of headers and tags adds. */
     private static final int OVERHEAD = 40;
 
@@ -17,6 +15,7 @@ final class Frame {
     long number;
     long packet;
     long sentAt;
+    int attempts;
 
     @Nullable
     Departure departure;

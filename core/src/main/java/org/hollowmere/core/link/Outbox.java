@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A link's frames from {@link Link#send} until they are acknowledged: waiting, in flight, and waiting again if lost. */
 final class Outbox {
     private static final int MAX_RTT_MILLIS = 5_000;
+    private static final int MAX_ATTEMPTS = 32;
 
     private final Station station;
     private final FrameQueue prompt = new FrameQueue();
@@ -18,6 +19,7 @@ final class Outbox {
     private final RoundTrip roundTrip = new RoundTrip();
     private final CongestionWindow window = new CongestionWindow();
     private int count;
+    private boolean futile;
     private long nextFrame;
     private long nextPacket;
     private long firstMissing;
@@ -32,6 +34,11 @@ final class Outbox {
         return count;
     }
 
+    /** Whether some frame never gets through, though other packets do: the path drops big ones, or the neighbour lies. */
+    boolean isFutile() {
+        return futile;
+    }
+
     RoundTrip roundTrip() {
         return roundTrip;
     }
@@ -42,7 +49,7 @@ final class Outbox {
         frame.length = length;
         frame.priority = priority;
         frame.departure = departure;
-        frame.number = Frame.UNSENT;
+        frame.attempts = 0;
         waiting(priority).add(frame);
         count++;
     }
@@ -72,7 +79,7 @@ final class Outbox {
             int end = at + Packets.FRAME_HEADER_SIZE + frame.length;
             if (end + Crypto.TAG > Packets.MAX_SIZE) break;
             waiting(frame.priority).remove(null, frame);
-            if (frame.number == Frame.UNSENT) frame.number = nextFrame++;
+            if (frame.attempts++ == 0) frame.number = nextFrame++;
             else station.counters().resends++;
             frame.packet = number;
             frame.sentAt = now;
@@ -145,6 +152,7 @@ final class Outbox {
     int resendOldest() {
         Frame oldest = inFlight.first();
         if (oldest == null) return 0;
+        futile |= oldest.attempts >= MAX_ATTEMPTS;
         inFlight.remove(null, oldest);
         waiting(oldest.priority).addUrgent(oldest);
         return oldest.cost();
@@ -168,7 +176,7 @@ final class Outbox {
 
     private boolean mayGo(Frame frame) {
         return inFlight.cost() < window.size(frame.priority)
-                && (frame.number != Frame.UNSENT || nextFrame - firstMissing < FrameFilter.WINDOW);
+                && (frame.attempts > 0 || nextFrame - firstMissing < FrameFilter.WINDOW);
     }
 
     private FrameQueue waiting(Priority priority) {

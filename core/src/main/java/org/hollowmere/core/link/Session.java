@@ -252,6 +252,7 @@ final class Session implements Link {
 
     /** After any change: asks the uplink for the turns that are needed, and sets the alarm. */
     private void settle() {
+        if (alive && outbox.isFutile()) close(true);
         if (!alive) return;
         Frame next = nextFrame();
         Uplink uplink = station.uplink();

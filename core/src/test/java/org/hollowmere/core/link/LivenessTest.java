@@ -125,4 +125,13 @@ class LivenessTest {
         link.send(Node.frame(1, 4));
         assertThat(network.runUntil(() -> !link.isAlive())).isLessThan(9_000);
     }
+
+    @Test
+    void aPathThatDropsOnlyBigPacketsIsGivenUp() {
+        Link link = a.connect(b);
+        network.drop = packet -> packet.bytes().length > 1000;
+        link.send(Node.frame(1, 1100));
+        assertThat(network.runUntil(() -> !link.isAlive())).isLessThan(10_000);
+        assertThat(a.closings).containsExactly(true);
+    }
 }

@@ -1,0 +1,176 @@
+package org.hollowmere.core.link;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.core.link.Link.Priority.PROMPT;
+
+import java.util.Arrays;
+import java.util.List;
+import org.hollowmere.core.link.Network.Packet;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Malformed;
+import org.junit.jupiter.api.Test;
+
+class AttackTest {
+    private static final Endpoint VICTIM = Endpoint.ipv4(0x0b000001, 53);
+
+    private final Network network = new Network();
+    private final Node a = network.add();
+    private final Node b = network.add();
+
+    @Test
+    void garbageGetsNoAnswerAndChangesNothing() {
+        Link link = a.connect(b);
+        byte[] genuine = network.sentBy(a).getLast().bytes();
+        network.log.clear();
+        for (int i = 0; i < 20_000; i++) {
+            byte[] garbage = Bytes.random(network.random, network.random.nextInt(i % 2 == 0 ? 120 : 1500));
+            if (garbage.length > 9 && i % 3 == 0) System.arraycopy(genuine, 0, garbage, 0, 9);
+            if (garbage.length > 0 && i % 5 > 0) garbage[0] = (byte) network.random.nextInt(0x11, 0x18);
+            network.inject(a.endpoint, b.endpoint, garbage);
+            network.inject(b.endpoint, a.endpoint, garbage);
+        }
+        network.run(100);
+        assertThat(network.log).isEmpty();
+        assertThat(b.counter("packets_rejected")).isEqualTo(20_000);
+        assertThat(b.links.count()).isEqualTo(1);
+        link.send(Node.frame(1, 4));
+        network.run(100);
+        assertThat(b.received).containsExactly(1);
+    }
+
+    @Test
+    void changedAndShortenedCopiesThatArriveFirstDoNoHarm() {
+        network.drop = packet -> {
+            for (int at = 0; at < packet.bytes().length; at++) {
+                byte[] changed = packet.bytes().clone();
+                changed[at] ^= (byte) (1 << network.random.nextInt(8));
+                network.inject(packet.from(), packet.to(), changed);
+                network.inject(packet.from(), packet.to(), Arrays.copyOf(packet.bytes(), at));
+            }
+            return false;
+        };
+        Link link = a.dial(b);
+        link.send(Node.frame(1, 40));
+        network.run(300);
+        link.send(Node.frame(2, 40));
+        b.lastHeardOn().send(Node.frame(3, 40));
+        network.run(300);
+        assertThat(b.received).containsExactly(1, 2);
+        assertThat(a.received).containsExactly(3);
+        assertThat(link.queued()).isZero();
+    }
+
+    @Test
+    void aReplayedConversationDeliversNothingAtAnyTimeFromAnywhere() {
+        Link link = a.dial(b);
+        Node.send(link, 0, 3, PROMPT);
+        network.run(200);
+        link.send(Node.frame(3, 4));
+        network.run(200);
+        List<Packet> recorded = network.sentBy(a);
+        a.frozen = true;
+        b.lastHeardOn().send(Node.frame(0, 4)); // So the link fails while its initiation is still fresh.
+        for (int second = 0; second < 200; second++) {
+            if (second == 180) b.restart();
+            for (Packet packet : recorded)
+                network.inject(second % 2 == 0 ? a.endpoint : VICTIM, b.endpoint, packet.bytes());
+            network.run(1_000);
+        }
+        assertThat(b.closings).first().isEqualTo(true);
+        assertThat(b.received).containsExactly(0, 1, 2, 3);
+    }
+
+    @Test
+    void aFreshInitiationDeliversNothingAfterARestart() {
+        a.dial(b).send(Node.frame(1, 4));
+        network.run(200);
+        b.restart();
+        network.inject(a.endpoint, b.endpoint, network.sentBy(a).getFirst().bytes());
+        network.run(200);
+        assertThat(b.links.count()).isEqualTo(1);
+        assertThat(b.received).containsExactly(1);
+    }
+
+    @Test
+    void aDiallerThatSleptThroughItsDialDoesNotSendItsEarlyFramesAgain() {
+        Link link = a.dial(b);
+        link.send(Node.frame(1, 4));
+        network.run(1);
+        a.frozen = true;
+        network.run(200_000);
+        a.frozen = false;
+        network.run(3_000);
+        assertThat(link.isAlive()).isFalse();
+        assertThat(b.received).containsExactly(1);
+    }
+
+    @Test
+    void aForgedSourceGetsAtMostThreeTimesWhatItSent() {
+        network.drop = packet -> packet.from().equals(a.endpoint);
+        a.dial(b).send(Node.frame(1, 600));
+        network.run(1);
+        byte[] initiation = network.sentBy(a).getFirst().bytes();
+        network.inject(VICTIM, b.endpoint, initiation);
+        network.runUntil(() -> !b.received.isEmpty());
+        Node.send(b.lastHeardOn(), 0, 100, PROMPT);
+        network.runUntil(() -> b.links.count() == 0);
+        assertThat(network.sentBy(b).stream()
+                        .mapToInt(packet -> packet.bytes().length)
+                        .sum())
+                .isBetween(initiation.length, 3 * initiation.length);
+    }
+
+    @Test
+    void underAFloodFromForgedSourcesHonestDiallersGetInWithCookies() throws Malformed {
+        for (int millis = 0; millis < 500; millis++) {
+            for (int i = 0; i < (millis == 0 ? 600 : 4); i++) {
+                var forged = new Dialling(
+                        network.crypto, network.random, a, b.contact().withoutEarlyKey());
+                network.inject(Endpoint.ipv4(network.random.nextInt(), 1), b.endpoint, forged.initiation());
+            }
+            // Several at once, since one alone may be lucky and get the next place that needs no cookie.
+            for (int i = 0; millis == 100 && i < 5; i++) {
+                requireNonNull(a.links.dialApart(b.contact())).send(Node.frame(i, 4));
+            }
+            network.run(1);
+        }
+        assertThat(b.received).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
+        assertThat(network.sentBy(b))
+                .anyMatch(packet -> packet.to().equals(a.endpoint) && packet.bytes()[0] == Packets.COOKIE);
+        long forgedAnswered = b.counter("handshakes") - b.received.size();
+        assertThat(forgedAnswered).isLessThanOrEqualTo(Doorman.OPEN_PER_SECOND);
+    }
+
+    @Test
+    void aFloodFromARealAddressIsHeldToItsSubnetsShare() {
+        for (int millis = 0; millis < 1_000; millis++) {
+            for (int i = 0; i < 3; i++) a.links.dialApart(b.contact().withoutEarlyKey());
+            network.run(1);
+        }
+        assertThat(b.counter("cookies_sent")).isPositive();
+        assertThat(b.counter("handshakes"))
+                .isLessThanOrEqualTo(3 * Doorman.OPEN_PER_SECOND / 2 + 3 * Doorman.SUBNET_PER_SECOND);
+    }
+
+    @Test
+    void aSubnetThatHoldsTheWholeTableCannotKeepOthersOutOrPushThemOut() {
+        Link honest = network.add().connect(b);
+        honest.hold();
+        for (int i = 1; i < LinkTable.CAPACITY; i++) {
+            requireNonNull(a.links.dialApart(b.contact().withoutEarlyKey())).hold();
+            network.run(1);
+        }
+        network.run(1_000);
+        assertThat(b.links.count()).isEqualTo(LinkTable.CAPACITY);
+        for (int i = 0; i < 20; i++) {
+            network.add().dial(b).send(Node.frame(i, 4));
+            network.run(200);
+        }
+        assertThat(b.received).hasSize(20);
+        assertThat(b.links.count()).isEqualTo(LinkTable.CAPACITY);
+        assertThat(honest.isAlive()).isTrue();
+        assertThat(a.closings).as("told at once").hasSize(20);
+    }
+}

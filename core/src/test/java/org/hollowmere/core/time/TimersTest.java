@@ -1,0 +1,71 @@
+package org.hollowmere.core.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class TimersTest {
+    private final Timers timers = new Timers(0);
+
+    @Test
+    void alarmsThatAreMovedAndCancelledAtRandomRingExactlyWhenDue() {
+        var random = new SplittableRandom(1);
+        long[] due = new long[100];
+        Arrays.fill(due, Timers.NEVER);
+        List<Timer> alarms = new ArrayList<>();
+        for (int i = 0; i < due.length; i++) {
+            int index = i;
+            alarms.add(timers.timer(() -> {
+                assertThat(due[index]).isEqualTo(timers.now());
+                due[index] = Timers.NEVER;
+            }));
+        }
+        for (long now = 0; now < 20_000; now++) {
+            timers.advance(now);
+            int index = random.nextInt(due.length);
+            long deadline = now + random.nextInt(300);
+            switch (random.nextInt(4)) {
+                case 0 -> {
+                    alarms.get(index).cancel();
+                    due[index] = Timers.NEVER;
+                }
+                case 1 -> {
+                    alarms.get(index).noLaterThan(deadline);
+                    due[index] = Math.min(due[index], deadline);
+                }
+                default -> {
+                    alarms.get(index).at(deadline);
+                    due[index] = deadline;
+                }
+            }
+            assertThat(timers.run())
+                    .isEqualTo(Arrays.stream(due).min().orElseThrow())
+                    .isGreaterThan(now);
+            assertThat(alarms.get(index).isSet()).isEqualTo(due[index] != Timers.NEVER);
+        }
+    }
+
+    @Test
+    void deferredWorkRunsInOrderAfterTheAlarmsOfItsTurn() {
+        List<String> order = new ArrayList<>();
+        timers.defer(() -> {
+            order.add("first");
+            timers.defer(() -> order.add("third"));
+        });
+        timers.defer(() -> order.add("second"));
+        timers.after(0, () -> order.add("alarm"));
+        assertThat(timers.run()).isEqualTo(Timers.NEVER);
+        assertThat(order).containsExactly("alarm", "first", "second", "third");
+    }
+
+    @Test
+    void timeNeverGoesBack() {
+        timers.advance(10);
+        timers.advance(5);
+        assertThat(timers.now()).isEqualTo(10);
+    }
+}
