@@ -53,7 +53,7 @@ final class Network {
     void send(Node from, Endpoint to, byte[] bytes, int length) {
         var packet = new Packet(now, from.endpoint, to, Arrays.copyOf(bytes, length));
         log.add(packet);
-        double start = Math.max(now, from.lineBusyUntil);
+        double start = Math.max((double) now, from.lineBusyUntil);
         if (start - now > LINE_QUEUE_MILLIS) {
             overflows++;
             return;
