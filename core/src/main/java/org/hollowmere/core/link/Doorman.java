@@ -54,7 +54,7 @@ final class Doorman {
         byte[] cookie = cookie(from, id, period);
         if (bears(initiation, cookie) || bears(initiation, cookie(from, id, period - 1))) {
             if (subnets == null) subnets = new Rate(1 << SUBNET_BITS, SUBNET_PER_SECOND, 2 * SUBNET_PER_SECOND);
-            int bucket = (int) (internet.subnet(from) * salt >>> (Long.SIZE - SUBNET_BITS));
+            int bucket = (int) ((internet.subnet(from) * salt) >>> (Long.SIZE - SUBNET_BITS));
             if (subnets.take(bucket, now) && cookied.take(now)) return true;
         } else if (cookies.take(now)) {
             var reply = new WireWriter().u8(Packets.COOKIE).i64(id).bytes(cookie, 0, Packets.COOKIE_SIZE);
