@@ -3,6 +3,7 @@ package org.hollowmere.lab.scenario;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -15,7 +16,7 @@ public final class ScenarioOptions {
     private @Nullable String duration;
 
     @Option(names = "--seed", paramLabel = "K", description = "Use another seed.")
-    private @Nullable String seed;
+    private @Nullable Long seed;
 
     @Option(
             names = "--set",
@@ -34,11 +35,19 @@ public final class ScenarioOptions {
         return words.toString();
     }
 
+    public OptionalLong seed() {
+        return seed == null ? OptionalLong.empty() : OptionalLong.of(seed);
+    }
+
+    public boolean changesMoreThanSeed() {
+        return routers != null || duration != null || !settings.isEmpty();
+    }
+
     private Map<String, String> overrides() {
         Map<String, String> overrides = new LinkedHashMap<>(settings);
         if (routers != null) overrides.put("routers", routers);
         if (duration != null) overrides.put("duration_s", duration);
-        if (seed != null) overrides.put("seed", seed);
+        if (seed != null) overrides.put("seed", seed.toString());
         return overrides;
     }
 

@@ -65,6 +65,10 @@ final class Application {
         return destination.connect(to);
     }
 
+    void after(long delay, Runnable chore) {
+        chores.after(delay, chore);
+    }
+
     void loseRouter() {
         hosted.forEach(Hosted::goOffline);
         sender.loseRouter();

@@ -98,6 +98,7 @@ final class Sender {
                 out.waiting.add(entry);
                 out.complete = entry.isLast() || talk.isProbe();
                 offer(out);
+                if (!out.waiting.isEmpty()) application.after(Stream.OUTCOME_WITHIN_MILLIS, () -> giveUp(out, entry));
             } catch (Refused refused) {
                 reject(talk, entry, refused.reason());
             }
@@ -132,7 +133,6 @@ final class Sender {
         while (!out.waiting.isEmpty() && out.stream.hasRoom()) {
             Entry entry = out.waiting.remove();
             try {
-                if (clock.now() - entry.at() > Stream.OUTCOME_WITHIN_MILLIS) throw new Refused(Reason.TIMEOUT);
                 long seq = out.stream.send(new Message(world.plan().payloads().make(talk.conversation, entry.index())));
                 out.messageBySeq.add(entry.index());
                 if (!talk.isProbe())
@@ -142,6 +142,12 @@ final class Sender {
             }
         }
         if (out.complete && out.waiting.isEmpty()) out.stream.close();
+    }
+
+    private void giveUp(Outgoing out, Entry entry) {
+        if (!out.waiting.remove(entry)) return;
+        reject(out.talk, entry, Reason.TIMEOUT);
+        offer(out);
     }
 
     private void reject(Talk talk, Entry entry, Reason reason) {

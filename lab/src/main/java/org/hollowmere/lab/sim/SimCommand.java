@@ -27,6 +27,8 @@ public final class SimCommand implements Callable<Integer> {
     /** With fewer routers to a thread, waiting for the others costs more than the thread gains. */
     private static final int ROUTERS_PER_THREAD = 50;
 
+    private static final int DEFAULT_SEEDS = 200;
+
     @Spec
     private CommandSpec spec;
 
@@ -51,21 +53,51 @@ public final class SimCommand implements Callable<Integer> {
     @Option(names = "--status", paramLabel = "S", description = "Sum up the routers' status every S virtual seconds.")
     private int statusSeconds;
 
+    @Option(
+            names = "--explore",
+            description = "Search small random networks and faults for a broken promise, from --seed on."
+                    + " With --out, run only that seed, and report on it.")
+    private boolean explore;
+
+    @Option(
+            names = "--seeds",
+            paramLabel = "N",
+            description = "How many seeds to explore (default: " + DEFAULT_SEEDS + ").")
+    private @Nullable Integer seeds;
+
     @Override
     public Integer call() throws BadScenario, IOException, InterruptedException {
         if (threads != null && threads < 1) throw usage("--threads must be at least 1");
         if (statusSeconds < 0) throw usage("--status cannot be negative");
-        if (file == null || out == null) throw usage("Name a SCENARIO and an --out directory");
-        return simulate(file, out);
-    }
-
-    private int simulate(Path scenario, Path directory) throws BadScenario, IOException, InterruptedException {
-        var plan = new Plan(options.read(scenario));
+        if (explore) return explore();
+        if (seeds != null) throw usage("--seeds goes with --explore");
+        if (file == null || out == null) throw usage("Name a SCENARIO and an --out directory, or --explore");
+        var plan = new Plan(options.read(file));
         int routers = plan.scenario().routers();
         boolean standIn = isStandIn(routers > MOST_ROUTERS_WITH_REAL_CRYPTO);
-        var settings = Settings.of(threads(routers / ROUTERS_PER_THREAD), standIn);
-        String replay = "./hollowmere sim " + options.arguments(scenario) + " --crypto "
-                + (standIn ? "stand-in" : "real") + " --out " + directory;
+        String replay = "./hollowmere sim " + options.arguments(file) + " --crypto " + (standIn ? "stand-in" : "real")
+                + " --out " + out;
+        return simulate(plan, Settings.of(threads(routers / ROUTERS_PER_THREAD), standIn), out, replay);
+    }
+
+    private int explore() throws IOException, InterruptedException {
+        if (file != null || options.changesMoreThanSeed())
+            throw usage("--explore draws its own scenarios; give only --seed");
+        if (seeds != null && (seeds < 1 || out != null))
+            throw usage("--seeds is at least 1, and does not go with --out");
+        var explorer = new Explorer(isStandIn(true));
+        long seed = options.seed().orElse(1);
+        if (out != null) {
+            var settings = RandomScenario.settings(seed, explorer.standInCrypto());
+            return simulate(new Plan(RandomScenario.draw(seed)), settings, out, explorer.replay(seed));
+        }
+        int count = seeds == null ? DEFAULT_SEEDS : seeds;
+        int failures = explorer.search(seed, count, threads(count), System.out, System.err);
+        return failures == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private int simulate(Plan plan, Settings settings, Path directory, String replay)
+            throws IOException, InterruptedException {
         try {
             var progress = new Progress(plan, System.err, 1000L * statusSeconds);
             return Reports.finish(directory, Simulation.run(plan, settings, directory, replay, progress), System.out);

@@ -1,0 +1,144 @@
+package org.hollowmere.lab.sim;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.hollowmere.lab.scenario.BadScenario;
+import org.hollowmere.lab.scenario.Dice;
+import org.hollowmere.lab.scenario.Scenario;
+import org.hollowmere.lab.scenario.ScenarioReader;
+
+/**
+ * A small network and a schedule of faults, drawn from a seed. Regression tests name seeds, so a change to the draws
+ * here must be followed by a search for new ones that show the old bugs.
+ */
+final class RandomScenario {
+    private static final Instant MIDNIGHT = Instant.parse("2027-01-05T00:00:00Z");
+    private static final int WARMUP_SECONDS = 50;
+
+    private final long seed;
+    private final RandomGenerator random;
+
+    private RandomScenario(long seed) {
+        this.seed = seed;
+        this.random = new Dice(seed).stream("explore");
+    }
+
+    static Scenario draw(long seed) {
+        try {
+            return ScenarioReader.parse(new RandomScenario(seed).file().toString(), Map.of());
+        } catch (BadScenario e) {
+            throw new IllegalStateException("seed " + seed + " drew a bad scenario", e);
+        }
+    }
+
+    /** Blinded keys change at midnight, so many runs cross it. */
+    static Settings settings(long seed, boolean standInCrypto) {
+        long beforeMidnight = new Dice(seed).stream("start").nextLong(400_000);
+        return new Settings(1, standInCrypto, MIDNIGHT.minusMillis(beforeMidnight), true);
+    }
+
+    private ObjectNode file() {
+        // A few runs outlast their first tunnels.
+        int duration = random.nextInt(25) == 0 ? 640 : random.nextInt(40, 130);
+        ObjectNode file = JsonNodeFactory.instance
+                .objectNode()
+                .put("name", "explore-" + seed)
+                .put("why", "A small network and random faults, with some slow, deaf and fickle applications.")
+                .put("seed", seed)
+                .put("routers", random.nextInt(24, 41))
+                .put("floodfill_share", oneOf(0.25, 0.35))
+                .put("destinations_per_router", oneOf(0.5, 1.0, 1.5))
+                .put("warmup_s", WARMUP_SECONDS)
+                .put("duration_s", duration)
+                .put("churn_per_hour", oneOf(0.0, 0.5, 3.0));
+        network(file.putObject("network"));
+        traffic(file.putObject("traffic"));
+        ArrayNode events = file.putArray("events");
+        for (int left = random.nextInt(1, 7); left > 0; left--) event(events.addObject(), duration);
+        return file;
+    }
+
+    private void network(ObjectNode network) {
+        ArrayNode regions = network.putArray("regions");
+        regions.addObject().put("name", "near").put("share", 0.7);
+        regions.addObject().put("name", "far").put("share", 0.3);
+        int across = oneOf(20, 100, 300);
+        ArrayNode roundTrips = network.putArray("rtt_ms");
+        roundTrips.addArray().add(oneOf(10, 30)).add(across);
+        roundTrips.addArray().add(across).add(oneOf(10, 70));
+        network.put("jitter_ms", oneOf(0, 5, 60)).put("loss", oneOf(0.0, 0.005, 0.03));
+        ArrayNode lines = network.putArray("lines");
+        line(lines, "server", 0.4, 100_000, false);
+        line(lines, "home-open", 0.3, oneOf(1000, 8000), false);
+        line(lines, "home-nat", oneOf(0.0, 0.3), oneOf(1000, 4000), true);
+    }
+
+    private static void line(ArrayNode lines, String name, double share, int upKbit, boolean nat) {
+        lines.addObject()
+                .put("name", name)
+                .put("share", share)
+                .put("up_kbit", upKbit)
+                .put("nat", nat);
+    }
+
+    private void traffic(ObjectNode traffic) {
+        ArrayNode sizes = traffic.putArray("sizes");
+        sizes.addObject().put("share", 0.9).put("min", 16).put("max", 1200);
+        sizes.addObject().put("share", 0.1).put("min", 1200).put("max", 10_000);
+        sizes.addObject().put("share", oneOf(0.0, 0.003)).put("min", 100_000).put("max", 1 << 20);
+        traffic.put("messages_per_router_minute", oneOf(10, 30, 60))
+                .put("messages_per_conversation", oneOf(1, 4, 30))
+                .put("gap_s", oneOf(0.05, 3.0, 20.0))
+                .put("zipf", 0.8)
+                .put("hot_destinations", 2)
+                .put("hot_share", oneOf(0.0, 0.5))
+                .put("dead_share", 0.1);
+    }
+
+    private void event(ObjectNode event, int duration) {
+        String kind = oneOf("kill", "kill", "kill", "pause", "partition", "degrade", "skew", "betray", "surge");
+        event.put("at_s", random.nextInt(duration * 1000) / 1000.0).put("kind", kind);
+        switch (kind) {
+            case "kill" -> {
+                boolean comesBack = random.nextInt(4) > 0;
+                pick(event, comesBack ? 0.5 : 0.2);
+                if (comesBack)
+                    event.put("back_after_s", oneOf(0.0, 0.3, 2.0, 10.0, 35.0))
+                            .put("disk", oneOf("kept", "old", "empty"));
+            }
+            case "pause" -> pick(event, 0.4).put("for_s", length());
+            case "partition" -> pick(event, 0.4).put("for_s", length()).put("one_way", random.nextBoolean());
+            case "degrade" -> {
+                pick(event, 0.4)
+                        .put("for_s", length())
+                        .put("loss", oneOf(0.02, 0.1, 0.2))
+                        .put("delay_ms", oneOf(0, 50, 200));
+                if (random.nextInt(3) == 0) event.put("up_kbit", 500);
+            }
+            case "skew" -> pick(event, 0.2).put("by_s", oneOf(2, 7, 40, 3600, 90_000) * oneOf(1, -1));
+            case "betray" -> pick(event, 0.15).put("how", oneOf("drop", "stale", "deny", "replay", "flood_builds"));
+            default -> event.put("for_s", oneOf(2, 10, 20)).put("factor", oneOf(3, 10));
+        }
+    }
+
+    private ObjectNode pick(ObjectNode event, double mostShare) {
+        String who = oneOf("any", "any", "any", "floodfills", "hot_hosts", "hot_floodfills", "region:far");
+        double share =
+                who.equals("hot_hosts") ? oneOf(0.5, 1.0) : random.nextInt(5, (int) (100 * mostShare) + 1) / 100.0;
+        return event.put("who", who).put("share", share).put("over_s", oneOf(0, 0, 15));
+    }
+
+    /** Either side of the protocol's limits: a link's patience, a lease set's 30 s and a message's 60 s. */
+    private double length() {
+        return oneOf(0.5, 3.0, 12.0, 28.0, 40.0, 58.0, 70.0);
+    }
+
+    @SafeVarargs
+    private <T> T oneOf(T... options) {
+        return options[random.nextInt(options.length)];
+    }
+}
