@@ -3,6 +3,7 @@ package org.hollowmere.lab.scenario;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -37,7 +38,7 @@ final class Load {
         this.routerCount = routers.size();
         this.presence = presence;
         this.popularity = popularity;
-        TreeMap<Long, Integer> changes = changesInDestinationsUp(scenario, routers, faults);
+        Map<Long, Integer> changes = changesInDestinationsUp(scenario, routers, faults);
         this.corners = changes.keySet().stream().mapToLong(Long::longValue).toArray();
         this.expected = new double[corners.length];
         double perMilli = scenario.routers()
@@ -56,11 +57,11 @@ final class Load {
         }
     }
 
-    private static TreeMap<Long, Integer> changesInDestinationsUp(
+    private static Map<Long, Integer> changesInDestinationsUp(
             Scenario scenario, List<PlannedRouter> routers, List<Fault> faults) {
         long start = scenario.warmupMillis();
         long end = start + scenario.durationMillis();
-        TreeMap<Long, Integer> changes = new TreeMap<>();
+        Map<Long, Integer> changes = new TreeMap<>();
         changes.put(start, 0);
         changes.put(end, 0);
         for (Surge surge : scenario.surges()) {

@@ -3,7 +3,6 @@ package org.hollowmere.lab.sim;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.Destination;
@@ -87,7 +86,7 @@ final class Application {
     private final class Hosted implements Destination.Listener {
         private final int number;
         private final Manner manner;
-        private final Map<Stream, Incoming> incoming = new IdentityHashMap<>(4);
+        private final IdentityHashMap<Stream, Incoming> incoming = new IdentityHashMap<>(4);
         private @Nullable Destination destination;
         private boolean ready;
 

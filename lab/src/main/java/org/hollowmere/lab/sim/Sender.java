@@ -25,7 +25,7 @@ final class Sender {
     private final Clock clock;
     private final Itinerary itinerary;
     private final Map<Long, Talk> talks = new HashMap<>();
-    private final Map<Stream, Outgoing> streams = new IdentityHashMap<>(8);
+    private final IdentityHashMap<Stream, Outgoing> streams = new IdentityHashMap<>(8);
 
     /** A conversation that has begun and has messages still to come. */
     private static final class Talk {

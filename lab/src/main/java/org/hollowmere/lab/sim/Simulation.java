@@ -59,7 +59,7 @@ public final class Simulation {
                 .sum();
         Map<String, Number> notes = Map.of(
                 "wall_s",
-                (System.nanoTime() - began) / 1_000_000 / 1e3,
+                Math.round((System.nanoTime() - began) / 1e8) / 10.0,
                 "threads",
                 settings.threads(),
                 "packets",
