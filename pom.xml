@@ -152,8 +152,8 @@
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <!-- Records here carry bytes and are not compared; wire codes are ordinals by design. -->
-                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=org.hollowmere -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</arg>
+                <!-- Records here carry bytes and are not compared; wire codes are ordinals by design; links are compared by identity. -->
+                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=org.hollowmere -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

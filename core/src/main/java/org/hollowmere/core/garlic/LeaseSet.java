@@ -11,5 +11,5 @@ import org.hollowmere.core.tunnel.Lease;
  * @param leases the quickest first
  */
 public record LeaseSet(long version, long incarnation, OpeningKey openingKey, List<Lease> leases) {
-    public static final int MAX_LEASES = 32;
+    public static final int MAX_LEASES = 16;
 }

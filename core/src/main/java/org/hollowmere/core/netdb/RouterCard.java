@@ -5,12 +5,14 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.tunnel.RelayList;
 import org.hollowmere.core.wire.Base32;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A router's signed statement of where it is and what it offers. An instance has had its signature checked. */
 public final class RouterCard {
@@ -20,14 +22,14 @@ public final class RouterCard {
 
     private final Contact contact;
     private final boolean floodfill;
-    private final int upKbit;
+    private final RelayList.Entry asRelay;
     private final long issuedAt;
     private final byte[] bytes;
 
     private RouterCard(Contact contact, boolean floodfill, int upKbit, long issuedAt, byte[] bytes) {
         this.contact = contact;
         this.floodfill = floodfill;
-        this.upKbit = upKbit;
+        this.asRelay = new RelayList.Entry(contact, upKbit);
         this.issuedAt = issuedAt;
         this.bytes = bytes;
     }
@@ -85,11 +87,29 @@ public final class RouterCard {
 
     /** What the router claims that it can send. */
     public int upKbit() {
-        return upKbit;
+        return asRelay.upKbit();
     }
 
     public long issuedAt() {
         return issuedAt;
+    }
+
+    RelayList.Entry asRelay() {
+        return asRelay;
+    }
+
+    byte[] toBytes() {
+        return bytes;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof RouterCard card && Arrays.equals(bytes, card.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return id().hashCode();
     }
 
     WireWriter write(WireWriter out) {

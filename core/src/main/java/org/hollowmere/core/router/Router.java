@@ -11,9 +11,8 @@ import org.hollowmere.core.wire.Endpoint;
  * {@link #advance} the time, make any other calls (on destinations and streams too), then {@link #finishTurn}.
  */
 public interface Router {
-    @SuppressWarnings("DoNotCallSuggester")
     static Router start(RouterSetup setup, long now, long wallClock) {
-        throw new UnsupportedOperationException("the layers below come first");
+        return new AssembledRouter(setup, now, wallClock);
     }
 
     /** Starts a turn. {@code now} is monotonic milliseconds from any origin, {@code wallClock} Unix milliseconds. */

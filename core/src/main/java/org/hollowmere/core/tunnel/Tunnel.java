@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel;
 
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 
 /** One of a destination's own tunnels. */
@@ -21,6 +22,9 @@ public interface Tunnel {
 
         /** Sends to another destination, whose gateway must not be one of our hops. The parcel must not change later. */
         void send(Lease to, byte[] parcel);
+
+        /** Likewise, to a floodfill. */
+        void post(Contact floodfill, byte[] parcel);
 
         /** Whether the first hop would take a cell now. If not, parcels wait here, up to a bound, and are then lost. */
         boolean hasRoom();

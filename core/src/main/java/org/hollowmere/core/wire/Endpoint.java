@@ -27,6 +27,11 @@ public record Endpoint(long high, long low, int port) {
         return high == 0 && low >>> 32 == 0xffff;
     }
 
+    /** 0.0.0.0 or ::, which stand for every address of the machine. */
+    public boolean isWildcard() {
+        return high == 0 && (low == 0 || low == MAPPED);
+    }
+
     /** The address, in 4 or 16 bytes. */
     public byte[] revealAddress() {
         return (isIpv4()

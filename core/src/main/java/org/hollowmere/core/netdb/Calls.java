@@ -1,0 +1,92 @@
+package org.hollowmere.core.netdb;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/** Questions that the router itself, and never a destination, puts straight to another router. */
+final class Calls {
+    private static final int MOST_PARTS = 128;
+    private static final long ANSWER_WITHIN_MILLIS = 8_000;
+
+    /** Hears exactly one of the two. An answer that is malformed is a failure. */
+    interface Caller {
+        void onAnswer(WireReader answer) throws Malformed;
+
+        void onFailure();
+    }
+
+    private record Call(Link link, Caller caller, Parts parts, Timer timeout) {}
+
+    private final Essentials essentials;
+    private final Links links;
+    private final Map<Long, Call> open = new LinkedHashMap<>();
+
+    Calls(Essentials essentials, Links links) {
+        this.essentials = essentials;
+        this.links = links;
+    }
+
+    void call(Contact to, int type, byte[] question, Caller caller) {
+        Link link = links.dial(to);
+        if (link == null) {
+            essentials.timers().defer(caller::onFailure);
+            return;
+        }
+        long id = essentials.random().nextLong();
+        open.put(
+                id,
+                new Call(
+                        link,
+                        caller,
+                        new Parts(MOST_PARTS),
+                        essentials.timers().after(ANSWER_WITHIN_MILLIS, () -> fail(id))));
+        link.send(new WireWriter().u8(type).i64(id).bytes(question).toBytes());
+    }
+
+    /** A long answer only borrows the line. */
+    static void answer(Link link, long id, byte[] answer) {
+        List<byte[]> parts = Parts.split(id, answer);
+        for (byte[] part : parts) {
+            byte[] frame = NetDbFrame.of(NetDbFrame.RETURN, part);
+            link.send(frame, 0, frame.length, parts.size() > 8 ? Link.Priority.SPARE : Link.Priority.PROMPT, null);
+        }
+    }
+
+    void onReturn(Link link, WireReader in) throws Malformed {
+        long id = in.i64();
+        Call call = open.get(id);
+        byte[] answer = call == null || call.link != link ? null : call.parts.add(in);
+        if (call == null || answer == null) return;
+        open.remove(id);
+        call.timeout.cancel();
+        try {
+            call.caller.onAnswer(new WireReader(answer));
+        } catch (Malformed _) {
+            call.caller.onFailure();
+        }
+    }
+
+    void onClosed(Link link) {
+        if (open.isEmpty()) return;
+        for (long id : List.copyOf(open.keySet())) {
+            Call call = open.get(id);
+            if (call != null && call.link == link) fail(id);
+        }
+    }
+
+    private void fail(long id) {
+        Call call = Objects.requireNonNull(open.remove(id));
+        call.timeout.cancel();
+        call.caller.onFailure();
+    }
+}

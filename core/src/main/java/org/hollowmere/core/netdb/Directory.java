@@ -1,0 +1,233 @@
+package org.hollowmere.core.netdb;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.RelayList;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a router's table of floodfills and its sample of relays current, by comparing notes with one random floodfill
+ * after another. Saved peers and bootstrap cards only say whom to ask first, so an old disk can mislead nobody.
+ */
+final class Directory {
+    /** At the start, each slice of the table comes from a different floodfill. */
+    private static final int SLICES = 8;
+
+    private static final long FIRST_INTERVAL_MILLIS = 700;
+    private static final long INTERVAL_MILLIS = 20_000;
+    private static final long FLOODFILL_INTERVAL_MILLIS = 4_000;
+    /** When a whole network starts at once nobody has caught up, and after this long anyone's answer will do. */
+    private static final long COLD_START_MILLIS = 1_500;
+
+    private static final int WATCHED_SUCCESSORS = 2;
+
+    private final Essentials essentials;
+    private final Calls calls;
+    private final FloodfillTable table;
+    private final RelaySample relays;
+    private final Obituaries obituaries;
+    private final Presence presence;
+    private final Sync.CardReader cardReader;
+    private final List<Contact> introducers;
+    private final Runnable onProgress;
+    private final Timer next;
+    private final BitSet unfilled = new BitSet();
+    private final long startedAt;
+    private @Nullable Contact lastAnswered;
+    private long interval = FIRST_INTERVAL_MILLIS;
+    private int unanswered;
+
+    Directory(
+            Essentials essentials,
+            Calls calls,
+            FloodfillTable table,
+            RelaySample relays,
+            Presence presence,
+            Sync.CardReader cardReader,
+            List<Contact> introducers,
+            Runnable onProgress) {
+        this.essentials = essentials;
+        this.calls = calls;
+        this.table = table;
+        this.relays = relays;
+        this.obituaries = new Obituaries(essentials.timers(), calls, table);
+        this.presence = presence;
+        this.cardReader = cardReader;
+        this.introducers = new ArrayList<>(introducers);
+        this.onProgress = onProgress;
+        this.startedAt = essentials.now();
+        this.next = essentials.timers().after(0, this::round);
+        unfilled.set(0, SLICES);
+    }
+
+    boolean isCaughtUp() {
+        return unfilled.isEmpty();
+    }
+
+    /** Up to {@code count} different routers: floodfills as far as they go, then relays, then the introducers. */
+    List<Contact> peers(int count) {
+        var peers = new LinkedHashMap<RouterId, Contact>();
+        if (isCaughtUp() || introducers.size() < count) {
+            for (RouterCard card : anyFloodfills(count + 1)) peers.put(card.id(), card.contact());
+        }
+        if (peers.size() <= count && isCaughtUp()) {
+            for (RelayList.Entry relay : essentials.sample(relays.all(), count))
+                peers.putIfAbsent(relay.contact().id(), relay.contact());
+        }
+        if (peers.size() <= count) {
+            for (Contact introducer : essentials.sample(introducers, count))
+                peers.putIfAbsent(introducer.id(), introducer);
+        }
+        peers.remove(presence.id());
+        return peers.values().stream().limit(count).toList();
+    }
+
+    /** A router that dialled us. The founder of a network has nobody else to ask. */
+    void introduce(Contact peer) {
+        if (introducers.size() >= NetworkClock.QUORUM
+                || introducers.stream().anyMatch(known -> known.id().equals(peer.id()))) return;
+        introducers.add(peer.withoutEarlyKey());
+    }
+
+    /** A floodfill's card, from itself. */
+    void onAnnounced(RouterCard card) {
+        obituaries.onAlive(card.id());
+        learn(card);
+    }
+
+    private void round() {
+        if (!isCaughtUp()) {
+            catchUp();
+        } else {
+            // Silence may mean that much of the table is dead, or on the other side of a partition.
+            for (Contact peer : syncPeers(Math.min(1 + 2 * unanswered++, 6))) {
+                ask(peer, essentials.random().nextInt(FloodfillTable.BUCKETS), FloodfillTable.BUCKETS, true);
+            }
+            if (presence.isFloodfill()) watchOthers();
+        }
+        boolean settled = isCaughtUp() && !relays.candidates().isEmpty();
+        long longest = presence.isFloodfill() ? FLOODFILL_INTERVAL_MILLIS : INTERVAL_MILLIS;
+        if (!settled)
+            longest = Math.clamp((essentials.now() - startedAt) / 10, FIRST_INTERVAL_MILLIS, FLOODFILL_INTERVAL_MILLIS);
+        next.after(essentials.jitter(Math.min(interval, longest)));
+        interval = Math.min(interval * 3 / 2, longest);
+    }
+
+    private void catchUp() {
+        List<Contact> peers = peers(SLICES);
+        int asked = 0;
+        for (int slice = unfilled.nextSetBit(0);
+                slice >= 0 && !peers.isEmpty();
+                slice = unfilled.nextSetBit(slice + 1)) {
+            int width = FloodfillTable.BUCKETS / SLICES;
+            boolean late = essentials.now() - startedAt > 4 * COLD_START_MILLIS;
+            ask(
+                    late && lastAnswered != null && essentials.random().nextBoolean()
+                            ? lastAnswered
+                            : peers.get(asked % peers.size()),
+                    slice * width,
+                    width,
+                    asked < 2);
+            asked++;
+        }
+    }
+
+    private List<Contact> syncPeers(int count) {
+        var peers = new ArrayList<Contact>();
+        for (RouterCard card : anyFloodfills(count + 1)) {
+            if (peers.size() < count && !card.id().equals(presence.id())) peers.add(card.contact());
+        }
+        if (peers.size() < count || count > 1) peers.addAll(essentials.sample(introducers, 1));
+        if (count > 1) essentials.sample(obituaries.longDead(), 1).forEach(card -> peers.add(card.contact()));
+        return peers;
+    }
+
+    private List<RouterCard> anyFloodfills(int count) {
+        if (table.size() <= 4 * count) return essentials.sample(table.successors(0, table.size()), count);
+        var cards = new LinkedHashSet<RouterCard>();
+        while (cards.size() < count) cards.add(Objects.requireNonNull(table.anyNear(0, 0, essentials.random())));
+        return List.copyOf(cards);
+    }
+
+    private void watchOthers() {
+        RouterCard own = presence.card();
+        if (own == null) return;
+        obituaries.check(table.successors(table.place(own), WATCHED_SUCCESSORS).stream()
+                .filter(card -> !card.equals(own))
+                .toList());
+        for (RouterCard dead : essentials.sample(obituaries.longDead(), 1)) {
+            ask(dead.contact(), essentials.random().nextInt(FloodfillTable.BUCKETS), FloodfillTable.BUCKETS, false);
+        }
+    }
+
+    private void ask(Contact peer, int firstBucket, int buckets, boolean mayProbe) {
+        int[] digests = new int[buckets];
+        for (int i = 0; i < buckets; i++) digests[i] = table.digest((firstBucket + i) % FloodfillTable.BUCKETS);
+        boolean probe = mayProbe && presence.wantsProbe();
+        var question = new Sync.Question(firstBucket, digests, probe, presence.cardToShow(probe));
+        calls.call(peer.withoutEarlyKey(), NetDbFrame.SYNC, question.toBytes(), new Calls.Caller() {
+            @Override
+            public void onAnswer(WireReader in) throws Malformed {
+                Directory.this.onAnswer(peer, question, Sync.Answer.read(in, cardReader));
+            }
+
+            @Override
+            public void onFailure() {
+                relays.forget(peer.id());
+                if (isCaughtUp() && mayProbe && unanswered > 0)
+                    next.noLaterThan(essentials.now() + essentials.jitter(FLOODFILL_INTERVAL_MILLIS / 2));
+            }
+        });
+    }
+
+    private void onAnswer(Contact peer, Sync.Question question, Sync.Answer answer) {
+        lastAnswered = peer;
+        unanswered = 0;
+        obituaries.onAlive(peer.id());
+        int sizeBefore = table.size();
+        var suspects = new ArrayList<RouterCard>();
+        answer.buckets().forEach((bucket, cards) -> {
+            if (!question.covers(bucket)) return;
+            for (RouterCard card : cards) {
+                if (FloodfillTable.bucket(table.place(card)) == bucket && !obituaries.justDied(card)) learn(card);
+            }
+            for (RouterCard known : table.inBucket(bucket)) {
+                if (cards.stream().noneMatch(card -> card.id().equals(known.id()))
+                        && !known.id().equals(presence.id())) suspects.add(known);
+            }
+        });
+        if (answer.caughtUp()) obituaries.check(essentials.sample(suspects, suspects.size()));
+        relays.put(peer.id(), answer.relays());
+        if (!isCaughtUp()) {
+            if (answer.caughtUp() || essentials.now() - startedAt > COLD_START_MILLIS)
+                unfilled.clear(question.firstBucket() * SLICES / FloodfillTable.BUCKETS);
+        } else if (table.size() - sizeBefore > Math.max(1, sizeBefore / 20)) {
+            // Much was new, so there is probably more.
+            interval = FIRST_INTERVAL_MILLIS;
+            next.noLaterThan(essentials.now() + essentials.jitter(interval));
+        }
+        onProgress.run();
+    }
+
+    private void learn(RouterCard card) {
+        if (!card.isFloodfill() || !presence.canUse(card)) return;
+        RouterCard incumbent = table.at(table.place(card));
+        if (incumbent == null || (incumbent.id().equals(card.id()) && card.issuedAt() > incumbent.issuedAt())) {
+            table.put(card);
+        } else if (!incumbent.id().equals(card.id())) {
+            // Two in one subnet. So that all tables agree, the place is the lower identity's while that one lives.
+            if (card.id().compareTo(incumbent.id()) < 0) obituaries.admitIfAlive(card);
+            if (!incumbent.id().equals(presence.id())) obituaries.check(List.of(incumbent));
+        }
+    }
+}

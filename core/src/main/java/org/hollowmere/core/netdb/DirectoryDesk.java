@@ -1,0 +1,123 @@
+package org.hollowmere.core.netdb;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.time.Allowance;
+import org.hollowmere.core.time.Expiring;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers other routers' questions about the network. Any router tells of floodfills, so any card is enough to join; only
+ * a floodfill tells of relays, and never from the sample that its own hops are drawn from.
+ */
+final class DirectoryDesk {
+    /** A relay that misses a registration drops out, and its other registrars still list it. */
+    private static final long REGISTRATION_MILLIS = 50_000;
+
+    private static final int VISITORS_PER_PROBE = 2;
+    private static final int MOST_QUEUED = 700;
+
+    private final Essentials essentials;
+    private final FloodfillTable table;
+    private final Directory directory;
+    private final Presence presence;
+    private final Calls calls;
+    private final Sync.CardReader cardReader;
+    /** By place, so a subnet has one entry however many identities it makes. */
+    private final Expiring<Long, RouterCard> relays;
+
+    private final Expiring<Endpoint, Link> recentAskers;
+    private final Allowance cardsServed;
+    private final Allowance probes;
+
+    DirectoryDesk(
+            Essentials essentials,
+            FloodfillTable table,
+            Directory directory,
+            Presence presence,
+            Calls calls,
+            Sync.CardReader cardReader,
+            int upKbit) {
+        this.essentials = essentials;
+        this.table = table;
+        this.directory = directory;
+        this.presence = presence;
+        this.calls = calls;
+        this.cardReader = cardReader;
+        Timers timers = essentials.timers();
+        relays = new Expiring<>(timers, REGISTRATION_MILLIS, 4 * Sync.MOST_RELAYS);
+        recentAskers = new Expiring<>(timers, 20_000, 16);
+        cardsServed = new Allowance(timers, upKbit / 4.0, Math.max(2_000, upKbit)); // About a third of the line.
+        probes = new Allowance(timers, 1, 8);
+    }
+
+    void onSync(Link link, long callId, Sync.Question question) throws Malformed {
+        if (!link.isProven() || link.queued() > MOST_QUEUED || !cardsServed.has()) return;
+        RouterCard asker = question.card().length == 0 ? null : readOwnCard(link, question.card());
+        if (asker != null) {
+            directory.introduce(asker.contact());
+            directory.onAnnounced(asker);
+            if (question.wantsProbe()) arrangeVisits(asker);
+        }
+        if (asker == null || !asker.isFloodfill()) recentAskers.put(link.endpoint(), link);
+        var buckets = new LinkedHashMap<Integer, List<RouterCard>>();
+        int cards = 0;
+        for (int i = 0; i < question.digests().length && cards < Sync.MOST_FLOODFILLS; i++) {
+            if (table.digest(question.bucket(i)) == question.digests()[i]) continue;
+            List<RouterCard> bucket = table.inBucket(question.bucket(i));
+            buckets.put(question.bucket(i), bucket);
+            cards += bucket.size();
+        }
+        // Floodfills sync too often to need relays every time.
+        boolean withRelays = asker == null
+                || !asker.isFloodfill()
+                || table.size() < 32
+                || essentials.random().nextInt(4) == 0;
+        List<RouterCard> listed = withRelays ? essentials.sample(relays.values(), Sync.MOST_RELAYS) : List.of();
+        cardsServed.spend(1 + cards + listed.size());
+        Calls.answer(link, callId, new Sync.Answer(directory.isCaughtUp(), buckets, listed).toBytes());
+    }
+
+    /** Only the few nearest floodfills list a relay, so it cannot be drawn more often by registering everywhere. */
+    void onRegister(Link link, byte[] bytes) throws Malformed {
+        if (!presence.isFloodfill() || !link.isProven()) return;
+        long place = table.place(link.endpoint());
+        if (!table.isAmongClosest(presence.id(), place, RelaySample.REGISTRARS + 1)) return;
+        RouterCard card = readOwnCard(link, bytes);
+        if (card != null && (relays.has(place) || !relays.isFull())) relays.put(place, card);
+    }
+
+    void onProbe(Link link, Contact subject) {
+        if (link.dialled() != null && probes.take()) Pong.ask(calls, subject.withoutEarlyKey(), _ -> {});
+    }
+
+    List<RouterCard> registered() {
+        return relays.values();
+    }
+
+    /** Null unless it came from the address that it names. */
+    private @Nullable RouterCard readOwnCard(Link link, byte[] bytes) throws Malformed {
+        RouterCard card = cardReader.read(bytes);
+        return card.contact().endpoint().equals(link.endpoint()) ? card : null;
+    }
+
+    private void arrangeVisits(RouterCard subject) {
+        List<Link> others = recentAskers.values().stream()
+                .filter(link -> link.isAlive()
+                        && !link.endpoint().equals(subject.contact().endpoint()))
+                .toList();
+        for (Link visitor : essentials.sample(others, VISITORS_PER_PROBE)) {
+            if (visitor.queued() < MOST_QUEUED)
+                visitor.send(subject.contact()
+                        .write(new WireWriter().u8(NetDbFrame.PROBE))
+                        .toBytes());
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package org.hollowmere.core.netdb;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Expiring;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Tunnel;
+import org.hollowmere.core.tunnel.Tunnels;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** One destination's requests to floodfills: the choice of tunnels for each, and the replies that it waits for. */
+public final class Errands {
+    /** A way to a floodfill and back, on which it is no hop. */
+    record Way(Tunnel.Outbound out, Tunnel.Inbound in) {
+        /** Out through one tunnel and back through the other is half of each one's round trip. */
+        long expectedMillis() {
+            return (out.roundTripMillis() + in.roundTripMillis()) / 2;
+        }
+
+        void suspect() {
+            out.suspect();
+            in.suspect();
+        }
+    }
+
+    private record Awaited(ReturnAddress address, Parts parts, Consumer<Reply> listener) {}
+
+    private final Essentials essentials;
+    private final Tunnels tunnels;
+    private final Expiring<Long, Awaited> awaited;
+    /** Converting a key costs more than all the rest of a renewal, and renewals go to the same few floodfills. */
+    private final Expiring<RouterId, byte[]> homeKeys;
+
+    public Errands(Essentials essentials, Tunnels tunnels) {
+        this.essentials = essentials;
+        this.tunnels = tunnels;
+        awaited = new Expiring<>(essentials.timers(), 15_000, 4096);
+        homeKeys = new Expiring<>(essentials.timers(), 600_000, 8);
+    }
+
+    /** False if the parcel is no floodfill's reply. */
+    public boolean onParcel(byte[] parcel) {
+        long name = Bytes.i64(parcel, 0);
+        Awaited reply = awaited.get(name);
+        if (reply == null) return false;
+        try {
+            byte[] sealed = reply.parts.add(new WireReader(parcel, Long.BYTES, parcel.length - Long.BYTES));
+            if (sealed == null) return true;
+            Reply opened = reply.address.open(essentials.crypto(), sealed);
+            awaited.remove(name);
+            reply.listener.accept(opened);
+        } catch (Malformed _) {
+            // As good as lost: the asker's own timer deals with it.
+        }
+        return true;
+    }
+
+    /** Successive turns take different tunnels, starting with the quickest. Null if every way has one of these as a hop. */
+    @Nullable
+    Way way(int turn, RouterCard... floodfills) {
+        Tunnel.Outbound out = pick(tunnels.outbound(), turn, floodfills);
+        Tunnel.Inbound in = pick(tunnels.inbound(), turn + turn / 2, floodfills);
+        return out == null || in == null ? null : new Way(out, in);
+    }
+
+    ReturnAddress awaitReply(Way way, Consumer<Reply> listener) {
+        var address = new ReturnAddress(way.in.lease(), essentials.randomKey());
+        awaited.put(
+                address.name(essentials.crypto()), new Awaited(address, new Parts(Parts.MOST_FOR_A_RECORD), listener));
+        return address;
+    }
+
+    void send(Way way, RouterCard floodfill, Request request) {
+        // Only a lookup is in a hurry. Without early keys, four renewals share a cell.
+        boolean lookup = request instanceof Request.Lookup;
+        Contact to = lookup ? floodfill.contact() : floodfill.contact().withoutEarlyKey();
+        try {
+            byte[] key = homeKeys.get(to.id());
+            if (key == null) {
+                key = essentials.crypto().agreementPublicOf(to.id().reveal());
+                if (!lookup) homeKeys.put(to.id(), key);
+            }
+            byte[] envelope = Envelope.seal(essentials, key, request.toBytes());
+            for (byte[] part : Parts.split(essentials.random().nextLong(), envelope)) way.out.post(to, part);
+        } catch (Malformed _) {
+            // A floodfill with a useless key is one more that does not answer.
+        }
+    }
+
+    private static <T extends Tunnel> @Nullable T pick(List<T> tunnels, int turn, RouterCard[] floodfills) {
+        candidates:
+        for (int i = 0; i < tunnels.size(); i++) {
+            T tunnel = tunnels.get((turn + i) % tunnels.size());
+            for (RouterCard floodfill : floodfills) {
+                if (tunnel.hasHop(floodfill.id())) continue candidates;
+            }
+            return tunnel;
+        }
+        return null;
+    }
+}

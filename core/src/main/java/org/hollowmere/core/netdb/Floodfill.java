@@ -1,0 +1,173 @@
+package org.hollowmere.core.netdb;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.time.Allowance;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.Bounce;
+import org.hollowmere.core.tunnel.Courier;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.TunnelFrame;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** Stores other destinations' records, and answers lookups, without ever seeing an address. */
+final class Floodfill {
+    /** A little over one renewal period: until then, "not found" might only mean "not yet told". */
+    private static final long YOUTH_MILLIS = 12_000;
+    /** A copy whose renewals have stopped coming may have been superseded, so the home is asked again. */
+    private static final long COPY_GOOD_FOR_MILLIS = 11_000;
+
+    private static final int MOST_RECORDS = 8192;
+    private static final int MOST_COPIES = 256;
+    /** Publishers walk outward past dead floodfills, but never this far. */
+    private static final int FARTHEST_HOME = 48;
+
+    private static final int MOST_QUEUED = 256;
+
+    private final Essentials essentials;
+    private final byte[] secret;
+    private final Links links;
+    private final Courier courier;
+    private final FloodfillTable table;
+    private final FloodfillInstruments instruments;
+    private final Shelf shelf;
+    private final Shelf copies;
+    private final HotKeys hotKeys;
+    private final Reassembly reassembly;
+    private final Allowance work;
+    private long adultAt = Timers.NEVER;
+    private long lookups;
+    private long stores;
+
+    Floodfill(
+            Essentials essentials,
+            Seed identity,
+            Links links,
+            Courier courier,
+            FloodfillTable table,
+            FloodfillInstruments instruments) {
+        this.essentials = essentials;
+        this.secret = essentials.crypto().agreementSecretOf(identity.reveal());
+        this.links = links;
+        this.courier = courier;
+        this.table = table;
+        this.instruments = instruments;
+        shelf = new Shelf(essentials, MOST_RECORDS);
+        copies = new Shelf(essentials, MOST_COPIES);
+        hotKeys = new HotKeys(essentials);
+        reassembly = new Reassembly(essentials.timers());
+        work = new Allowance(essentials.timers(), 3_000, 3_000);
+    }
+
+    void onServing() {
+        adultAt = Math.min(adultAt, essentials.now() + YOUTH_MILLIS);
+    }
+
+    void onPost(Link link, WireReader in) throws Malformed {
+        long name = in.i64();
+        byte[] envelope = reassembly.add(name, in);
+        if (envelope == null) return;
+        if (!work.take()) {
+            bounce(link, name, Bounce.BUSY);
+            return;
+        }
+        switch (Request.read(Envelope.open(essentials.crypto(), secret, envelope))) {
+            case Request.Store(LeaseRecord record, ReturnAddress replyTo) ->
+                reply(replyTo, store(record, () -> new Request.Store(record, null)));
+            case Request.Renew(Proof proof, ReturnAddress replyTo) -> {
+                LeaseRecord renewed = shelf.renewedBy(proof);
+                if (renewed == null && replyTo == null) bounce(link, name, Bounce.UNKNOWN);
+                reply(
+                        replyTo,
+                        renewed == null ? Reply.Word.NOT_FOUND : store(renewed, () -> new Request.Renew(proof, null)));
+            }
+            case Request.Lookup lookup -> onLookup(lookup);
+        }
+    }
+
+    void onFetch(Link front, WireReader in) throws Malformed {
+        if (!(Request.read(in) instanceof Request.Lookup lookup) || !work.take()) return;
+        countLookup();
+        LeaseRecord record = answer(lookup, shelf.fresh(lookup.key()));
+        if (record != null && table.at(table.place(front.endpoint())) != null) hotKeys.onFetch(front, record);
+    }
+
+    void onPush(Link home, WireReader in) throws Malformed {
+        byte[] request = home.dialled() == null ? null : reassembly.add(in.i64(), in);
+        if (request == null || !work.take()) return;
+        LeaseRecord copy = switch (Request.read(new WireReader(request))) {
+            case Request.Store store -> store.record();
+            case Request.Renew renew -> copies.renewedBy(renew.proof());
+            case Request.Lookup _ -> throw new Malformed("not a record");
+        };
+        if (copy != null) copies.put(copy);
+    }
+
+    List<LeaseRecord> records() {
+        List<LeaseRecord> records = shelf.all();
+        records.addAll(copies.all());
+        return records;
+    }
+
+    void addCounters(Map<String, Long> into) {
+        into.put("floodfill_lookups", lookups);
+        into.put("floodfill_stores", stores);
+    }
+
+    private Reply.Word store(LeaseRecord record, Supplier<Request> change) throws Malformed {
+        BlindedKey key = record.proof().key();
+        stores++;
+        if (shelf.fresh(key) == null && !table.isAmongClosest(links.id(), key.revealPrefix(), FARTHEST_HOME))
+            return Reply.Word.UNSURE;
+        Reply.Word word = shelf.put(record);
+        if (word == Reply.Word.STORED) {
+            instruments.onStored(key, record);
+            hotKeys.onChanged(key, change);
+        }
+        return word;
+    }
+
+    private void onLookup(Request.Lookup lookup) {
+        countLookup();
+        LeaseRecord held = shelf.fresh(lookup.key());
+        LeaseRecord copy = copies.fresh(lookup.key());
+        if (held == null
+                && copy != null
+                && essentials.time().now() - copy.proof().madeAt() < COPY_GOOD_FOR_MILLIS) held = copy;
+        RouterCard home = table.at(lookup.home());
+        if (held != null || (home != null && home.id().equals(links.id()))) {
+            answer(lookup, held);
+            return;
+        }
+        Link link = home == null ? null : links.dial(home.contact());
+        if (link == null || link.queued() > MOST_QUEUED) reply(lookup.replyTo(), Reply.Word.UNSURE);
+        else link.send(NetDbFrame.of(NetDbFrame.FETCH, lookup.toBytes()));
+    }
+
+    private @Nullable LeaseRecord answer(Request.Lookup lookup, @Nullable LeaseRecord held) {
+        LeaseRecord record = instruments.answer(lookup.key(), held);
+        if (record != null) reply(lookup.replyTo(), new Reply.Found(record));
+        else reply(lookup.replyTo(), essentials.now() >= adultAt ? Reply.Word.NOT_FOUND : Reply.Word.UNSURE);
+        return record;
+    }
+
+    private void countLookup() {
+        lookups++;
+        instruments.onLookupRequest();
+    }
+
+    private void reply(@Nullable ReturnAddress to, Reply reply) {
+        if (to == null) return;
+        for (byte[] parcel : to.seal(essentials, reply)) courier.send(to.lease(), parcel);
+    }
+
+    private static void bounce(Link link, long name, Bounce why) {
+        if (link.queued() < MOST_QUEUED) link.send(TunnelFrame.bounce(name, why));
+    }
+}

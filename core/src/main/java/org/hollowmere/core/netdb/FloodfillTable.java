@@ -1,0 +1,162 @@
+package org.hollowmere.core.netdb;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every floodfill that a router knows, by its place in the key space. A place follows from the subnet alone, so a
+ * subnet has one, and no amount of key grinding moves it.
+ */
+public final class FloodfillTable {
+    /** Tables are compared bucket by bucket, by the top byte of the place. */
+    static final int BUCKETS = 256;
+
+    static final int MOST_PER_BUCKET = 128;
+
+    private final Internet internet;
+    private final short[] digests = new short[BUCKETS];
+    private long[] places = new long[16];
+    private RouterCard[] cards = new RouterCard[16];
+    private int size;
+
+    FloodfillTable(Internet internet) {
+        this.internet = internet;
+    }
+
+    static int bucket(long place) {
+        return (int) (place >>> 56);
+    }
+
+    long place(Endpoint endpoint) {
+        return scatter(internet.subnet(endpoint));
+    }
+
+    long place(RouterCard card) {
+        return place(card.contact().endpoint());
+    }
+
+    int size() {
+        return size;
+    }
+
+    int digest(int bucket) {
+        return Short.toUnsignedInt(digests[bucket]);
+    }
+
+    @Nullable
+    RouterCard at(long place) {
+        int index = firstFrom(place, 0, size);
+        return index < size && places[index] == place ? cards[index] : null;
+    }
+
+    List<RouterCard> inBucket(int bucket) {
+        return List.of(Arrays.copyOfRange(cards, bucketStart(bucket), bucketStart(bucket + 1)));
+    }
+
+    /** Takes the place from whoever had it. A full bucket takes no more. */
+    void put(RouterCard card) {
+        long place = place(card);
+        int index = firstFrom(place, 0, size);
+        if (index < size && places[index] == place) {
+            toggle(place, cards[index]);
+        } else {
+            if (bucketStart(bucket(place) + 1) - bucketStart(bucket(place)) >= MOST_PER_BUCKET) return;
+            if (size == cards.length) {
+                cards = Arrays.copyOf(cards, size + size / 4);
+                places = Arrays.copyOf(places, cards.length);
+            }
+            System.arraycopy(cards, index, cards, index + 1, size - index);
+            System.arraycopy(places, index, places, index + 1, size++ - index);
+        }
+        places[index] = place;
+        cards[index] = card;
+        toggle(place, card);
+    }
+
+    /** Does nothing if another card has taken its place since. */
+    void remove(RouterCard card) {
+        long place = place(card);
+        int index = firstFrom(place, 0, size);
+        if (index == size || !cards[index].equals(card)) return;
+        toggle(place, card);
+        System.arraycopy(cards, index + 1, cards, index, --size - index);
+        System.arraycopy(places, index + 1, places, index, size - index);
+    }
+
+    /** The nearest first, by XOR distance. */
+    List<RouterCard> closest(long key, int count) {
+        var found = new ArrayList<RouterCard>(count);
+        descend(key, 63, 0, size, count, found);
+        return found;
+    }
+
+    boolean isAmongClosest(RouterId floodfill, long key, int count) {
+        for (RouterCard card : closest(key, count)) {
+            if (card.id().equals(floodfill)) return true;
+        }
+        return false;
+    }
+
+    /** The next ones up from {@code place}, round the end. Each floodfill is some others' successor exactly as often. */
+    List<RouterCard> successors(long place, int count) {
+        var found = new ArrayList<RouterCard>(count);
+        int first = firstFrom(place + 1, 0, size);
+        for (int i = 0; i < Math.min(count, size); i++) found.add(cards[(first + i) % size]);
+        return found;
+    }
+
+    /** Any one, if there is one, of those whose places start with the same {@code bits} as {@code key}. */
+    @Nullable
+    RouterCard anyNear(long key, int bits, RandomGenerator random) {
+        int width = BUCKETS >> bits;
+        int firstBucket = bucket(key) / width * width;
+        int from = bucketStart(firstBucket);
+        int to = bucketStart(firstBucket + width);
+        return from == to ? null : cards[random.nextInt(from, to)];
+    }
+
+    private void descend(long key, int bit, int from, int to, int count, List<RouterCard> found) {
+        if (from == to || found.size() == count) return;
+        if (to - from == 1) {
+            found.add(cards[from]);
+            return;
+        }
+        int split = firstFrom((places[from] >>> bit | 1) << bit, from, to);
+        boolean upperFirst = (key >>> bit & 1) == 1;
+        descend(key, bit - 1, upperFirst ? split : from, upperFirst ? to : split, count, found);
+        descend(key, bit - 1, upperFirst ? from : split, upperFirst ? split : to, count, found);
+    }
+
+    private int bucketStart(int bucket) {
+        return bucket == BUCKETS ? size : firstFrom((long) bucket << 56, 0, size);
+    }
+
+    private int firstFrom(long place, int from, int to) {
+        int low = from;
+        int high = to;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (Long.compareUnsigned(places[middle], place) < 0) low = middle + 1;
+            else high = middle;
+        }
+        return low;
+    }
+
+    private void toggle(long place, RouterCard card) {
+        digests[bucket(place)] ^= (short) scatter(card.id().revealPrefix() + card.issuedAt());
+    }
+
+    /** SplitMix64's output function. It need not be one-way: anyone can try every subnet. */
+    private static long scatter(long value) {
+        long mixed = value + 0x9e3779b97f4a7c15L;
+        mixed = (mixed ^ mixed >>> 30) * 0xbf58476d1ce4e5b9L;
+        mixed = (mixed ^ mixed >>> 27) * 0x94d049bb133111ebL;
+        return mixed ^ mixed >>> 31;
+    }
+}

@@ -1,0 +1,60 @@
+package org.hollowmere.core.netdb;
+
+import java.util.function.Supplier;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.time.Expiring;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.wire.Endpoint;
+
+/**
+ * A home floodfill's way of shedding a popular key: the floodfills that keep passing it lookups are sent the record, and
+ * each renewal for a while, and then answer by themselves.
+ */
+final class HotKeys {
+    private static final long COUNT_OVER_MILLIS = 8_000;
+    private static final int HOT_FROM = 10;
+    private static final long SUBSCRIPTION_MILLIS = 180_000;
+    private static final int MOST_KEYS = 16;
+    private static final int MOST_SUBSCRIBERS = 512;
+    private static final int MOST_QUEUED = 16;
+
+    private static final class Count {
+        int fetches;
+    }
+
+    private final Essentials essentials;
+    private final Expiring<BlindedKey, Count> counts;
+    private final Expiring<BlindedKey, Expiring<Endpoint, Link>> subscribers;
+
+    HotKeys(Essentials essentials) {
+        this.essentials = essentials;
+        counts = new Expiring<>(essentials.timers(), COUNT_OVER_MILLIS, 1024);
+        subscribers = new Expiring<>(essentials.timers(), SUBSCRIPTION_MILLIS, MOST_KEYS);
+    }
+
+    void onFetch(Link front, LeaseRecord record) {
+        BlindedKey key = record.proof().key();
+        Count count = counts.get(key);
+        if (count == null) counts.put(key, count = new Count());
+        if (++count.fetches < HOT_FROM) return;
+        Expiring<Endpoint, Link> fronts = subscribers.get(key);
+        if (fronts == null) fronts = new Expiring<>(essentials.timers(), SUBSCRIPTION_MILLIS, MOST_SUBSCRIBERS);
+        subscribers.put(key, fronts);
+        fronts.put(front.endpoint(), front);
+        push(front, new Request.Store(record, null).toBytes());
+    }
+
+    /** {@code change} is the store or renewal that was just accepted. */
+    void onChanged(BlindedKey key, Supplier<Request> change) {
+        Expiring<Endpoint, Link> fronts = subscribers.get(key);
+        if (fronts == null) return;
+        byte[] bytes = change.get().toBytes();
+        for (Link front : fronts.values()) push(front, bytes);
+    }
+
+    private void push(Link front, byte[] request) {
+        if (front.queued() > MOST_QUEUED) return;
+        for (byte[] part : Parts.split(essentials.random().nextLong(), request))
+            front.send(NetDbFrame.of(NetDbFrame.PUSH, part));
+    }
+}

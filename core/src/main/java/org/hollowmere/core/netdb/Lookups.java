@@ -1,0 +1,154 @@
+package org.hollowmere.core.netdb;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.time.Expiring;
+import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Lease;
+import org.hollowmere.core.wire.Malformed;
+import org.jspecify.annotations.Nullable;
+
+/** One destination's lookups, and its own cache: no other destination can tell what is in it. */
+public final class Lookups {
+    public enum Failure {
+        NOT_FOUND,
+        TIMEOUT,
+        /** No tunnels, an unsure clock, or too many lookups at once. */
+        NOT_READY
+    }
+
+    public interface Listener {
+        void onFound(LeaseSet leaseSet);
+
+        void onFailed(Failure failure);
+    }
+
+    private static final int MOST_AT_ONCE = 512;
+
+    private record Known(Proof proof, LeaseSet leaseSet) {}
+
+    private record Waiter(long newerThan, long requestedAt, Listener listener) {}
+
+    private final Essentials essentials;
+    private final FloodfillTable table;
+    private final Errands errands;
+    private final LookupObserver observer;
+    private final Expiring<Address, Known> cache;
+    private final Map<Address, Pending> pending = new LinkedHashMap<>();
+
+    public Lookups(Essentials essentials, FloodfillTable table, Errands errands, LookupObserver observer) {
+        this.essentials = essentials;
+        this.table = table;
+        this.errands = errands;
+        this.observer = observer;
+        this.cache = new Expiring<>(essentials.timers(), Proof.GOOD_FOR_MILLIS, 256);
+    }
+
+    /** Answers once, later. The cache serves only a version above {@code newerThan}. */
+    public void lookUp(Address address, long newerThan, Listener listener) {
+        var waiter = new Waiter(newerThan, essentials.now(), listener);
+        essentials.timers().defer(() -> begin(address, waiter));
+    }
+
+    public void close() {
+        for (Pending lookup : List.copyOf(pending.values())) lookup.onFailed(Failure.NOT_READY);
+    }
+
+    private void begin(Address address, Waiter waiter) {
+        LeaseSet cached = usable(cache.get(address));
+        Pending lookup = pending.get(address);
+        if (cached != null && cached.version() > waiter.newerThan) {
+            observer.onResolved(address, cached, waiter.requestedAt, true);
+            waiter.listener.onFound(cached);
+        } else if (lookup != null) {
+            lookup.waiters.add(waiter);
+        } else if (pending.size() >= MOST_AT_ONCE || !essentials.time().isSure() || table.size() == 0) {
+            essentials.timers().after(500, () -> waiter.listener.onFailed(Failure.NOT_READY));
+        } else {
+            try {
+                lookup = new Pending(address, waiter);
+                pending.put(address, lookup);
+                lookup.search.round();
+            } catch (Malformed _) {
+                waiter.listener.onFailed(Failure.NOT_FOUND); // The address is no key, so nobody can host it.
+            }
+        }
+    }
+
+    /** The one gate that every answer passes, cached or not, at the moment that it is given. */
+    private @Nullable LeaseSet usable(@Nullable Known known) {
+        NetworkTime time = essentials.time();
+        if (known == null || !time.isSure() || !known.proof.isFresh(time.now())) return null;
+        LeaseSet all = known.leaseSet;
+        List<Lease> live =
+                all.leases().stream().filter(lease -> lease.isLive(time)).toList();
+        return live.isEmpty() ? null : new LeaseSet(all.version(), all.incarnation(), all.openingKey(), live);
+    }
+
+    private final class Pending implements Search.Listener {
+        final List<Waiter> waiters = new ArrayList<>(1);
+        final Search search;
+        private final Address address;
+        private final DailyKeys keys;
+        private boolean heard;
+
+        Pending(Address address, Waiter first) throws Malformed {
+            this.address = address;
+            waiters.add(first);
+            keys = DailyKeys.of(
+                    essentials.crypto(),
+                    address,
+                    DailyKeys.day(essentials.time().now()));
+            var key = new BlindedKey(essentials.crypto().blind(address.reveal(), keys.blindingFactor()));
+            search = new Search(essentials, table, errands, key, this);
+        }
+
+        @Override
+        public Search.Use onRecord(LeaseRecord record, boolean othersAwaited) {
+            Known found = read(record);
+            if (found == null || usable(found) == null) return Search.Use.USELESS;
+            Known cached = cache.get(address);
+            Known newest =
+                    cached != null && usable(cached) != null && cached.proof.isNewerThan(found.proof) ? cached : found;
+            cache.put(address, newest);
+            heard = true;
+            boolean isNews = waiters.stream().anyMatch(waiter -> newest.proof.version() > waiter.newerThan);
+            return (isNews || !othersAwaited) && settle() ? Search.Use.ENOUGH : Search.Use.WAIT_FOR_NEWER;
+        }
+
+        @Override
+        public boolean settle() {
+            LeaseSet leaseSet = heard ? usable(cache.get(address)) : null;
+            if (leaseSet == null) return false;
+            pending.remove(address);
+            for (Waiter waiter : waiters) {
+                observer.onResolved(address, leaseSet, waiter.requestedAt, false);
+                waiter.listener.onFound(leaseSet);
+            }
+            return true;
+        }
+
+        @Override
+        public void onFailed(Failure failure) {
+            search.stop();
+            if (settle()) return;
+            pending.remove(address);
+            for (Waiter waiter : waiters) waiter.listener.onFailed(failure);
+        }
+
+        private @Nullable Known read(LeaseRecord record) {
+            try {
+                return record.isAuthentic(essentials.crypto())
+                        ? new Known(record.proof(), keys.decrypt(essentials.crypto(), record))
+                        : null;
+            } catch (Malformed _) {
+                return null;
+            }
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package org.hollowmere.core.netdb;
+
+import org.hollowmere.core.tunnel.TunnelFrame;
+import org.hollowmere.core.wire.WireWriter;
+
+/** The first byte of the link frames that the network database uses. */
+final class NetDbFrame {
+    /** Part of a sealed request that came through a tunnel. */
+    static final int POST = TunnelFrame.POST;
+    /** A lookup that one floodfill passes to another. */
+    static final int FETCH = 12;
+    /** Part of a hot record, for a floodfill that has been fetching it. */
+    static final int PUSH = 13;
+
+    static final int PING = 14;
+    static final int SYNC = 15;
+    /** Part of the answer to a ping or a sync. */
+    static final int RETURN = 16;
+    /** A relay's card. */
+    static final int REGISTER = 17;
+    /** Asks us to dial a router that wants to know whether strangers can. */
+    static final int PROBE = 18;
+
+    private NetDbFrame() {}
+
+    static byte[] of(int type, byte[] body) {
+        return new WireWriter(body.length + 1).u8(type).bytes(body).toBytes();
+    }
+}

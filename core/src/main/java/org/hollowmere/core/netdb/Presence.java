@@ -1,0 +1,132 @@
+package org.hollowmere.core.netdb;
+
+import java.util.List;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** This router as others know it: its address, its card, and its registration as a relay. */
+final class Presence {
+    private static final long REGISTER_EVERY_MILLIS = 40_000;
+    private static final long EARLY_KEY_MILLIS = 12 * 3_600_000;
+
+    private final Essentials essentials;
+    private final Links links;
+    private final Crypto.Signer signer;
+    private final NetDb.Offer offer;
+    private final FloodfillTable table;
+    private final ReachabilityTest reachability;
+    private final Timer registration;
+    private final boolean listensOnItsAddress;
+    private List<RouterCard> registrars = List.of();
+    private @Nullable Endpoint address;
+    private @Nullable Endpoint lastSeenAs;
+    private @Nullable RouterCard card;
+    private boolean withdrawn;
+
+    Presence(
+            Essentials essentials,
+            Links links,
+            Seed identity,
+            NetDb.Offer offer,
+            FloodfillTable table,
+            ReachabilityTest reachability) {
+        this.essentials = essentials;
+        this.links = links;
+        this.signer = essentials.crypto().signer(identity.reveal());
+        this.offer = offer;
+        this.table = table;
+        this.reachability = reachability;
+        this.registration = essentials.timers().timer(this::register);
+        listensOnItsAddress = !offer.endpoint().isWildcard() && offer.internet().mayDial(offer.endpoint());
+        if (listensOnItsAddress) address = offer.endpoint();
+        essentials.timers().after(essentials.jitter(EARLY_KEY_MILLIS), this::rotateEarlyKey);
+    }
+
+    RouterId id() {
+        return links.id();
+    }
+
+    /** A floodfill serves before its test is over, or a new network could never start. */
+    boolean isFloodfill() {
+        return offer.floodfill() && !withdrawn && reachability.verdict() != Reachability.BEHIND_NAT;
+    }
+
+    /** Not ourselves, and only if we can dial it: a socket that is bound to one address speaks only that family. */
+    boolean canUse(RouterCard other) {
+        Endpoint own = offer.endpoint();
+        Endpoint endpoint = other.contact().endpoint();
+        return !other.id().equals(id())
+                && offer.internet().mayDial(endpoint)
+                && (own.isIpv4() == endpoint.isIpv4() || (own.isWildcard() && !own.isIpv4()));
+    }
+
+    /** Null until the router knows its address and the time. */
+    @Nullable
+    RouterCard card() {
+        return card;
+    }
+
+    boolean wantsProbe() {
+        return reachability.wantsProbe() && address != null;
+    }
+
+    /** A router that is neither a floodfill nor asking for a probe does not say who it is. */
+    byte[] cardToShow(boolean forProbe) {
+        if (card != null && isFloodfill()) return card.toBytes();
+        boolean founding = offer.floodfill() && card == null;
+        if (address == null || !(forProbe || founding)) return new byte[0];
+        return RouterCard.issue(signer, new Contact(id(), address, null), false, 0, 0, essentials.crypto())
+                .toBytes();
+    }
+
+    /** Two peers in a row must agree before a known address is given up. */
+    void onSeenAs(Endpoint seenAs) {
+        if (listensOnItsAddress) return;
+        if (address == null || seenAs.equals(lastSeenAs)) address = seenAs;
+        lastSeenAs = seenAs;
+        refresh();
+    }
+
+    /** Issues the card if it is due, and registers it if its registrars have changed. */
+    void refresh() {
+        if (address == null || !essentials.time().isSure()) return;
+        var contact = new Contact(id(), address, links.earlyKey());
+        if (card == null || !card.contact().equals(contact)) {
+            if (card != null) table.remove(card);
+            // In whole seconds, so that it shows nothing of how our clock differs from others.
+            long issuedAt = Math.max(essentials.time().now() / 1000 * 1000, card == null ? 0 : card.issuedAt() + 1);
+            card = RouterCard.issue(signer, contact, offer.floodfill(), offer.upKbit(), issuedAt, essentials.crypto());
+            if (isFloodfill()) table.put(card);
+        }
+        if (!table.closest(table.place(card), RelaySample.REGISTRARS).equals(registrars))
+            registration.noLaterThan(essentials.now());
+    }
+
+    void withdraw() {
+        withdrawn = true;
+    }
+
+    private void register() {
+        if (card == null || withdrawn || reachability.verdict() != Reachability.REACHABLE) return;
+        registrars = table.closest(table.place(card), RelaySample.REGISTRARS);
+        for (RouterCard registrar : registrars) {
+            Link link = links.dial(registrar.contact().withoutEarlyKey());
+            if (link != null) link.send(NetDbFrame.of(NetDbFrame.REGISTER, card.toBytes()));
+        }
+        registration.after(REGISTER_EVERY_MILLIS - essentials.random().nextLong(REGISTER_EVERY_MILLIS / 4));
+    }
+
+    private void rotateEarlyKey() {
+        links.rotateEarlyKey();
+        refresh();
+        essentials.timers().after(essentials.jitter(EARLY_KEY_MILLIS), this::rotateEarlyKey);
+    }
+}

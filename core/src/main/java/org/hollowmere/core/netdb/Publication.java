@@ -1,0 +1,186 @@
+package org.hollowmere.core.netdb;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.tunnel.Bounce;
+import org.hollowmere.core.tunnel.Essentials;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A destination's record under one day's key, and the floodfills that hold it. A floodfill that falls under doubt is not
+ * dropped but joined by the next one out, so a false alarm costs a replica and never a home.
+ */
+final class Publication {
+    static final int REPLICAS = 4;
+    private static final int MOST_HOMES = 14;
+    private static final int ACKS_NEEDED = 2;
+    private static final long SLACK_MILLIS = 1_800;
+
+    interface Listener {
+        void onAcknowledged(long version);
+
+        /** Something that should have been acknowledged was not. */
+        void onTrouble();
+
+        void onSuperseded();
+    }
+
+    private static final class Home {
+        RouterCard card;
+        long sentVersion;
+        long ackedVersion;
+        long answeredAt = Long.MIN_VALUE;
+        boolean doubted;
+        boolean refilled;
+
+        Home(RouterCard card) {
+            this.card = card;
+        }
+    }
+
+    private final Essentials essentials;
+    private final FloodfillTable table;
+    private final Errands errands;
+    private final LookupObserver observer;
+    private final Listener listener;
+    private final DailyKeys keys;
+    private final Crypto.Signer signer;
+    private List<Home> homes = List.of();
+    private @Nullable LeaseRecord record;
+    private int turn;
+
+    Publication(
+            Essentials essentials,
+            FloodfillTable table,
+            Errands errands,
+            LookupObserver observer,
+            Listener listener,
+            Seed seed,
+            Address address,
+            long day) {
+        this.essentials = essentials;
+        this.table = table;
+        this.errands = errands;
+        this.observer = observer;
+        this.listener = listener;
+        keys = DailyKeys.of(essentials.crypto(), address, day);
+        signer = essentials.crypto().blindedSigner(seed.reveal(), keys.blindingFactor());
+    }
+
+    /** Proves that {@code newest} is the newest. Nothing else makes a proof, so a superseded set is never renewed. */
+    void renew(LeaseSet newest) {
+        byte[] ciphertext = record != null && record.proof().version() == newest.version()
+                ? record.ciphertext()
+                : keys.encrypt(essentials, newest);
+        // Rounded down, which is safe, so that it shows nothing of how our clock differs from others.
+        long now = essentials.time().now() / 1000 * 1000;
+        record =
+                new LeaseRecord(Proof.make(signer, newest.version(), now, ciphertext, essentials.crypto()), ciphertext);
+        chooseHomes(record.proof().key());
+        turn++;
+        // One acknowledgement a round tests the tunnels; a home that is dead or empty shows by a bounce.
+        Home witness = homes.stream()
+                .filter(home -> !home.doubted)
+                .min(Comparator.comparingLong(home -> home.answeredAt))
+                .orElse(null);
+        for (Home home : homes) {
+            home.refilled = false;
+            send(home, record, home == witness);
+        }
+    }
+
+    void onBounce(long target, Bounce bounce) {
+        for (Home home : homes) {
+            if (home.card.id().revealPrefix() != target) continue;
+            if (bounce == Bounce.UNKNOWN) refill(home);
+            else doubt(home);
+        }
+    }
+
+    private void chooseHomes(BlindedKey key) {
+        var chosen = new ArrayList<Home>();
+        int doubted = (int) homes.stream().filter(home -> home.doubted).count();
+        int trusted = 0;
+        for (RouterCard card : table.closest(key.revealPrefix(), Math.min(REPLICAS + doubted, MOST_HOMES))) {
+            if (trusted == REPLICAS) break;
+            Home home = homes.stream()
+                    .filter(known -> known.card.id().equals(card.id()))
+                    .findFirst()
+                    .orElseGet(() -> new Home(card));
+            home.card = card;
+            chosen.add(home);
+            if (!home.doubted) trusted++;
+        }
+        if (!chosen.equals(homes))
+            observer.onHomes(chosen.stream().map(home -> home.card.contact()).toList());
+        homes = chosen;
+    }
+
+    private void send(Home home, LeaseRecord current, boolean witness) {
+        Errands.Way way = errands.way(turn, home.card);
+        if (way == null) {
+            home.doubted = true;
+            return;
+        }
+        long version = current.proof().version();
+        boolean whole = home.sentVersion != version && (!home.doubted || home.refilled);
+        boolean wantsReply = witness || home.doubted || home.ackedVersion != version;
+        ReturnAddress replyTo = wantsReply ? awaitReply(home, way, version) : null;
+        errands.send(
+                way,
+                home.card,
+                whole ? new Request.Store(current, replyTo) : new Request.Renew(current.proof(), replyTo));
+        if (whole) home.sentVersion = version;
+    }
+
+    private ReturnAddress awaitReply(Home home, Errands.Way way, long version) {
+        long sentAt = essentials.now();
+        Timer timeout = essentials.timers().after(way.expectedMillis() + SLACK_MILLIS, () -> {
+            if (home.doubted || home.answeredAt > sentAt) return;
+            way.suspect();
+            doubt(home);
+        });
+        return errands.awaitReply(way, reply -> {
+            timeout.cancel();
+            home.answeredAt = essentials.now();
+            onReply(home, version, reply);
+        });
+    }
+
+    private void onReply(Home home, long version, Reply reply) {
+        if (reply == Reply.Word.STORED) {
+            home.doubted = false;
+            home.ackedVersion = Math.max(home.ackedVersion, version);
+            long acks = homes.stream()
+                    .filter(other -> other.ackedVersion == version)
+                    .count();
+            if (acks >= Math.min(ACKS_NEEDED, homes.size())) listener.onAcknowledged(version);
+        } else if (reply == Reply.Word.NOT_FOUND) {
+            refill(home);
+        } else {
+            if (reply == Reply.Word.SUPERSEDED) listener.onSuperseded();
+            doubt(home);
+        }
+    }
+
+    /** Once a round at most: the request for it may be an endpoint's invention. */
+    private void refill(Home home) {
+        if (home.refilled || record == null) return;
+        home.refilled = true;
+        home.sentVersion = 0;
+        home.ackedVersion = 0;
+        send(home, record, true);
+    }
+
+    private void doubt(Home home) {
+        if (home.doubted) return;
+        home.doubted = true;
+        listener.onTrouble();
+    }
+}

@@ -1,0 +1,189 @@
+package org.hollowmere.core.netdb;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.OpeningKey;
+import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.tunnel.Bounce;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Lease;
+import org.hollowmere.core.tunnel.Tunnel;
+import org.hollowmere.core.tunnel.Tunnels;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a destination's lease set changes, numbers its versions, and keeps the newest one renewed. */
+public final class Publisher implements Publication.Listener {
+    private static final long RENEW_EVERY_MILLIS = 8_000;
+    private static final long UNACKNOWLEDGED_RETRY_MILLIS = 3_000;
+    private static final long LEAST_GAP_MILLIS = 700;
+    /** A lost lease is withdrawn after a random part of this, so that whoever killed the tunnel does not see it go on cue. */
+    private static final long WITHDRAW_WITHIN_MILLIS = 4_000;
+
+    private static final long URGENT_WITHIN_MILLIS = 300;
+    /**
+     * The first version is this far ahead of the clock, and none is announced until the clock has passed it. So it is
+     * above all that were announced before a restart, however quick, even if the clock's error has swung right across.
+     */
+    private static final long FIRST_VERSION_LEAD_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS + 1_000;
+    /** Around midnight both days' records are kept up, for readers whose clocks differ and lookups in flight. */
+    private static final long DAY_OVERLAP_MILLIS = 30_000;
+
+    public interface Listener {
+        /** Floodfills hold the current lease set. */
+        void onFindable();
+
+        void onPublished(long version);
+    }
+
+    /** What is published. */
+    public record Subject(
+            Seed seed, Address address, long incarnation, Supplier<OpeningKey> openingKey, Tunnels tunnels) {}
+
+    private final Essentials essentials;
+    private final FloodfillTable table;
+    private final Errands errands;
+    private final Subject subject;
+    private final LookupObserver observer;
+    private final Listener listener;
+    private final Timer renewal;
+    private final Timer announcement;
+    private final TreeMap<Long, Publication> byDay = new TreeMap<>();
+    private @Nullable LeaseSet current;
+    private long renewedAt = Long.MIN_VALUE;
+    private long acknowledged;
+    private long announced;
+    private long acknowledgedAt = Long.MIN_VALUE;
+    private boolean superseded;
+    private boolean closed;
+
+    public Publisher(
+            Essentials essentials,
+            FloodfillTable table,
+            Errands errands,
+            Subject subject,
+            LookupObserver observer,
+            Listener listener) {
+        this.essentials = essentials;
+        this.table = table;
+        this.errands = errands;
+        this.subject = subject;
+        this.observer = observer;
+        this.listener = listener;
+        renewal = essentials.timers().timer(this::renew);
+        announcement = essentials.timers().timer(this::announce);
+    }
+
+    public boolean isFindable() {
+        return essentials.now() < acknowledgedAt + Proof.GOOD_FOR_MILLIS;
+    }
+
+    /** A planned replacement waits for the next renewal, so that no publication is timed by a build. */
+    public void onTunnelsChanged() {
+        List<Lease> leases = leases();
+        List<Lease> published = current == null ? List.of() : current.leases();
+        long stillGood = published.stream().filter(leases::contains).count();
+        boolean outgrown = leases.size() > Math.max(2, published.size());
+        if (stillGood == 0 || outgrown || !renewal.isSet()) renewWithin(URGENT_WITHIN_MILLIS);
+        else if (leases.size() < published.size()) renewWithin(WITHDRAW_WITHIN_MILLIS);
+    }
+
+    public void onBounce(long target, Bounce bounce) {
+        for (Publication publication : byDay.values()) publication.onBounce(target, bounce);
+    }
+
+    public void close() {
+        closed = true;
+        renewal.cancel();
+        announcement.cancel();
+    }
+
+    @Override
+    public void onAcknowledged(long version) {
+        if (closed) return;
+        acknowledgedAt = essentials.now();
+        listener.onFindable();
+        if (version <= acknowledged) return;
+        acknowledged = version;
+        announce();
+    }
+
+    @Override
+    public void onTrouble() {
+        renewWithin(URGENT_WITHIN_MILLIS);
+    }
+
+    @Override
+    public void onSuperseded() {
+        superseded = true;
+    }
+
+    private void announce() {
+        long wait =
+                essentials.time().isSure() ? acknowledged - essentials.time().now() : LEAST_GAP_MILLIS;
+        if (wait > 0) {
+            announcement.after(wait);
+        } else if (acknowledged > announced) {
+            announced = acknowledged;
+            listener.onPublished(announced);
+        }
+    }
+
+    private void renewWithin(long millis) {
+        if (!closed)
+            renewal.noLaterThan(Math.max(
+                    renewedAt + LEAST_GAP_MILLIS,
+                    essentials.now() + essentials.random().nextLong(millis / 4, millis)));
+    }
+
+    /** If it cannot be done now, the change that makes it possible calls {@link #onTunnelsChanged}. */
+    private void renew() {
+        List<Lease> leases = leases();
+        if (leases.isEmpty()
+                || subject.tunnels.outbound().isEmpty()
+                || !essentials.time().isSure()) return;
+        long now = essentials.time().now();
+        LeaseSet newest = newest(leases, now / 1000 * 1000);
+        long firstDay = DailyKeys.day(now - DAY_OVERLAP_MILLIS);
+        byDay.headMap(firstDay).clear();
+        for (long day = firstDay; day <= DailyKeys.day(now + DAY_OVERLAP_MILLIS); day++) {
+            byDay.computeIfAbsent(
+                            day,
+                            each -> new Publication(
+                                    essentials, table, errands, observer, this, subject.seed, subject.address, each))
+                    .renew(newest);
+        }
+        renewedAt = essentials.now();
+        // A jitter of its own keeps two destinations on one router from beating together.
+        long period = isFindable() ? RENEW_EVERY_MILLIS : UNACKNOWLEDGED_RETRY_MILLIS;
+        renewal.after(period - essentials.random().nextLong(period / 8));
+    }
+
+    private LeaseSet newest(List<Lease> leases, long second) {
+        OpeningKey openingKey = subject.openingKey.get();
+        LeaseSet old = current;
+        boolean outranked = superseded && old != null && acknowledged < old.version();
+        superseded = false;
+        if (old != null
+                && !outranked
+                && old.openingKey().equals(openingKey)
+                && Set.copyOf(old.leases()).equals(Set.copyOf(leases))) return old;
+        long version = old == null || outranked ? second + FIRST_VERSION_LEAD_MILLIS : second;
+        current = new LeaseSet(
+                Math.max(version, old == null ? 0 : old.version() + 1), subject.incarnation, openingKey, leases);
+        observer.onPublishing(current);
+        return current;
+    }
+
+    private List<Lease> leases() {
+        return subject.tunnels.inbound().stream()
+                .map(Tunnel.Inbound::lease)
+                .limit(LeaseSet.MAX_LEASES)
+                .toList();
+    }
+}

@@ -1,0 +1,88 @@
+package org.hollowmere.core.netdb;
+
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.time.Expiring;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Endpoint;
+
+/**
+ * Finds out whether strangers can dial this router. A NAT lets in whoever we have lately sent to, so only a link from
+ * someone else counts; floodfills arrange such visits.
+ */
+public final class ReachabilityTest {
+    /** Longer than NATs remember whom we sent to. */
+    private static final long CONTACT_MILLIS = 150_000;
+
+    private static final long VERDICT_AFTER_MILLIS = 45_000;
+    private static final long RETEST_EVERY_MILLIS = 900_000;
+    private static final int MOST_TRACKED = 4096;
+    /** A NAT may still remember peers of our last run, so a router that was behind one needs more than one visitor. */
+    private static final int VISITORS_AFTER_NAT = 3;
+
+    private final Expiring<Endpoint, Boolean> contacted;
+    private final Expiring<Endpoint, Boolean> strangers;
+    private final Timer phase;
+    private Reachability verdict = Reachability.UNKNOWN;
+    private boolean tracking = true;
+    private boolean testing = true;
+    private int visitorsNeeded;
+
+    public ReachabilityTest(Timers timers, boolean wasBehindNat) {
+        contacted = new Expiring<>(timers, CONTACT_MILLIS, MOST_TRACKED);
+        strangers = new Expiring<>(timers, 5_000, 256);
+        phase = timers.timer(this::nextPhase);
+        visitorsNeeded = wasBehindNat ? VISITORS_AFTER_NAT : 1;
+    }
+
+    public Reachability verdict() {
+        return verdict;
+    }
+
+    public void onSending(Endpoint to) {
+        if (tracking) contacted.put(to, true);
+    }
+
+    public void onPacket(Endpoint from) {
+        if (testing && !contacted.has(from)) strangers.put(from, true);
+    }
+
+    boolean wantsProbe() {
+        return testing;
+    }
+
+    /** The wait for a verdict starts only once there is a floodfill to arrange visits. */
+    void onProbeArranged() {
+        if (testing && !phase.isSet()) phase.after(VERDICT_AFTER_MILLIS);
+    }
+
+    /** True if this visit settled it. */
+    boolean onVisit(Link link) {
+        if (!testing || link.dialled() != null || !link.isProven() || !strangers.has(link.endpoint())) return false;
+        strangers.remove(link.endpoint());
+        if (--visitorsNeeded > 0) return false;
+        conclude(Reachability.REACHABLE);
+        return true;
+    }
+
+    private void nextPhase() {
+        if (testing) {
+            conclude(Reachability.BEHIND_NAT);
+            phase.after(RETEST_EVERY_MILLIS);
+        } else if (!tracking) {
+            tracking = true;
+            phase.after(CONTACT_MILLIS);
+        } else {
+            testing = true;
+            visitorsNeeded = 1;
+        }
+    }
+
+    private void conclude(Reachability found) {
+        verdict = found;
+        tracking = false;
+        testing = false;
+        phase.cancel();
+        contacted.keys().forEach(contacted::remove);
+    }
+}

@@ -1,0 +1,86 @@
+package org.hollowmere.core.netdb;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Predicate;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.RelayList;
+
+/**
+ * The few hundred relays that a router draws hops from. It is made of the lists of the floodfills last asked, so it
+ * turns over every few minutes, and no one floodfill shapes it.
+ */
+final class RelaySample implements RelayList {
+    /** A relay registers with this many floodfills nearest its own place, and is believed from twice as many. */
+    static final int REGISTRARS = 3;
+
+    private static final int MOST_LISTS = 14;
+    private static final int LEAST_RELAYS = 4;
+    /** With this many others, floodfills are not used as hops: a hop may not be sent a lookup. */
+    private static final int ENOUGH = 10;
+    /** Guards are for life, so a router waits this long for a wider choice before it settles for a narrow one. */
+    private static final long PATIENCE_MILLIS = 2_500;
+
+    private static final int ENOUGH_LISTS = 4;
+
+    private final Timers timers;
+    private final FloodfillTable floodfills;
+    private final Predicate<RouterCard> usable;
+    private final LinkedHashMap<RouterId, List<RouterCard>> lists = new LinkedHashMap<>();
+    private List<Entry> candidates = List.of();
+    private long settleAt = Timers.NEVER;
+    private boolean changed;
+    private boolean wide;
+
+    RelaySample(Timers timers, FloodfillTable floodfills, Predicate<RouterCard> usable) {
+        this.timers = timers;
+        this.floodfills = floodfills;
+        this.usable = usable;
+    }
+
+    void put(RouterId floodfill, List<RouterCard> relays) {
+        if (relays.isEmpty()) return;
+        lists.remove(floodfill);
+        if (lists.size() == MOST_LISTS) lists.pollFirstEntry();
+        lists.put(
+                floodfill,
+                relays.stream()
+                        .filter(usable)
+                        .filter(relay -> floodfills.isAmongClosest(floodfill, floodfills.place(relay), 2 * REGISTRARS))
+                        .toList());
+        settleAt = Math.min(settleAt, timers.now() + PATIENCE_MILLIS);
+        changed = true;
+    }
+
+    void forget(RouterId floodfill) {
+        // The last few lists are kept even so: it may be our own line that is down.
+        if (lists.size() > ENOUGH_LISTS) changed |= lists.remove(floodfill) != null;
+    }
+
+    @Override
+    public List<Entry> candidates() {
+        List<Entry> all = all();
+        return all.size() >= LEAST_RELAYS && (wide || timers.now() >= settleAt) ? all : List.of();
+    }
+
+    List<Entry> all() {
+        if (changed) merge();
+        return candidates;
+    }
+
+    private void merge() {
+        changed = false;
+        var byPlace = new LinkedHashMap<Long, RouterCard>();
+        for (List<RouterCard> list : lists.values()) {
+            for (RouterCard relay : list) byPlace.put(floodfills.place(relay), relay);
+        }
+        boolean enough =
+                byPlace.values().stream().filter(relay -> !relay.isFloodfill()).count() >= ENOUGH;
+        wide = enough && lists.size() >= Math.min(ENOUGH_LISTS, floodfills.size());
+        candidates = byPlace.values().stream()
+                .filter(relay -> !(enough && relay.isFloodfill()))
+                .map(RouterCard::asRelay)
+                .toList();
+    }
+}

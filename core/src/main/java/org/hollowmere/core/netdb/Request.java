@@ -1,0 +1,48 @@
+package org.hollowmere.core.netdb;
+
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** What a destination asks of a floodfill, always through a tunnel. */
+sealed interface Request {
+    record Store(LeaseRecord record, @Nullable ReturnAddress replyTo) implements Request {}
+
+    record Renew(Proof proof, @Nullable ReturnAddress replyTo) implements Request {}
+
+    /** If the floodfill has no fresh copy, it passes the lookup to the one at the place {@code home}, which replies. */
+    record Lookup(BlindedKey key, long home, ReturnAddress replyTo) implements Request {
+        /** Padded, so that no reply is much more than three times the request that caused it. */
+        private static final int SIZE = Parts.SIZE - Envelope.OVERHEAD;
+    }
+
+    static Request read(WireReader in) throws Malformed {
+        return switch (in.u8()) {
+            case 1 -> in.end(new Store(LeaseRecord.read(in), in.flag() ? ReturnAddress.read(in) : null));
+            case 2 -> in.end(new Renew(Proof.read(in), in.flag() ? ReturnAddress.read(in) : null));
+            case 3 -> {
+                if (in.remaining() != Lookup.SIZE - 1) throw new Malformed("a lookup is padded");
+                yield new Lookup(new BlindedKey(in.bytes(Id.SIZE)), in.i64(), ReturnAddress.read(in));
+            }
+            default -> throw new Malformed("unknown request");
+        };
+    }
+
+    default byte[] toBytes() {
+        var out = new WireWriter();
+        switch (this) {
+            case Store(LeaseRecord record, ReturnAddress replyTo) -> writeIfAny(replyTo, record.write(out.u8(1)));
+            case Renew(Proof proof, ReturnAddress replyTo) -> writeIfAny(replyTo, proof.write(out.u8(2)));
+            case Lookup(BlindedKey key, long home, ReturnAddress replyTo) ->
+                replyTo.write(out.u8(3).bytes(key.reveal()).i64(home)).zeros(Lookup.SIZE - out.length());
+        }
+        return out.toBytes();
+    }
+
+    private static void writeIfAny(@Nullable ReturnAddress replyTo, WireWriter out) {
+        out.flag(replyTo != null);
+        if (replyTo != null) replyTo.write(out);
+    }
+}

@@ -1,0 +1,211 @@
+package org.hollowmere.core.router;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.LinkListener;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.netdb.NetDb;
+import org.hollowmere.core.netdb.NetworkClock;
+import org.hollowmere.core.netdb.Reachability;
+import org.hollowmere.core.netdb.ReachabilityTest;
+import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.Circuits;
+import org.hollowmere.core.tunnel.Courier;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Relay;
+import org.hollowmere.core.tunnel.TunnelFrame;
+import org.hollowmere.core.tunnel.TunnelPool;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+
+/** Puts the layers together, and hands each frame to the one that it is for. */
+final class AssembledRouter implements Router, LinkListener {
+    /** A lone destination keeps spares, so that its router's guards cannot tell it from two. */
+    private static final int SPARES_WHEN_ALONE = 2;
+
+    private final RouterSetup setup;
+    private final Timers timers;
+    private final NetworkClock clock;
+    private final Essentials essentials;
+    private final ReachabilityTest reachability;
+    private final Links links;
+    private final Relay relay;
+    private final NetDb netDb;
+    private final Circuits circuits;
+    private final Map<Address, HostedDestination> destinations = new LinkedHashMap<>();
+
+    AssembledRouter(RouterSetup setup, long now, long wallClock) {
+        this.setup = setup;
+        RouterConfig config = setup.config();
+        SavedPeers saved = SavedPeers.read(setup.savedPeers());
+        timers = new Timers(now);
+        clock = new NetworkClock(timers, wallClock);
+        essentials = new Essentials(setup.crypto(), setup.random(), timers, clock);
+        reachability = new ReachabilityTest(timers, saved.behindNat());
+        links = new Links(
+                setup.crypto(),
+                setup.random(),
+                timers,
+                clock,
+                config.internet(),
+                setup.identity(),
+                config.upKbit(),
+                this::send,
+                this);
+        var courier = new Courier(timers, links);
+        relay = new Relay(
+                essentials, config.internet(), setup.identity(), config.upKbit(), links, courier, setup.instruments());
+        var introducers = new LinkedHashSet<>(saved.peers());
+        for (RouterCard card : setup.bootstrap()) introducers.add(card.contact().withoutEarlyKey());
+        var offer = new NetDb.Offer(config.endpoint(), config.internet(), config.floodfill(), config.upKbit());
+        netDb = new NetDb(
+                essentials,
+                clock,
+                reachability,
+                setup.identity(),
+                offer,
+                links,
+                courier,
+                List.copyOf(introducers),
+                setup.instruments(),
+                this::onTimeSure);
+        circuits = new Circuits(essentials, config.internet(), links, netDb.relays());
+        circuits.restoreGuards(saved.guards());
+    }
+
+    @Override
+    public void advance(long now, long wallClock) {
+        timers.advance(now);
+        if (!clock.onWallClock(wallClock)) netDb.onClockParted();
+    }
+
+    @Override
+    public void receive(Endpoint from, byte[] packet, int length) {
+        reachability.onPacket(from);
+        links.receive(from, packet, length);
+    }
+
+    @Override
+    public long finishTurn() {
+        return timers.run();
+    }
+
+    @Override
+    public void onFrame(Link link, byte[] buffer, int offset, int length) throws Malformed {
+        if (length == 0) throw new Malformed("empty frame");
+        if (buffer[offset] >= TunnelFrame.POST) netDb.onFrame(link, new WireReader(buffer, offset, length));
+        else if (!circuits.onFrame(link, buffer, offset, length)) relay.onFrame(link, buffer, offset, length);
+    }
+
+    @Override
+    public void onClosed(Link link, boolean failed) {
+        if (failed) circuits.onFailed(link);
+        relay.onClosed(link, failed);
+        netDb.onClosed(link);
+    }
+
+    @Override
+    public Destination open(Seed keys, boolean publish, Destination.Listener listener) throws Refused {
+        Address address = keys.address(setup.crypto());
+        if (destinations.containsKey(address) || tunnelHeadroom() < TunnelPool.LEAST_TUNNELS)
+            throw new Refused(Reason.NO_CAPACITY);
+        var host =
+                new HostedDestination.Host(essentials, circuits, netDb.floodfills(), this::tunnelHeadroom, closed -> {
+                    destinations.remove(closed.address());
+                    shareOutSpares();
+                });
+        var destination = new HostedDestination(
+                host, keys, address, publish, setup.instruments().destination(address), listener);
+        destinations.put(address, destination);
+        shareOutSpares();
+        return destination;
+    }
+
+    @Override
+    public void reportLag(long millis) {
+        relay.reportLag(millis);
+    }
+
+    @Override
+    public void drain() {
+        relay.drain();
+        netDb.withdraw();
+    }
+
+    @Override
+    public void buildUnneededTunnel() {
+        circuits.buildUnneeded();
+    }
+
+    @Override
+    public RouterStatus status() {
+        var counters = new TreeMap<String, Long>();
+        links.addCounters(counters);
+        relay.addCounters(counters);
+        circuits.addCounters(counters);
+        netDb.addCounters(counters);
+        return new RouterStatus(
+                netDb.isReady(),
+                reachability.verdict(),
+                setup.config().floodfill(),
+                clock.isSure(),
+                clock.wallClockErrorMillis(),
+                netDb.knownRelays(),
+                netDb.knownFloodfills(),
+                links.count(),
+                relay.tunnelCount(),
+                relay.reservedShare(),
+                netDb.storedRecords(),
+                destinations.values().stream().map(HostedDestination::status).toList(),
+                counters);
+    }
+
+    @Override
+    public byte[] savedPeers() {
+        return new SavedPeers(
+                        circuits.savedGuards(), netDb.peersToSave(), reachability.verdict() == Reachability.BEHIND_NAT)
+                .toBytes();
+    }
+
+    @Override
+    public List<Map<String, Object>> relayRecords() {
+        var records = new ArrayList<>(relay.records());
+        records.addAll(netDb.records());
+        for (Endpoint neighbour : links.neighbours())
+            records.add(new TreeMap<>(Map.of("kind", "link", "address", Relay.describe(neighbour))));
+        return records;
+    }
+
+    private void send(Endpoint to, byte[] packet, int length) {
+        reachability.onSending(to);
+        setup.network().send(to, packet, length);
+    }
+
+    private void onTimeSure() {
+        for (HostedDestination destination : List.copyOf(destinations.values())) destination.onTimeSure();
+    }
+
+    private void shareOutSpares() {
+        boolean spares = destinations.size() == 1 && tunnelHeadroom() >= 2 * SPARES_WHEN_ALONE;
+        for (HostedDestination destination : destinations.values())
+            destination.pool().keepSpares(spares ? SPARES_WHEN_ALONE : 0);
+    }
+
+    private long tunnelHeadroom() {
+        long claimed = 0;
+        for (HostedDestination destination : destinations.values())
+            claimed += destination.pool().claimed();
+        return setup.config().maxTunnels() - claimed;
+    }
+}

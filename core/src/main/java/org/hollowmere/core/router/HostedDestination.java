@@ -1,0 +1,179 @@
+package org.hollowmere.core.router;
+
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.OpeningKeys;
+import org.hollowmere.core.netdb.Errands;
+import org.hollowmere.core.netdb.FloodfillTable;
+import org.hollowmere.core.netdb.Lookups;
+import org.hollowmere.core.netdb.Publisher;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.stream.Streams;
+import org.hollowmere.core.tunnel.Bounce;
+import org.hollowmere.core.tunnel.Circuits;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.TunnelPool;
+import org.hollowmere.core.tunnel.Tunnels;
+import org.jspecify.annotations.Nullable;
+
+/** Joins one destination's tunnels, lookups, publisher and streams. */
+final class HostedDestination implements Destination, Tunnels.Listener, Publisher.Listener {
+    /** What a destination needs of its router. */
+    record Host(
+            Essentials essentials,
+            Circuits circuits,
+            FloodfillTable floodfills,
+            LongSupplier tunnelHeadroom,
+            Consumer<HostedDestination> onClosed) {}
+
+    private final Host host;
+    private final Address address;
+    private final Destination.Listener listener;
+    private final TunnelPool pool;
+    private final Errands errands;
+    private final Lookups lookups;
+    private final OpeningKeys openingKeys;
+    private final Streams streams;
+    private final @Nullable Publisher publisher;
+    private boolean wasReady;
+    private boolean closed;
+
+    HostedDestination(
+            Host host,
+            Seed keys,
+            Address address,
+            boolean publish,
+            Instruments.OfDestination observer,
+            Destination.Listener listener) {
+        this.host = host;
+        this.address = address;
+        this.listener = listener;
+        Essentials essentials = host.essentials;
+        long incarnation = essentials.random().nextLong();
+        pool = new TunnelPool(host.circuits, host.tunnelHeadroom, observer, this);
+        errands = new Errands(essentials, pool);
+        lookups = new Lookups(essentials, host.floodfills, errands, observer);
+        // A new opening key goes out with the next renewal; the old one stays good far longer than that.
+        openingKeys = new OpeningKeys(essentials.crypto(), essentials.random(), essentials.timers(), () -> {});
+        streams = new Streams(
+                essentials.crypto(),
+                essentials.random(),
+                essentials.timers(),
+                essentials.time(),
+                keys,
+                incarnation,
+                openingKeys,
+                pool,
+                this,
+                listener);
+        var subject = new Publisher.Subject(keys, address, incarnation, openingKeys::current, pool);
+        publisher = publish ? new Publisher(essentials, host.floodfills, errands, subject, observer, this) : null;
+    }
+
+    TunnelPool pool() {
+        return pool;
+    }
+
+    void onTimeSure() {
+        streams.onTimeSure();
+        if (publisher != null) publisher.onTunnelsChanged();
+    }
+
+    @Override
+    public Address address() {
+        return address;
+    }
+
+    @Override
+    public Stream connect(Address peer) throws Refused {
+        if (closed) throw new Refused(Reason.STREAM_CLOSED);
+        return streams.connect(peer);
+    }
+
+    @Override
+    public void resolve(Address peer, long newerThan, Answer answer) {
+        lookups.lookUp(peer, newerThan, new Lookups.Listener() {
+            @Override
+            public void onFound(LeaseSet leaseSet) {
+                answer.onFound(leaseSet);
+            }
+
+            @Override
+            public void onFailed(Lookups.Failure failure) {
+                answer.onFailed(
+                        switch (failure) {
+                            case NOT_FOUND -> Reason.NOT_FOUND;
+                            case TIMEOUT -> Reason.TIMEOUT;
+                            case NOT_READY -> Reason.NOT_READY;
+                        });
+            }
+        });
+    }
+
+    @Override
+    public boolean isReady() {
+        return !pool.outbound().isEmpty() && !pool.inbound().isEmpty() && (publisher == null || publisher.isFindable());
+    }
+
+    @Override
+    public RouterStatus.OfDestination status() {
+        return new RouterStatus.OfDestination(isReady(), pool.count(true), pool.count(false), streams.count());
+    }
+
+    @Override
+    public void close() {
+        if (closed) return;
+        closed = true;
+        if (publisher != null) publisher.close();
+        streams.close();
+        openingKeys.close();
+        host.onClosed.accept(this);
+        // The tunnels stay a moment, to carry the last receipts and the word that the streams are over.
+        host.essentials.timers().after(2_000, () -> {
+            pool.close();
+            lookups.close();
+        });
+    }
+
+    @Override
+    public void onParcel(byte[] parcel) {
+        if (!closed && !errands.onParcel(parcel)) streams.onParcel(parcel);
+    }
+
+    @Override
+    public void onBounce(long target, Bounce bounce) {
+        if (closed) return;
+        if (publisher != null) publisher.onBounce(target, bounce);
+        streams.onBounce(target, bounce);
+    }
+
+    @Override
+    public void onTunnelsChanged() {
+        if (closed) return;
+        if (publisher != null) publisher.onTunnelsChanged();
+        streams.onTunnelsChanged();
+        onFindable();
+    }
+
+    @Override
+    public void onRoom() {
+        if (!closed) streams.onRoom();
+    }
+
+    @Override
+    public void onFindable() {
+        if (wasReady || !isReady()) return;
+        wasReady = true;
+        listener.onReady();
+    }
+
+    @Override
+    public void onPublished(long version) {
+        listener.onPublished(version);
+    }
+}

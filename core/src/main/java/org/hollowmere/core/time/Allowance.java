@@ -1,0 +1,35 @@
+package org.hollowmere.core.time;
+
+/** A token bucket that starts full. */
+public final class Allowance {
+    private final Timers timers;
+    private final double perMilli;
+    private final double burst;
+    private double tokens;
+    private long filledAt;
+
+    public Allowance(Timers timers, double perSecond, double burst) {
+        this.timers = timers;
+        this.perMilli = perSecond / 1000;
+        this.burst = burst;
+        this.tokens = burst;
+        this.filledAt = timers.now();
+    }
+
+    public boolean take() {
+        if (!has()) return false;
+        tokens--;
+        return true;
+    }
+
+    /** For work whose cost is known only afterwards; the bucket may go into debt. */
+    public void spend(double amount) {
+        tokens -= amount;
+    }
+
+    public boolean has() {
+        tokens = Math.min(burst, tokens + (timers.now() - filledAt) * perMilli);
+        filledAt = timers.now();
+        return tokens >= 1;
+    }
+}

@@ -1,0 +1,94 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.hollowmere.core.time.Allowance;
+import org.hollowmere.core.time.Timers;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which tunnels a relay can afford, and keeps account of what it has promised. */
+final class Admission {
+    /** The rest of the line is for borrowers, resends, the network database and the router's own destinations. */
+    static final double RESERVABLE_SHARE = 0.5;
+    /** Of the bandwidth and memory on offer, what one neighbouring subnet may take. */
+    static final double NEIGHBOUR_SHARE = 0.25;
+    /** The windows of all tunnels together: 75 MB if every one were full at once. */
+    private static final int MOST_CELLS = 65_536;
+
+    private static final long MOST_BACKLOG_MILLIS = 250;
+    private static final long MOST_LAG_MILLIS = 200;
+
+    private static final class Promised {
+        double kbit;
+        int cells;
+        int tunnels;
+
+        void add(RateClass rateClass, int count) {
+            kbit += count * rateClass.kbit();
+            cells += count * rateClass.window;
+            tunnels += count;
+        }
+    }
+
+    private final double reservableKbit;
+    private final LongSupplier backlogMillis;
+    private final Allowance requests;
+    private final Promised total = new Promised();
+    private final Map<Long, Promised> byNeighbour = new HashMap<>();
+    private long lagMillis;
+    private boolean draining;
+
+    Admission(Timers timers, int upKbit, LongSupplier backlogMillis) {
+        this.reservableKbit = upKbit * RESERVABLE_SHARE;
+        this.backlogMillis = backlogMillis;
+        this.requests = new Allowance(timers, 200, 400);
+    }
+
+    /** Whether a request from this neighbour is worth the cryptography of reading it. */
+    boolean willRead(long neighbour) {
+        return isWithinQuota(neighbour, RateClass.CHAT) && requests.take();
+    }
+
+    /** Reserves, or says why not. */
+    @Nullable
+    Refusal reserve(long neighbour, RateClass rateClass) {
+        if (draining) return Refusal.SHUTTING_DOWN;
+        if (lagMillis > MOST_LAG_MILLIS) return Refusal.CPU;
+        if (total.kbit + rateClass.kbit() > reservableKbit) return Refusal.BANDWIDTH;
+        if (backlogMillis.getAsLong() > MOST_BACKLOG_MILLIS) return Refusal.BANDWIDTH;
+        if (total.cells + rateClass.window > MOST_CELLS) return Refusal.MEMORY;
+        if (!isWithinQuota(neighbour, rateClass)) return Refusal.QUOTA;
+        total.add(rateClass, 1);
+        byNeighbour.computeIfAbsent(neighbour, _ -> new Promised()).add(rateClass, 1);
+        return null;
+    }
+
+    void release(long neighbour, RateClass rateClass) {
+        total.add(rateClass, -1);
+        Promised promised = Objects.requireNonNull(byNeighbour.get(neighbour));
+        promised.add(rateClass, -1);
+        if (promised.tunnels == 0) byNeighbour.remove(neighbour);
+    }
+
+    /** Smoothed, so that one collection pause does not count as a shortage of CPU. */
+    void reportLag(long millis) {
+        lagMillis = (lagMillis + Math.min(millis, 2 * MOST_LAG_MILLIS - 1)) / 2;
+    }
+
+    void drain() {
+        draining = true;
+    }
+
+    double reservedShare() {
+        return Math.max(total.kbit / reservableKbit, (double) total.cells / MOST_CELLS);
+    }
+
+    private boolean isWithinQuota(long neighbour, RateClass rateClass) {
+        Promised promised = byNeighbour.get(neighbour);
+        return promised == null
+                || (promised.kbit + rateClass.kbit() <= reservableKbit * NEIGHBOUR_SHARE
+                        && promised.cells + rateClass.window <= MOST_CELLS * NEIGHBOUR_SHARE);
+    }
+}

@@ -1,0 +1,57 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.Arrays;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.link.EarlyKey;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/** One hop's answer to a build. Answers travel back in a message of one size, which each hop adds to and masks. */
+sealed interface BuildAnswer {
+    int BODY = 1 + Crypto.KEY + Long.BYTES + Crypto.KEY;
+    int SLOT = BODY + Crypto.TAG;
+    int SIZE = Onion.HOPS * SLOT;
+
+    /** Only a gateway's lease id and early key mean anything. */
+    record Accepted(byte[] ephemeral, long leaseId, EarlyKey earlyKey) implements BuildAnswer {}
+
+    record Refused(Refusal why, int retryAfterSeconds) implements BuildAnswer {}
+
+    record NextDeclined() implements BuildAnswer {}
+
+    record NextUnreachable() implements BuildAnswer {}
+
+    /** Puts this answer in front of those from further out, which are zeros if there are none. */
+    default byte[] wrap(Crypto crypto, byte[] key, byte[] further) {
+        var out = new WireWriter(SIZE);
+        switch (this) {
+            case Accepted(byte[] ephemeral, long leaseId, EarlyKey earlyKey) ->
+                out.u8(0).bytes(ephemeral).i64(leaseId).bytes(earlyKey.reveal());
+            case Refused(Refusal why, int retryAfterSeconds) ->
+                out.u8(1).u8(why.ordinal()).u16(retryAfterSeconds);
+            case NextDeclined _ -> out.u8(2);
+            case NextUnreachable _ -> out.u8(3);
+        }
+        byte[] message =
+                out.zeros(SLOT - out.length()).bytes(further, 0, SIZE - SLOT).toBytes();
+        crypto.seal(key, 1, message, 0, 0, BODY);
+        crypto.xorKeystream(key, 2, message, SLOT, SIZE - SLOT);
+        return message;
+    }
+
+    /** Takes the nearest hop's answer off {@code message}, in place. */
+    static BuildAnswer unwrap(Crypto crypto, byte[] key, byte[] message) throws Malformed {
+        if (!crypto.open(key, 1, message, 0, 0, BODY)) throw new Malformed("forged answer");
+        var in = new WireReader(Arrays.copyOf(message, BODY));
+        crypto.xorKeystream(key, 2, message, SLOT, SIZE - SLOT);
+        System.arraycopy(message, SLOT, message, 0, SIZE - SLOT);
+        return switch (in.u8()) {
+            case 0 -> new Accepted(in.bytes(Crypto.KEY), in.i64(), new EarlyKey(in.bytes(Crypto.KEY)));
+            case 1 -> new Refused(in.oneOf(Refusal.values()), in.u16());
+            case 2 -> new NextDeclined();
+            case 3 -> new NextUnreachable();
+            default -> throw new Malformed("unknown answer");
+        };
+    }
+}

@@ -1,0 +1,225 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** The owner's end of three hops: it builds them, hears their notices, and closes them. */
+final class Circuit {
+    /** Longer than a hop waits for the next, so that silence here means that the guard itself did not answer. */
+    private static final long BUILD_WITHIN_MILLIS = 8_000;
+
+    private static final long SHUN_UNREACHABLE_MILLIS = 120_000;
+    private static final long SHUN_DECLINED_MILLIS = 10_000;
+    private static final int LONGEST_RETRY_SECONDS = 120;
+
+    /** Hears once how the build ended. */
+    @FunctionalInterface
+    interface Builder {
+        void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result);
+    }
+
+    /** The tunnel that is made of it. */
+    interface User {
+        void onCell(byte[] buffer, int at) throws Malformed;
+
+        void onCredit(WireReader in) throws Malformed;
+
+        void onNotice(Notice notice);
+
+        void onLost();
+    }
+
+    final Link link;
+    final long id;
+    final Guard guard;
+    final List<Contact> hops;
+    final boolean inbound;
+    final RateClass rateClass;
+    final long startedAt;
+    final List<HopCipher> ciphers = new ArrayList<>();
+
+    private final Circuits circuits;
+    private final Crypto crypto;
+    private final Builder builder;
+    private final Timer timeout;
+    private final List<byte[]> secrets = new ArrayList<>();
+    private final List<byte[]> buildKeys = new ArrayList<>();
+    private BuildAnswer.@Nullable Accepted farEnd;
+    private @Nullable User user;
+    private boolean closed;
+
+    Circuit(
+            Circuits circuits,
+            Guard guard,
+            Link link,
+            List<Contact> hops,
+            boolean inbound,
+            RateClass rateClass,
+            Builder builder) {
+        Essentials essentials = circuits.essentials();
+        this.circuits = circuits;
+        this.crypto = essentials.crypto();
+        this.guard = guard;
+        this.link = link;
+        this.id = essentials.random().nextLong();
+        this.hops = hops;
+        this.inbound = inbound;
+        this.rateClass = rateClass;
+        this.builder = builder;
+        this.startedAt = essentials.now();
+        this.timeout = essentials.timers().timer(this::onSilence);
+    }
+
+    /** Malformed if a hop's key is not one. */
+    void build() throws Malformed {
+        Essentials essentials = circuits.essentials();
+        var layers = new ArrayList<Onion.Layer>();
+        for (int hop = 0; hop < Onion.HOPS; hop++) {
+            Contact next = hop + 1 < Onion.HOPS ? hops.get(hop + 1) : null;
+            var order = new BuildOrder(inbound, rateClass, essentials.time().now() / 60_000, next);
+            secrets.add(essentials.randomKey());
+            layers.add(
+                    BuildRequest.layer(crypto, secrets.getLast(), hops.get(hop).id(), order));
+            buildKeys.add(layers.getLast().key());
+        }
+        timeout.after(BUILD_WITHIN_MILLIS);
+        link.hold();
+        link.send(TunnelFrame.start(TunnelFrame.BUILD, id)
+                .bytes(Onion.wrap(crypto, layers, new byte[0]))
+                .toBytes());
+    }
+
+    void usedBy(User tunnel) {
+        user = tunnel;
+    }
+
+    BuildAnswer.Accepted farEnd() {
+        return Objects.requireNonNull(farEnd);
+    }
+
+    boolean hasHop(RouterId router) {
+        for (Contact hop : hops) {
+            if (hop.id().equals(router)) return true;
+        }
+        return false;
+    }
+
+    void onFrame(int type, byte[] buffer, int at, int length) throws Malformed {
+        if (timeout.isSet()) {
+            if (type == TunnelFrame.ANSWER) onAnswer(new WireReader(buffer, at, length).bytes(BuildAnswer.SIZE));
+            else if (type == TunnelFrame.DECLINE) onRefused(0, SHUN_DECLINED_MILLIS);
+        } else if (user != null) {
+            if (type == TunnelFrame.CELL && length == HopCipher.CELL) user.onCell(buffer, at);
+            else if (type == TunnelFrame.CREDIT) user.onCredit(new WireReader(buffer, at, length));
+            else if (type == TunnelFrame.NOTICE && length == Notice.SIZE) onNotice(user, buffer, at);
+        }
+    }
+
+    void onLinkFailed() {
+        if (timeout.isSet()) fail(TunnelObserver.BuildResult.UNREACHABLE);
+        else if (user != null) user.onLost();
+    }
+
+    /** The hops were all willing, yet nothing got through: any of them may be to blame. */
+    void blame() {
+        guard.onTunnelCarriedNothing();
+        for (Contact hop : hops) circuits.reputation().doubt(hop.id());
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void close() {
+        if (closed) return;
+        closed = true;
+        timeout.cancel();
+        link.send(TunnelFrame.bare(TunnelFrame.CLOSE, id));
+        link.release();
+        circuits.forget(this);
+    }
+
+    private void onAnswer(byte[] message) {
+        try {
+            for (int hop = 0; hop < Onion.HOPS; hop++) {
+                BuildAnswer answer = BuildAnswer.unwrap(crypto, buildKeys.get(hop), message);
+                if (!(answer instanceof BuildAnswer.Accepted accepted)) {
+                    onNotAccepted(hop, answer);
+                    return;
+                }
+                byte[] shared = crypto.agree(secrets.get(hop), accepted.ephemeral());
+                ciphers.add(new HopCipher(crypto, buildKeys.get(hop), shared, rateClass));
+                farEnd = accepted;
+            }
+        } catch (Malformed _) {
+            onSilence();
+            return;
+        }
+        timeout.cancel();
+        secrets.clear();
+        buildKeys.clear();
+        builder.onBuildEnded(this, TunnelObserver.BuildResult.BUILT);
+    }
+
+    private void onNotAccepted(int hop, BuildAnswer answer) throws Malformed {
+        if (answer instanceof BuildAnswer.Refused(Refusal why, int retryAfterSeconds)) {
+            onRefused(hop, 1000L * Math.min(retryAfterSeconds, why == Refusal.STALE ? 1 : LONGEST_RETRY_SECONDS));
+            return;
+        }
+        if (hop + 1 == Onion.HOPS) throw new Malformed("the far end has no next hop");
+        // This counts against the hop that says it too, or it could steer paths toward its friends.
+        circuits.reputation().doubt(hops.get(hop).id());
+        if (answer instanceof BuildAnswer.NextDeclined) {
+            onRefused(hop + 1, SHUN_DECLINED_MILLIS);
+        } else {
+            circuits.reputation().shun(hops.get(hop + 1).id(), SHUN_UNREACHABLE_MILLIS);
+            fail(TunnelObserver.BuildResult.UNREACHABLE);
+        }
+    }
+
+    private void onRefused(int hop, long millis) {
+        // Being refused a large tunnel is no reason to leave a guard.
+        if (hop > 0) circuits.reputation().shun(hops.get(hop).id(), millis);
+        else if (rateClass == RateClass.CHAT) guard.rest(millis);
+        fail(TunnelObserver.BuildResult.REFUSED);
+    }
+
+    private void onSilence() {
+        blame();
+        fail(TunnelObserver.BuildResult.TIMED_OUT);
+    }
+
+    private void fail(TunnelObserver.BuildResult result) {
+        close();
+        builder.onBuildEnded(this, result);
+    }
+
+    /** Any hop may have started it, so each layer is tried in turn. */
+    private void onNotice(User tunnel, byte[] buffer, int at) throws Malformed {
+        for (int hop = 0; hop < Onion.HOPS; hop++) {
+            int number = ciphers.get(hop).unmask(buffer, at, Notice.SIZE);
+            byte[] attempt = Arrays.copyOfRange(buffer, at, at + Notice.SIZE);
+            if (!ciphers.get(hop).openInward(number, attempt, 0, Notice.SIZE)) continue;
+            Notice notice = Notice.read(new WireReader(attempt, HopCipher.INWARD_PAYLOAD_AT, 1 + Long.BYTES));
+            if (notice.kind() == Notice.Kind.BROKEN) {
+                circuits.reputation().doubt(hops.get(hop).id());
+                if (hop + 1 < Onion.HOPS)
+                    circuits.reputation().shun(hops.get(hop + 1).id(), SHUN_UNREACHABLE_MILLIS);
+                tunnel.onLost();
+            } else if (notice.kind() == Notice.Kind.LEAVING || hop + 1 == Onion.HOPS) {
+                tunnel.onNotice(notice);
+            }
+            return;
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package org.hollowmere.core.tunnel;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.jspecify.annotations.Nullable;
+
+/** What a router's destinations cannot help having in common: its guards, its links to them, and its view of relays. */
+public final class Circuits {
+    private final Essentials essentials;
+    private final Reputation reputation;
+    private final PathChooser chooser;
+    private final Guards guards;
+    private final Set<Circuit> all = new LinkedHashSet<>();
+    private final LongObjectHashMap<Circuit> byId = new LongObjectHashMap<>();
+    private final Map<TunnelObserver.BuildResult, Long> results = new EnumMap<>(TunnelObserver.BuildResult.class);
+
+    public Circuits(Essentials essentials, Internet internet, Links links, RelayList relays) {
+        this.essentials = essentials;
+        reputation = new Reputation(essentials.timers());
+        chooser = new PathChooser(essentials.random(), internet, relays, reputation);
+        guards = new Guards(essentials, links, chooser);
+    }
+
+    /** False if the frame is not for one of our own tunnels. */
+    public boolean onFrame(Link link, byte[] buffer, int offset, int length) throws Malformed {
+        if (length < TunnelFrame.HEADER || link.dialled() == null) return false;
+        Circuit circuit = byId.get(Bytes.i64(buffer, offset + 1));
+        if (circuit == null || circuit.link != link) return false;
+        circuit.onFrame(buffer[offset], buffer, offset + TunnelFrame.HEADER, length - TunnelFrame.HEADER);
+        return true;
+    }
+
+    public void onFailed(Link link) {
+        guards.onFailed(link);
+        for (Circuit circuit : List.copyOf(all)) {
+            if (circuit.link == link && all.contains(circuit)) circuit.onLinkFailed();
+        }
+    }
+
+    public List<RelayList.Entry> savedGuards() {
+        return guards.saved();
+    }
+
+    public void restoreGuards(List<RelayList.Entry> saved) {
+        guards.restore(saved);
+    }
+
+    /** Builds a tunnel that is left unused until it expires, through whichever guard, willing or not. */
+    public void buildUnneeded() {
+        Guard guard = guards.any();
+        if (guard == null) return;
+        build(
+                guard,
+                false,
+                RateClass.CHAT,
+                Set.of(),
+                (circuit, _) -> essentials.timers().after(Hop.LIFETIME_MILLIS, circuit::close));
+    }
+
+    public void addCounters(Map<String, Long> into) {
+        for (TunnelObserver.BuildResult result : TunnelObserver.BuildResult.values()) {
+            into.put("own_builds_" + result.name().toLowerCase(Locale.ROOT), results.getOrDefault(result, 0L));
+        }
+    }
+
+    /** Null if no path can be drawn just now. */
+    @Nullable
+    Circuit build(Guard guard, boolean inbound, RateClass rateClass, Set<RouterId> inUse, Circuit.Builder builder) {
+        List<Contact> hops = essentials.time().isSure() ? chooser.pathFrom(guard.contact(), rateClass, inUse) : null;
+        Link link = hops == null ? null : guard.link();
+        if (hops == null || link == null) return null;
+        var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, (built, result) -> {
+            results.merge(result, 1L, Long::sum);
+            builder.onBuildEnded(built, result);
+        });
+        try {
+            circuit.build();
+        } catch (Malformed _) {
+            circuit.blame();
+            return null;
+        }
+        all.add(circuit);
+        byId.put(circuit.id, circuit);
+        return circuit;
+    }
+
+    void forget(Circuit circuit) {
+        all.remove(circuit);
+        byId.remove(circuit.id);
+    }
+
+    Guards guards() {
+        return guards;
+    }
+
+    Reputation reputation() {
+        return reputation;
+    }
+
+    Essentials essentials() {
+        return essentials;
+    }
+}

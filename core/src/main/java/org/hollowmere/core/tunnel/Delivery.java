@@ -1,0 +1,52 @@
+package org.hollowmere.core.tunnel;
+
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An instruction to the endpoint of an outbound tunnel: hand these bytes to a gateway or, with no lease id, to a
+ * floodfill. Their first eight bytes name them in a bounce.
+ */
+record Delivery(Contact to, long leaseId, byte[] bytes) {
+    static final long TO_FLOODFILL = 0;
+
+    /** Null at the padding that ends a cell. */
+    static @Nullable Delivery read(WireReader in) throws Malformed {
+        int kind = in.remaining() == 0 ? 0 : in.u8();
+        if (kind == 0) return null;
+        if (kind > 2) throw new Malformed("unknown instruction");
+        var delivery = new Delivery(Contact.read(in), kind == 1 ? in.i64() : TO_FLOODFILL, in.blob());
+        checkLength(delivery.bytes.length);
+        return delivery;
+    }
+
+    static void checkLength(int parcel) throws Malformed {
+        if (parcel < Long.BYTES || parcel > Tunnel.Outbound.MAX_PARCEL) throw new Malformed("not a parcel's length");
+    }
+
+    byte[] toBytes() {
+        var out = new WireWriter(bytes.length + 96);
+        if (leaseId == TO_FLOODFILL) to.write(out.u8(2));
+        else to.write(out.u8(1)).i64(leaseId);
+        return out.blob(bytes).toBytes();
+    }
+
+    byte[] frame() {
+        var out = new WireWriter(bytes.length + TunnelFrame.HEADER);
+        if (leaseId == TO_FLOODFILL) out.u8(TunnelFrame.POST);
+        else out.u8(TunnelFrame.PARCEL).i64(leaseId);
+        return out.bytes(bytes).toBytes();
+    }
+
+    long reference() {
+        return Bytes.i64(bytes, 0);
+    }
+
+    long target() {
+        return leaseId == TO_FLOODFILL ? to.id().revealPrefix() : leaseId;
+    }
+}

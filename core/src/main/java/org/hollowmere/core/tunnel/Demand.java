@@ -1,0 +1,52 @@
+package org.hollowmere.core.tunnel;
+
+import org.hollowmere.core.time.Timers;
+
+/** How many tunnels, of what class, the traffic in one direction calls for. */
+final class Demand {
+    static final int LEAST_TUNNELS = 2;
+    private static final int MOST_TUNNELS = 16;
+    /** Long enough that one 32 KB message is not taken for a trend. */
+    private static final double SMOOTHING_MILLIS = 2_000;
+    /** Demand falls slowly, so that a pause in a transfer does not cost it its tunnels. */
+    private static final double PEAK_FADES_MILLIS = 120_000;
+
+    private static final double BUSY_FROM = 60;
+    private static final double HOT_FROM = 150;
+    private static final double CELLS_PER_TUNNEL = 120;
+
+    private final Timers timers;
+    private double cellsPerSecond;
+    private double peak;
+    private long at;
+
+    Demand(Timers timers) {
+        this.timers = timers;
+        this.at = timers.now();
+    }
+
+    void onCell() {
+        fade();
+        cellsPerSecond += 1000 / SMOOTHING_MILLIS;
+        peak = Math.max(peak, cellsPerSecond);
+    }
+
+    RateClass rateClass() {
+        fade();
+        if (peak >= HOT_FROM) return RateClass.HOT;
+        return peak >= BUSY_FROM ? RateClass.BUSY : RateClass.CHAT;
+    }
+
+    int tunnels() {
+        fade();
+        return Math.clamp((long) Math.ceil(peak / CELLS_PER_TUNNEL), LEAST_TUNNELS, MOST_TUNNELS);
+    }
+
+    private void fade() {
+        long passed = timers.now() - at;
+        if (passed == 0) return;
+        at = timers.now();
+        cellsPerSecond /= 1 + passed / SMOOTHING_MILLIS;
+        peak /= 1 + passed / PEAK_FADES_MILLIS;
+    }
+}

@@ -1,0 +1,72 @@
+package org.hollowmere.core.tunnel;
+
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.time.Allowance;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+
+/** The far end of an outbound tunnel: it opens cells, and delivers what they hold. */
+final class EndpointHop extends Hop implements RelayInstruments.Onward {
+    /** One bounce says as much as many: the same one is not repeated within this time. */
+    private static final long BOUNCE_GAP_MILLIS = 200;
+
+    private final Courier courier;
+    private final CreditWindow window;
+    private final Allowance reservation;
+    private long lastBounced;
+    private long lastBouncedAt = Long.MIN_VALUE;
+
+    EndpointHop(Relay relay, Terms terms, Courier courier) {
+        super(relay, terms);
+        this.courier = courier;
+        window = new CreditWindow(relay.timers(), terms.near(), terms.nearId(), terms.rateClass());
+        reservation = terms.rateClass().reservation(relay.timers());
+    }
+
+    @Override
+    void onCell(byte[] buffer, int at) {
+        if (!window.admit()) relay.onDropped(false);
+        else if (!terms.cipher().peel(buffer, at)) window.onDeparted();
+        else relay.forward(this, buffer, at + HopCipher.OUTWARD_PAYLOAD_AT, HopCipher.OUTWARD_PAYLOAD);
+    }
+
+    @Override
+    public void send(byte[] payload, int at, int length) {
+        var cell = new OpenedCell();
+        Link.Priority priority = reservation.take() ? Link.Priority.PROMPT : Link.Priority.SPARE;
+        var in = new WireReader(payload, at, length);
+        try {
+            for (Delivery next = Delivery.read(in); next != null; next = Delivery.read(in)) {
+                cell.parts++;
+                if (!courier.deliver(next, this, priority, cell)) cell.parts--;
+            }
+        } catch (Malformed _) {
+            breakOff(); // Only the owner can have written this.
+        }
+        cell.onDeparture();
+    }
+
+    void bounce(Bounce why, long target) {
+        long now = relay.timers().now();
+        if (target == lastBounced && now < lastBouncedAt + BOUNCE_GAP_MILLIS) return;
+        lastBounced = target;
+        lastBouncedAt = now;
+        tell(Notice.of(why, target));
+    }
+
+    @Override
+    void onCredit(WireReader in) {}
+
+    @Override
+    void release() {}
+
+    /** A cell's credit comes back when the last of its parcels has left. */
+    private final class OpenedCell implements Link.Departure {
+        int parts = 1;
+
+        @Override
+        public void onDeparture() {
+            if (--parts == 0 && !isClosed()) window.onDeparted();
+        }
+    }
+}

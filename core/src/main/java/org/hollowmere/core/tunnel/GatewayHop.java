@@ -1,0 +1,92 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.Arrays;
+import java.util.Map;
+import org.hollowmere.core.time.Allowance;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/** The far end of an inbound tunnel: it takes parcels from anyone who has the lease, and says so when it cannot. */
+final class GatewayHop extends Hop implements CellSender.Listener, RelayInstruments.Onward {
+    /** Borrowers are turned away once the queue has stood this long. */
+    private static final long MOST_WAIT_MILLIS = 700;
+
+    final long leaseId;
+    private final CellSender sender;
+    private final CellPacker packer;
+    private final Allowance reservation;
+
+    GatewayHop(Relay relay, Terms terms, long leaseId) {
+        super(relay, terms);
+        this.leaseId = leaseId;
+        sender = new CellSender(relay.timers(), terms.near(), terms.nearId(), terms.rateClass(), this);
+        packer = new CellPacker(relay.timers(), sender, HopCipher.INWARD_PAYLOAD, this::emit);
+        reservation = terms.rateClass().reservation(relay.timers());
+    }
+
+    /** False if the tunnel is busy. What is reserved always gets in: it drains at that rate, or the tunnel stalls and ends. */
+    boolean offer(byte[] parcel, int at, int length) {
+        boolean reserved = reservation.take();
+        boolean mayBorrow =
+                packer.oldestWaitMillis() < MOST_WAIT_MILLIS && packer.cellsWaiting() < terms.rateClass().window;
+        if (reserved || mayBorrow) relay.forward(this, parcel, at, length);
+        else relay.onDropped(reserved);
+        return reserved || mayBorrow;
+    }
+
+    @Override
+    public void send(byte[] parcel, int at, int length) {
+        if (isClosed()) return;
+        packer.add(
+                new WireWriter(length + 2).u16(length).bytes(parcel, at, length).toBytes());
+        // A tunnel that trickles below its reservation is as broken as one that has stopped.
+        if (packer.cellsWaiting() > 2 * terms.rateClass().window) breakOff();
+    }
+
+    private void emit(byte[] payload) {
+        byte[] frame = relay.scratchFrame();
+        System.arraycopy(payload, 0, frame, TunnelFrame.HEADER + HopCipher.INWARD_PAYLOAD_AT, payload.length);
+        Arrays.fill(frame, TunnelFrame.HEADER, TunnelFrame.HEADER + HopCipher.INWARD_PAYLOAD_AT, (byte) 0);
+        terms.cipher().startInward(frame, TunnelFrame.HEADER, HopCipher.CELL);
+        sender.send(frame, 0);
+    }
+
+    @Override
+    void onCell(byte[] buffer, int at) throws Malformed {
+        throw new Malformed("a gateway is sent no cells");
+    }
+
+    @Override
+    void onCredit(WireReader in) throws Malformed {
+        sender.onCredit(in);
+    }
+
+    @Override
+    public void onCredit() {
+        packer.flushSoon();
+    }
+
+    @Override
+    public void onDeparted() {
+        packer.flushSoon();
+    }
+
+    @Override
+    public void onStalled() {
+        breakOff();
+    }
+
+    @Override
+    void release() {
+        packer.clear();
+        sender.close();
+    }
+
+    @Override
+    Map<String, Object> describe() {
+        Map<String, Object> record = super.describe();
+        record.put("lease_id", Long.toHexString(leaseId));
+        return record;
+    }
+}

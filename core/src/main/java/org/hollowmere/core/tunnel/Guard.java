@@ -1,0 +1,94 @@
+package org.hollowmere.core.tunnel;
+
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.time.Timer;
+import org.jspecify.annotations.Nullable;
+
+/** One relay of the sample that first hops come from, and our link to it. */
+final class Guard {
+    private static final long FIRST_RETRY_MILLIS = 4_000;
+    private static final long LONGEST_RETRY_MILLIS = 600_000;
+    /** Tunnels in a row that were built through it but carried nothing, before it is the suspect. */
+    private static final int MOST_STRIKES = 3;
+
+    final RelayList.Entry relay;
+    private final Essentials essentials;
+    private final Links links;
+    private final Timer retry;
+    private @Nullable Link link;
+    private boolean down;
+    private long downSince;
+    private long restingUntil = Long.MIN_VALUE;
+    private int strikes;
+
+    Guard(RelayList.Entry relay, Essentials essentials, Links links) {
+        this.relay = relay;
+        this.essentials = essentials;
+        this.links = links;
+        this.retry = essentials.timers().timer(this::probe);
+    }
+
+    Contact contact() {
+        return relay.contact();
+    }
+
+    /** A link of its own, so that nobody who uses us as a relay can find out whether we have one. */
+    @Nullable
+    Link link() {
+        if (link == null || !link.isAlive()) link = links.dialApart(contact().withoutEarlyKey());
+        return link;
+    }
+
+    boolean isDown() {
+        if (down && link != null && link.isAlive() && link.isProven()) {
+            down = false;
+            retry.cancel();
+        }
+        return down;
+    }
+
+    long downForMillis() {
+        return isDown() ? essentials.now() - downSince : 0;
+    }
+
+    boolean isResting() {
+        return essentials.now() < restingUntil;
+    }
+
+    /** It refused a build. */
+    void rest(long millis) {
+        restingUntil = Math.max(restingUntil, essentials.now() + millis);
+    }
+
+    void onTunnelWorked() {
+        strikes = 0;
+    }
+
+    void onTunnelCarriedNothing() {
+        if (++strikes < MOST_STRIKES) return;
+        strikes = MOST_STRIKES - 1;
+        rest(LONGEST_RETRY_MILLIS);
+    }
+
+    void onFailed(Link failed) {
+        if (failed != link) return;
+        if (!down || failed.isProven()) downSince = essentials.now();
+        down = true;
+        link = null;
+        retry.after(
+                essentials.jitter(Math.clamp(essentials.now() - downSince, FIRST_RETRY_MILLIS, LONGEST_RETRY_MILLIS)));
+    }
+
+    void forget() {
+        retry.cancel();
+    }
+
+    private void probe() {
+        if (!isDown()) return;
+        Link probe = link();
+        if (probe != null) probe.send(TunnelFrame.bare(TunnelFrame.NOTHING, 0));
+        retry.after(FIRST_RETRY_MILLIS); // To look at the result, unless the link fails first.
+    }
+}

@@ -1,0 +1,98 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.link.RouterId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ordered sample that first hops come from. The first few live ones are used, so an attacker gets few chances to
+ * become one, and only additions are limited, so half the network dying does not strand us.
+ */
+final class Guards {
+    private static final int SAMPLE = 24;
+    /** So that a destination's four tunnels need share no relay. */
+    private static final int IN_USE = 4;
+
+    private static final int MOST_IN_USE = 16;
+    /** Once the sample is full, one guard may be exchanged in this time, and only one that has been down as long. */
+    private static final long EXCHANGE_EVERY_MILLIS = 600_000;
+
+    private final Essentials essentials;
+    private final Links links;
+    private final PathChooser chooser;
+    private final List<Guard> sample = new ArrayList<>();
+    private long exchangedAt;
+
+    Guards(Essentials essentials, Links links, PathChooser chooser) {
+        this.essentials = essentials;
+        this.links = links;
+        this.chooser = chooser;
+        this.exchangedAt = essentials.now();
+    }
+
+    /** Of the guards in use, the one with the least {@code load}. More are in use for a destination with many tunnels. */
+    @Nullable
+    Guard choose(RateClass rateClass, int tunnels, ToDoubleFunction<RouterId> load) {
+        List<Guard> inUse = inUse(rateClass, Math.clamp(tunnels, IN_USE, MOST_IN_USE));
+        return essentials.sample(inUse, inUse.size()).stream()
+                .min(Comparator.comparingDouble(
+                        guard -> load.applyAsDouble(guard.contact().id())))
+                .orElse(null);
+    }
+
+    @Nullable
+    Guard any() {
+        return sample.isEmpty() ? null : sample.get(essentials.random().nextInt(sample.size()));
+    }
+
+    void onFailed(Link link) {
+        for (Guard guard : sample) guard.onFailed(link);
+    }
+
+    List<RelayList.Entry> saved() {
+        return sample.stream().map(guard -> guard.relay).toList();
+    }
+
+    void restore(List<RelayList.Entry> saved) {
+        for (RelayList.Entry relay : saved) {
+            if (sample.size() < SAMPLE) sample.add(new Guard(relay, essentials, links));
+        }
+    }
+
+    private List<Guard> inUse(RateClass rateClass, int wanted) {
+        var usable = new ArrayList<Guard>();
+        for (int i = 0; usable.size() < wanted && (i < sample.size() || add(rateClass)); i++) {
+            Guard guard = sample.get(Math.min(i, sample.size() - 1));
+            if (rateClass.fits(guard.relay.upKbit()) && !guard.isDown() && !guard.isResting()) usable.add(guard);
+        }
+        if (!usable.isEmpty() || rateClass != RateClass.CHAT) return usable;
+        // When all seem down, it is more likely our own line that was. Trying them is how we find that it is back.
+        return sample.stream().filter(guard -> !guard.isResting()).toList();
+    }
+
+    private boolean add(RateClass rateClass) {
+        Guard longestDown =
+                sample.size() < SAMPLE ? null : Collections.max(sample, Comparator.comparingLong(Guard::downForMillis));
+        if (longestDown != null
+                && Math.min(longestDown.downForMillis(), essentials.now() - exchangedAt) < EXCHANGE_EVERY_MILLIS) {
+            return false;
+        }
+        RelayList.Entry relay =
+                chooser.draw(rateClass, sample.stream().map(Guard::contact).toList(), Set.of());
+        if (relay == null) return false;
+        if (longestDown != null) {
+            longestDown.forget();
+            sample.remove(longestDown);
+            exchangedAt = essentials.now();
+        }
+        sample.add(new Guard(relay, essentials, links));
+        return true;
+    }
+}

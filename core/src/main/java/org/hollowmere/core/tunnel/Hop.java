@@ -1,0 +1,100 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+
+/** A relay's part in someone else's tunnel. "Near" is toward the owner, and "far" away from it. */
+abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
+    /** Ten minutes, and a little for cells on their way. */
+    static final long LIFETIME_MILLIS = 610_000;
+    /** Frames on the near link above which notices, which are only hints, are left out. */
+    private static final int MOST_QUEUED_FOR_NOTICES = 2048;
+
+    private static final int MOST_ECHOES = 4;
+
+    /** What a relay agreed to. */
+    record Terms(Link near, long nearId, boolean inbound, RateClass rateClass, HopCipher cipher) {}
+
+    final Relay relay;
+    final Terms terms;
+    private final Timer expiry;
+    private int echoes;
+    private boolean closed;
+
+    Hop(Relay relay, Terms terms) {
+        this.relay = relay;
+        this.terms = terms;
+        this.expiry = relay.timers().after(LIFETIME_MILLIS, this::close);
+    }
+
+    final void onNearFrame(int type, byte[] buffer, int at, int length) throws Malformed {
+        switch (type) {
+            case TunnelFrame.CELL -> {
+                if (terms.inbound || length != HopCipher.CELL) throw new Malformed("not a cell of this tunnel");
+                onCell(buffer, at);
+            }
+            case TunnelFrame.CREDIT -> {
+                if (terms.inbound) onCredit(new WireReader(buffer, at, length));
+            }
+            case TunnelFrame.ECHO -> {
+                if (echoes++ < MOST_ECHOES) onEcho();
+            }
+            case TunnelFrame.CLOSE -> close();
+            default -> throw new Malformed("not an outward frame");
+        }
+    }
+
+    /** A cell, in the tunnel's own direction. */
+    abstract void onCell(byte[] buffer, int at) throws Malformed;
+
+    /** Credit from the neighbour that we send cells to. */
+    abstract void onCredit(WireReader in) throws Malformed;
+
+    void onEcho() {
+        tell(new Notice(Notice.Kind.ECHO));
+    }
+
+    /** Lets go of what this kind of hop holds. */
+    abstract void release();
+
+    /** Everything that this hop knows, keys aside. */
+    Map<String, Object> describe() {
+        var record = new LinkedHashMap<String, Object>();
+        record.put("kind", "hop");
+        record.put("inbound", terms.inbound);
+        record.put("rate_class", terms.rateClass.name());
+        record.put("near_id", Long.toHexString(terms.nearId));
+        record.put("near", Relay.describe(terms.near.endpoint()));
+        return record;
+    }
+
+    final boolean mayTell() {
+        return !closed && terms.near.queued() < MOST_QUEUED_FOR_NOTICES;
+    }
+
+    final void tell(Notice notice) {
+        if (mayTell()) terms.near.send(notice.frame(terms.nearId, terms.cipher));
+    }
+
+    /** Ends the tunnel from here, and tells its owner. */
+    final void breakOff() {
+        if (!closed) terms.near.send(new Notice(Notice.Kind.BROKEN).frame(terms.nearId, terms.cipher));
+        close();
+    }
+
+    final boolean isClosed() {
+        return closed;
+    }
+
+    final void close() {
+        if (closed) return;
+        closed = true;
+        expiry.cancel();
+        release();
+        relay.forget(this);
+    }
+}

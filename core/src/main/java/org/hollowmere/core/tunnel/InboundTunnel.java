@@ -1,0 +1,45 @@
+package org.hollowmere.core.tunnel;
+
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+
+/** A tunnel that a destination receives through. */
+final class InboundTunnel extends OwnTunnel implements Tunnel.Inbound {
+    private final Lease lease;
+    private final CreditWindow window;
+
+    InboundTunnel(TunnelPool pool, Circuit circuit, int number, Essentials essentials) {
+        super(pool, circuit, number, essentials);
+        Contact gateway = circuit.hops.getLast();
+        BuildAnswer.Accepted answer = circuit.farEnd();
+        lease = new Lease(
+                new Contact(gateway.id(), gateway.endpoint(), answer.earlyKey()), answer.leaseId(), expiresAt);
+        window = new CreditWindow(essentials.timers(), circuit.link, circuit.id, circuit.rateClass);
+    }
+
+    @Override
+    public Lease lease() {
+        return lease;
+    }
+
+    @Override
+    public void onCell(byte[] buffer, int at) throws Malformed {
+        if (!window.admit()) return;
+        window.onDeparted();
+        int number = 0;
+        for (HopCipher cipher : circuit.ciphers) number = cipher.unmask(buffer, at, HopCipher.CELL);
+        if (!circuit.ciphers.getLast().openInward(number, buffer, at, HopCipher.CELL)) return;
+        pool.onCell(this);
+        var in = new WireReader(buffer, at + HopCipher.INWARD_PAYLOAD_AT, HopCipher.INWARD_PAYLOAD);
+        while (in.remaining() >= 2) {
+            byte[] parcel = in.blob();
+            if (parcel.length == 0) return;
+            Delivery.checkLength(parcel.length);
+            pool.onParcel(parcel);
+        }
+    }
+
+    @Override
+    public void onCredit(WireReader in) {}
+}

@@ -1,0 +1,248 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.hollowmere.core.time.Allowance;
+import org.hollowmere.core.time.Timer;
+
+/** A destination's tunnels in one direction: it keeps enough of them, and replaces each before it expires. */
+final class Lane {
+    private static final long NO_PATH_RETRY_MILLIS = 300;
+    /** Enough for the cells that are on their way out. An inbound tunnel stays as long as its lease may be in use. */
+    private static final long OUTBOUND_LINGER_MILLIS = 10_000;
+
+    private static final long INBOUND_LINGER_MILLIS = 100_000;
+    private static final long LAST_CALL_MILLIS = 10_000;
+    private static final int MOST_AT_ONCE = 6;
+
+    private final TunnelPool pool;
+    private final Circuits circuits;
+    private final Essentials essentials;
+    private final TunnelObserver observer;
+    private final boolean inbound;
+    private final Demand demand;
+    private final Allowance budget;
+    private final Timer next;
+    /** Oldest first. Those past {@link #wanted} are spares, of which nobody outside knows. */
+    private final List<OwnTunnel> serving = new ArrayList<>();
+
+    private final Map<OwnTunnel, Timer> alarms = new LinkedHashMap<>();
+    private final Map<Circuit, Integer> building = new LinkedHashMap<>();
+    private int wanted = Demand.LEAST_TUNNELS;
+    private int spares;
+    private int target;
+    private int builtSoFar;
+    private int failuresInARow;
+    private long notBefore = Long.MIN_VALUE;
+
+    Lane(TunnelPool pool, Circuits circuits, TunnelObserver observer, boolean inbound) {
+        this.pool = pool;
+        this.circuits = circuits;
+        this.essentials = circuits.essentials();
+        this.observer = observer;
+        this.inbound = inbound;
+        this.demand = new Demand(essentials.timers());
+        this.budget = new Allowance(essentials.timers(), 1, 60);
+        this.next = essentials.timers().after(0, this::maintain);
+    }
+
+    List<OwnTunnel> serving() {
+        return serving;
+    }
+
+    List<OwnTunnel> inUse() {
+        return serving.subList(0, Math.min(wanted, serving.size()));
+    }
+
+    Set<Circuit> building() {
+        return building.keySet();
+    }
+
+    int wanted() {
+        return wanted;
+    }
+
+    void keepSpares(int count) {
+        spares = count;
+        next.noLaterThan(essentials.now());
+    }
+
+    void onCell() {
+        demand.onCell();
+        if (!next.isSet() && demand.rateClass() != RateClass.CHAT) next.after(250);
+    }
+
+    void replace(OwnTunnel tunnel) {
+        tunnel.markDue();
+        next.noLaterThan(essentials.now());
+    }
+
+    void onLost(OwnTunnel tunnel) {
+        leave(tunnel, TunnelObserver.Ending.LOST);
+        discard(tunnel);
+    }
+
+    void close() {
+        next.cancel();
+        for (Circuit circuit : building.keySet()) circuit.close();
+        for (OwnTunnel tunnel : serving) observer.onOutOfService(tunnel.number, TunnelObserver.Ending.CLOSED);
+        serving.clear();
+        for (OwnTunnel tunnel : List.copyOf(alarms.keySet())) discard(tunnel);
+    }
+
+    private void maintain() {
+        followDemand();
+        while (building.size() < buildsWanted()) {
+            if (essentials.now() < notBefore) {
+                next.at(notBefore);
+                return;
+            }
+            if (!build()) notBefore = essentials.now() + essentials.jitter(NO_PATH_RETRY_MILLIS);
+        }
+    }
+
+    /** Tunnels are added and enlarged at once, but given up only as they come due. */
+    private void followDemand() {
+        int before = wanted;
+        wanted = Math.max(wanted, Math.min(demand.tunnels(), wanted + pool.headroom()));
+        for (OwnTunnel tunnel : List.copyOf(serving)) {
+            if (tunnel.isDue() && (wanted > demand.tunnels() || serving.size() > wanted + spares)) {
+                if (serving.size() <= wanted + spares) wanted--;
+                retire(tunnel, TunnelObserver.Ending.CLOSED);
+            }
+        }
+        for (; target < wanted + spares; target++) observer.onNeeded();
+        target = wanted + spares;
+        if (failuresInARow == 0 && missing() == 0 && building.isEmpty()) {
+            for (OwnTunnel tunnel : inUse()) {
+                if (tunnel.circuit.rateClass.compareTo(classToBuild()) < 0 && tunnel.isWorthEnlarging())
+                    tunnel.markDue();
+            }
+        }
+        if (wanted != before) pool.onChanged();
+    }
+
+    private int missing() {
+        return Math.max(
+                0,
+                wanted
+                        + spares
+                        - (int) serving.stream()
+                                .filter(tunnel -> !tunnel.isDue())
+                                .count());
+    }
+
+    /** With no tunnel at all, each failure adds a parallel try: in a half-dead network most paths have a dead hop. */
+    private int buildsWanted() {
+        int extra = serving.isEmpty() ? failuresInARow : 0;
+        return Math.min(missing() + extra, Math.max(MOST_AT_ONCE, wanted));
+    }
+
+    /** A smaller tunnel is better than none. */
+    private RateClass classToBuild() {
+        return RateClass.ALL[Math.max(0, demand.rateClass().ordinal() - failuresInARow / 3)];
+    }
+
+    private boolean build() {
+        RateClass first = classToBuild();
+        for (int size = first.ordinal(); size >= 0; size--) {
+            RateClass rateClass = RateClass.ALL[size];
+            Guard guard = circuits.guards().choose(rateClass, wanted, relay -> pool.loadOn(relay, this));
+            if (guard == null) continue;
+            if (!budget.has()) return false;
+            Circuit circuit = circuits.build(guard, inbound, rateClass, pool.relaysInUse(), this::onBuildEnded);
+            if (circuit == null) continue;
+            budget.take();
+            int number = pool.nextNumber();
+            building.put(circuit, number);
+            observer.onBuildStarted(number, inbound, circuit.hops);
+            return true;
+        }
+        return false;
+    }
+
+    private void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {
+        int number = Objects.requireNonNull(building.remove(circuit));
+        observer.onBuildEnded(number, result);
+        if (result == TunnelObserver.BuildResult.BUILT) {
+            failuresInARow = 0;
+            notBefore = Long.MIN_VALUE;
+            if (missing() > 0) serve(circuit, number);
+            else circuit.close();
+        } else {
+            failuresInARow++;
+            notBefore = Math.max(notBefore, essentials.now() + essentials.jitter(pauseAfter(result)));
+        }
+        next.noLaterThan(essentials.now());
+    }
+
+    /** A dead hop has cost its time already, and says nothing about load. A refusal does, so those who have a tunnel yield. */
+    private long pauseAfter(TunnelObserver.BuildResult result) {
+        if (result != TunnelObserver.BuildResult.REFUSED) return serving.isEmpty() || failuresInARow < 5 ? 0 : 1_000;
+        return Math.min(100L << Math.min(failuresInARow, 10), serving.isEmpty() ? 3_000 : 20_000);
+    }
+
+    private void serve(Circuit circuit, int number) {
+        OwnTunnel tunnel = inbound
+                ? new InboundTunnel(pool, circuit, number, essentials)
+                : new OutboundTunnel(pool, circuit, number, essentials);
+        if (circuit.rateClass.compareTo(demand.rateClass()) < 0) tunnel.markBuiltUnderLoad();
+        serving.add(tunnel);
+        observer.onInService(
+                number, tunnel instanceof Tunnel.Inbound in ? in.lease().id() : 0);
+        // Tunnels that are born together must not expire together, so the first ones are replaced early.
+        long early = 40_000 + essentials.random().nextLong(builtSoFar++ < target ? 400_000 : 50_000);
+        alarms.put(tunnel, essentials.timers().after(timeLeft(tunnel) - early, () -> onAlarm(tunnel)));
+        tunnel.start();
+        if (serving.size() > wanted + spares) {
+            serving.stream()
+                    .filter(OwnTunnel::isDue)
+                    .findFirst()
+                    .ifPresent(old -> retire(old, TunnelObserver.Ending.RETIRED));
+        }
+        pool.onChanged();
+        tunnel.suspect(); // A relay may accept a tunnel and then carry nothing.
+    }
+
+    private void onAlarm(OwnTunnel tunnel) {
+        if (!tunnel.isInService()) {
+            discard(tunnel);
+        } else if (timeLeft(tunnel) <= LAST_CALL_MILLIS) {
+            retire(tunnel, TunnelObserver.Ending.RETIRED);
+        } else {
+            replace(tunnel);
+            alarm(tunnel).after(timeLeft(tunnel) - LAST_CALL_MILLIS);
+        }
+    }
+
+    private void retire(OwnTunnel tunnel, TunnelObserver.Ending ending) {
+        leave(tunnel, ending);
+        alarm(tunnel).after(Math.min(timeLeft(tunnel), inbound ? INBOUND_LINGER_MILLIS : OUTBOUND_LINGER_MILLIS));
+    }
+
+    private void leave(OwnTunnel tunnel, TunnelObserver.Ending ending) {
+        if (!serving.remove(tunnel)) return;
+        tunnel.leaveService();
+        observer.onOutOfService(tunnel.number, ending);
+        pool.onChanged();
+        next.noLaterThan(essentials.now());
+    }
+
+    private void discard(OwnTunnel tunnel) {
+        Timer alarm = alarms.remove(tunnel);
+        if (alarm != null) alarm.cancel();
+        tunnel.close();
+    }
+
+    private Timer alarm(OwnTunnel tunnel) {
+        return Objects.requireNonNull(alarms.get(tunnel));
+    }
+
+    private long timeLeft(OwnTunnel tunnel) {
+        return tunnel.expiresAt - essentials.time().now();
+    }
+}

@@ -1,0 +1,146 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.wire.Bytes;
+
+/**
+ * Finds tunnels whose hops are alive but carry nothing, by sending a parcel out through one and back in through another.
+ * A lost loop blames both, so a tunnel is condemned when it keeps failing while a partner is seen to work.
+ */
+final class LoopTests {
+    private static final long PATIENCE_MILLIS = 2_000;
+    private static final long FIRST_REST_MILLIS = 4_000;
+    /** When a tunnel keeps passing, the trouble is elsewhere, perhaps overload, and tests would only add to it. */
+    private static final long LONGEST_REST_MILLIS = 32_000;
+
+    private static final int STRIKES_IF_PARTNER_WORKS = 2;
+    private static final int STRIKES_REGARDLESS = 5;
+
+    /** One tunnel's record. */
+    static final class Standing {
+        private long passedAt = Long.MIN_VALUE;
+        private long rest = FIRST_REST_MILLIS / 2;
+        private long firstStrikeAt;
+        private int strikes;
+        private boolean underTest;
+    }
+
+    private record Loop(OwnTunnel suspect, OwnTunnel partner, long leaseId, long sentAt, Timer timeout) {}
+
+    private final Essentials essentials;
+    private final Lane outbound;
+    private final Lane inbound;
+    private final Map<Long, Loop> loops = new LinkedHashMap<>();
+
+    LoopTests(Essentials essentials, Lane outbound, Lane inbound) {
+        this.essentials = essentials;
+        this.outbound = outbound;
+        this.inbound = inbound;
+    }
+
+    void suspect(OwnTunnel tunnel) {
+        Standing standing = tunnel.standing;
+        if (!standing.underTest && essentials.now() >= standing.passedAt + standing.rest) test(tunnel);
+    }
+
+    /** False if the parcel is not a loop's. */
+    boolean onParcel(byte[] parcel) {
+        Loop loop = loops.isEmpty() ? null : loops.remove(Bytes.i64(parcel, 0));
+        if (loop == null) return false;
+        end(loop);
+        for (OwnTunnel tunnel : List.of(loop.suspect, loop.partner)) {
+            pass(tunnel.standing);
+            tunnel.circuit.guard.onTunnelWorked();
+        }
+        return true;
+    }
+
+    /** A gateway that is busy has answered, so the loop proves nothing against either tunnel. */
+    void onBusy(long leaseId) {
+        for (Iterator<Loop> all = loops.values().iterator(); all.hasNext(); ) {
+            Loop loop = all.next();
+            if (loop.leaseId != leaseId) continue;
+            all.remove();
+            end(loop);
+            pass(loop.suspect.standing);
+        }
+    }
+
+    void close() {
+        loops.values().forEach(LoopTests::end);
+        loops.clear();
+    }
+
+    private void test(OwnTunnel suspect) {
+        List<OwnTunnel> partners = partnersOf(suspect);
+        if (!suspect.isInService() || partners.isEmpty()) return;
+        OwnTunnel partner = partners.get(suspect.standing.strikes % partners.size());
+        var out = (OutboundTunnel) (suspect.circuit.inbound ? partner : suspect);
+        Lease lease = ((InboundTunnel) (suspect.circuit.inbound ? suspect : partner)).lease();
+        if (!out.hasRoom()) return;
+        // As long as an acknowledgement, so that a hop cannot let tests through and drop the rest.
+        byte[] parcel = Bytes.random(essentials.random(), 128);
+        long name = Bytes.i64(parcel, 0);
+        long patience = (PATIENCE_MILLIS << Math.min(suspect.standing.strikes, 2))
+                + suspect.roundTripMillis()
+                + partner.roundTripMillis();
+        Timer timeout = essentials.timers().after(patience, () -> onLost(name));
+        loops.put(name, new Loop(suspect, partner, lease.id(), essentials.now(), timeout));
+        suspect.standing.underTest = true;
+        out.send(lease, parcel);
+    }
+
+    private void onLost(long name) {
+        Loop loop = Objects.requireNonNull(loops.remove(name));
+        OwnTunnel suspect = loop.suspect;
+        Standing standing = suspect.standing;
+        standing.underTest = false;
+        if (standing.passedAt >= loop.sentAt) {
+            suspect(loop.partner);
+            return;
+        }
+        if (loop.partner.isInService() && standing.strikes++ == 0) standing.firstStrikeAt = loop.sentAt;
+        boolean partnerWorks = loop.partner.standing.passedAt >= standing.firstStrikeAt;
+        if (standing.strikes >= (partnerWorks ? STRIKES_IF_PARTNER_WORKS : STRIKES_REGARDLESS)) {
+            if (suspect.isInService() && partnerWorks) suspect.circuit.blame();
+            suspect.onLost();
+            return;
+        }
+        test(suspect);
+        // The other tunnels in the suspect's direction can show whether the partners work.
+        for (OwnTunnel other : List.copyOf((suspect.circuit.inbound ? inbound : outbound).serving())) suspect(other);
+        suspect(loop.partner);
+    }
+
+    /** The likeliest to work first. */
+    private List<OwnTunnel> partnersOf(OwnTunnel suspect) {
+        return (suspect.circuit.inbound ? outbound : inbound)
+                .serving().stream()
+                        .filter(partner ->
+                                suspect.circuit.inbound ? mayLoop(partner, suspect) : mayLoop(suspect, partner))
+                        .sorted(Comparator.comparingLong((OwnTunnel partner) -> partner.standing.passedAt)
+                                .reversed())
+                        .toList();
+    }
+
+    private static boolean mayLoop(OwnTunnel out, OwnTunnel in) {
+        return !out.hasHop(in.circuit.hops.getLast().id());
+    }
+
+    private void pass(Standing standing) {
+        standing.passedAt = essentials.now();
+        standing.strikes = 0;
+        standing.rest = Math.min(2 * standing.rest, LONGEST_REST_MILLIS);
+    }
+
+    private static void end(Loop loop) {
+        loop.timeout.cancel();
+        loop.suspect.standing.underTest = false;
+    }
+}

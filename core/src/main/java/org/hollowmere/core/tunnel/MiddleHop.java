@@ -1,0 +1,160 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Objects;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** The first or second hop of a tunnel, in either direction; it cannot tell which. Passing a cell allocates nothing. */
+final class MiddleHop extends Hop implements CellSender.Listener, RelayInstruments.Onward {
+    /** Longer than the hops beyond can take, even if one of them is dialling a dead router. */
+    private static final long ANSWER_WITHIN_MILLIS = 7_000;
+
+    /** Sends a hop's answer back, in front of those from further out. */
+    @FunctionalInterface
+    interface Answerer {
+        void answer(BuildAnswer own, byte[] further);
+    }
+
+    private record Awaiting(Answerer answerer, BuildAnswer accepted, Timer timeout) {}
+
+    final Link far;
+    final long farId;
+    private final CellSender sender;
+    private final CreditWindow window;
+    private @Nullable Awaiting awaiting;
+
+    MiddleHop(Relay relay, Terms terms, Link far, long farId) {
+        super(relay, terms);
+        this.far = far;
+        this.farId = farId;
+        Timers timers = relay.timers();
+        boolean inbound = terms.inbound();
+        sender = new CellSender(
+                timers, inbound ? terms.near() : far, inbound ? terms.nearId() : farId, terms.rateClass(), this);
+        window = new CreditWindow(
+                timers, inbound ? far : terms.near(), inbound ? farId : terms.nearId(), terms.rateClass());
+    }
+
+    void extend(byte[] build, BuildAnswer accepted, Answerer answerer) {
+        awaiting = new Awaiting(answerer, accepted, relay.timers().after(ANSWER_WITHIN_MILLIS, this::onFarGone));
+        far.hold();
+        far.send(TunnelFrame.start(TunnelFrame.BUILD, farId).bytes(build).toBytes());
+    }
+
+    void onFarFrame(int type, byte[] buffer, int at, int length) throws Malformed {
+        switch (type) {
+            case TunnelFrame.CELL -> {
+                if (!terms.inbound() || length != HopCipher.CELL) throw new Malformed("not a cell of this tunnel");
+                onCell(buffer, at);
+            }
+            case TunnelFrame.CREDIT -> {
+                if (!terms.inbound()) onCredit(new WireReader(buffer, at, length));
+            }
+            case TunnelFrame.NOTICE -> passNotice(buffer, at, length);
+            case TunnelFrame.ANSWER -> {
+                byte[] further = new WireReader(buffer, at, length).bytes(BuildAnswer.SIZE);
+                if (awaiting != null) answer(awaiting.accepted, further);
+            }
+            case TunnelFrame.DECLINE -> {
+                if (answer(new BuildAnswer.NextDeclined(), new byte[BuildAnswer.SIZE])) close();
+            }
+            default -> throw new Malformed("not an inward frame");
+        }
+    }
+
+    void onFarGone() {
+        if (answer(new BuildAnswer.NextUnreachable(), new byte[BuildAnswer.SIZE])) close();
+        else breakOff();
+    }
+
+    @Override
+    void onCell(byte[] buffer, int at) {
+        if (!window.admit()) {
+            relay.onDropped(false);
+            return;
+        }
+        byte[] frame = relay.scratchFrame();
+        if (terms.inbound()) {
+            terms.cipher().passInward(buffer, at, HopCipher.CELL, frame, TunnelFrame.HEADER);
+        } else if (terms.cipher().peel(buffer, at)) {
+            terms.cipher().passOutward(buffer, at, frame, TunnelFrame.HEADER);
+        } else {
+            window.onDeparted();
+            return;
+        }
+        relay.forward(this, frame, 0, frame.length);
+    }
+
+    @Override
+    public void send(byte[] frame, int at, int length) {
+        if (!isClosed()) sender.send(frame, at);
+    }
+
+    @Override
+    void onCredit(WireReader in) throws Malformed {
+        sender.onCredit(in);
+    }
+
+    @Override
+    public void onCredit() {}
+
+    @Override
+    public void onDeparted() {
+        if (!isClosed()) window.onDeparted();
+    }
+
+    @Override
+    public void onStalled() {
+        breakOff();
+    }
+
+    @Override
+    void onEcho() {
+        far.send(TunnelFrame.bare(TunnelFrame.ECHO, farId));
+    }
+
+    @Override
+    void release() {
+        answer(new BuildAnswer.NextUnreachable(), new byte[BuildAnswer.SIZE]);
+        sender.close();
+        far.send(TunnelFrame.bare(TunnelFrame.CLOSE, farId));
+        far.release();
+    }
+
+    @Override
+    Map<String, Object> describe() {
+        Map<String, Object> record = super.describe();
+        record.put("far_id", Long.toHexString(farId));
+        record.put("far", Relay.describe(far.endpoint()));
+        record.put(
+                "far_router",
+                HexFormat.of().formatHex(Objects.requireNonNull(far.dialled()).reveal()));
+        return record;
+    }
+
+    private void passNotice(byte[] buffer, int at, int length) throws Malformed {
+        if (length != Notice.SIZE) throw new Malformed("not a notice");
+        if (!mayTell()) return;
+        byte[] frame = TunnelFrame.start(TunnelFrame.NOTICE, terms.nearId())
+                .zeros(length)
+                .toBytes();
+        terms.cipher().passInward(buffer, at, length, frame, TunnelFrame.HEADER);
+        terms.near().send(frame);
+    }
+
+    /** False if the build had its answer already. */
+    private boolean answer(BuildAnswer own, byte[] further) {
+        Awaiting build = awaiting;
+        if (build == null) return false;
+        awaiting = null;
+        build.timeout.cancel();
+        build.answerer.answer(own, further);
+        return true;
+    }
+}

@@ -1,0 +1,100 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.ArrayList;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+
+/** A tunnel that a destination sends through. */
+final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSender.Listener {
+    /** Cells that may wait for credit before the tunnel says that it has no room; one 32 KB message fits. */
+    private static final int ROOM = 40;
+
+    private static final int MOST_WAITING = 256;
+    /** A tunnel whose queue has stood this long has no room, however short the queue is. */
+    private static final long MOST_WAIT_MILLIS = 300;
+
+    private final Crypto crypto;
+    private final CellSender sender;
+    private final CellPacker packer;
+    private boolean roomAwaited;
+
+    OutboundTunnel(TunnelPool pool, Circuit circuit, int number, Essentials essentials) {
+        super(pool, circuit, number, essentials);
+        crypto = essentials.crypto();
+        sender = new CellSender(essentials.timers(), circuit.link, circuit.id, circuit.rateClass, this);
+        packer = new CellPacker(essentials.timers(), sender, HopCipher.OUTWARD_PAYLOAD, this::emit);
+    }
+
+    @Override
+    public void send(Lease to, byte[] parcel) {
+        add(new Delivery(to.gateway(), to.id(), parcel));
+    }
+
+    @Override
+    public void post(Contact floodfill, byte[] bytes) {
+        add(new Delivery(floodfill, Delivery.TO_FLOODFILL, bytes));
+    }
+
+    @Override
+    public boolean hasRoom() {
+        boolean room = packer.cellsWaiting() < ROOM && packer.oldestWaitMillis() < MOST_WAIT_MILLIS;
+        roomAwaited |= !room;
+        return room;
+    }
+
+    private void add(Delivery delivery) {
+        // The rule that promise 2 rests on. Callers choose their tunnel by it; this is the last line of defence.
+        if (hasHop(delivery.to().id())) throw new IllegalArgumentException("a hop must not also be the recipient");
+        if (circuit.isClosed() || packer.cellsWaiting() >= MOST_WAITING) return;
+        pool.onSent(this, delivery.to());
+        packer.add(delivery.toBytes());
+    }
+
+    private void emit(byte[] payload) {
+        var layers = new ArrayList<Onion.Layer>(Onion.HOPS);
+        for (HopCipher cipher : circuit.ciphers) layers.add(cipher.outwardLayer());
+        byte[] frame = new byte[CellSender.FRAME];
+        System.arraycopy(Onion.wrap(crypto, layers, payload), 0, frame, TunnelFrame.HEADER, HopCipher.CELL);
+        sender.send(frame, 0);
+        pool.onCell(this);
+        if (roomAwaited && packer.cellsWaiting() < ROOM / 2 && packer.oldestWaitMillis() < MOST_WAIT_MILLIS) {
+            roomAwaited = false;
+            pool.onRoom();
+        }
+    }
+
+    @Override
+    public void onCell(byte[] buffer, int at) throws Malformed {
+        throw new Malformed("no cells come back through an outbound tunnel");
+    }
+
+    @Override
+    public void onCredit(WireReader in) throws Malformed {
+        sender.onCredit(in);
+    }
+
+    @Override
+    public void onCredit() {
+        packer.flushSoon();
+    }
+
+    @Override
+    public void onDeparted() {
+        packer.flushSoon();
+    }
+
+    @Override
+    public void onStalled() {
+        circuit.blame();
+        onLost();
+    }
+
+    @Override
+    void close() {
+        super.close();
+        packer.clear();
+        sender.close();
+    }
+}

@@ -1,0 +1,112 @@
+package org.hollowmere.core.tunnel;
+
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Timers;
+
+/** A built circuit in a destination's service, until it is lost or replaced. */
+abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits OutboundTunnel, InboundTunnel {
+    private static final long LIFETIME_MILLIS = 600_000;
+    private static final long ENLARGE_AFTER_MILLIS = 60_000;
+    private static final int ECHOES = 2;
+
+    final Circuit circuit;
+    final int number;
+    /** On the network's clock: a whole minute, a little before the hops let go. */
+    final long expiresAt;
+
+    final TunnelPool pool;
+    final LoopTests.Standing standing = new LoopTests.Standing();
+    private final Timers timers;
+    private long roundTrip;
+    private long echoSentAt;
+    private int echoes;
+    private boolean inService = true;
+    private boolean builtUnderLoad;
+    private boolean dueForReplacement;
+
+    OwnTunnel(TunnelPool pool, Circuit circuit, int number, Essentials essentials) {
+        this.pool = pool;
+        this.circuit = circuit;
+        this.number = number;
+        this.timers = essentials.timers();
+        this.roundTrip = timers.now() - circuit.startedAt; // Too long by its handshakes, until an echo is back.
+        this.expiresAt = (essentials.time().now() - roundTrip + LIFETIME_MILLIS) / 60_000 * 60_000;
+    }
+
+    void start() {
+        circuit.usedBy(this);
+        echo();
+    }
+
+    @Override
+    public final boolean hasHop(RouterId router) {
+        return circuit.hasHop(router);
+    }
+
+    @Override
+    public final long roundTripMillis() {
+        return roundTrip;
+    }
+
+    @Override
+    public final boolean isInService() {
+        return inService;
+    }
+
+    @Override
+    public final void suspect() {
+        if (inService) pool.suspect(this);
+    }
+
+    @Override
+    public final void onNotice(Notice notice) {
+        switch (notice.kind()) {
+            case ECHO -> onEcho();
+            case LEAVING -> pool.replaceNow(this);
+            default -> pool.onBounce(notice.target(), notice.bounce());
+        }
+    }
+
+    @Override
+    public final void onLost() {
+        pool.onLost(this);
+    }
+
+    final boolean isDue() {
+        return dueForReplacement;
+    }
+
+    /** Not while it is new: it may be the largest that could be had, and asking again at once would never end. */
+    final boolean isWorthEnlarging() {
+        return !builtUnderLoad || timers.now() - circuit.startedAt > ENLARGE_AFTER_MILLIS;
+    }
+
+    final void markBuiltUnderLoad() {
+        builtUnderLoad = true;
+    }
+
+    final void markDue() {
+        dueForReplacement = true;
+    }
+
+    final void leaveService() {
+        inService = false;
+    }
+
+    void close() {
+        inService = false;
+        circuit.close();
+    }
+
+    private void echo() {
+        echoSentAt = timers.now();
+        circuit.link.send(TunnelFrame.bare(TunnelFrame.ECHO, circuit.id));
+    }
+
+    private void onEcho() {
+        if (echoes == ECHOES) return;
+        roundTrip = Math.min(roundTrip, timers.now() - echoSentAt);
+        pool.onTimed();
+        if (++echoes < ECHOES) echo();
+    }
+}

@@ -1,0 +1,76 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.wire.Internet;
+import org.jspecify.annotations.Nullable;
+
+/** Draws relays at random, by capped capacity and observed reliability, and never by latency or place. */
+final class PathChooser {
+    private final RandomGenerator random;
+    private final Internet internet;
+    private final RelayList relays;
+    private final Reputation reputation;
+
+    PathChooser(RandomGenerator random, Internet internet, RelayList relays, Reputation reputation) {
+        this.random = random;
+        this.internet = internet;
+        this.relays = relays;
+        this.reputation = reputation;
+    }
+
+    /**
+     * The guard and two more, no two from one subnet. Relays in {@code inUse} are taken only if the network is too small
+     * to do without them.
+     */
+    @Nullable
+    List<Contact> pathFrom(Contact guard, RateClass rateClass, Set<RouterId> inUse) {
+        var path = new ArrayList<>(List.of(guard));
+        while (path.size() < Onion.HOPS) {
+            RelayList.Entry next = draw(rateClass, path, inUse);
+            if (next == null) return null;
+            path.add(next.contact());
+        }
+        return path;
+    }
+
+    RelayList.@Nullable Entry draw(RateClass rateClass, List<Contact> apartFrom, Set<RouterId> inUse) {
+        List<RelayList.Entry> candidates = relays.candidates();
+        if (candidates.isEmpty()) return null;
+        long cap = capacityCap(candidates);
+        RelayList.Entry chosen = null;
+        double total = 0;
+        for (RelayList.Entry candidate : candidates) {
+            RouterId id = candidate.contact().id();
+            if (!rateClass.fits(candidate.upKbit()) || isNear(candidate.contact(), apartFrom)) continue;
+            double weight =
+                    Math.clamp(candidate.upKbit(), 1, cap) * reputation.weight(id) * (inUse.contains(id) ? 0.01 : 1);
+            total += weight;
+            if (random.nextDouble() * total < weight) chosen = candidate;
+        }
+        return chosen;
+    }
+
+    /** Twice the median, so that lying about capacity gains an ordinary relay no more than that. */
+    private static long capacityCap(List<RelayList.Entry> candidates) {
+        int[] claims = new int[candidates.size()];
+        for (int i = 0; i < claims.length; i++) claims[i] = candidates.get(i).upKbit();
+        Arrays.sort(claims);
+        return Math.max(1, 2L * claims[(claims.length - 1) / 2]);
+    }
+
+    private boolean isNear(Contact candidate, List<Contact> others) {
+        for (Contact other : others) {
+            if (other.id().equals(candidate.id())
+                    || internet.subnet(other.endpoint()) == internet.subnet(candidate.endpoint())) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,166 @@
+package org.hollowmere.core.tunnel;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+
+/** Other people's tunnels through this router: it finds the hop that each frame is for. */
+public final class Relay {
+    private final Essentials essentials;
+    private final Internet internet;
+    private final Courier courier;
+    private final RelayInstruments instruments;
+    private final Admission admission;
+    private final BuildDesk desk;
+    private final Set<Hop> hops = new LinkedHashSet<>();
+    private final LongObjectHashMap<Hop> byNearId = new LongObjectHashMap<>();
+    private final LongObjectHashMap<MiddleHop> byFarId = new LongObjectHashMap<>();
+    private final LongObjectHashMap<GatewayHop> byLeaseId = new LongObjectHashMap<>();
+    private final byte[] scratchFrame = new byte[CellSender.FRAME];
+    private long forwarded;
+    private long droppedInReservation;
+    private long droppedOverReservation;
+
+    public Relay(
+            Essentials essentials,
+            Internet internet,
+            Seed identity,
+            int upKbit,
+            Links links,
+            Courier courier,
+            RelayInstruments instruments) {
+        this.essentials = essentials;
+        this.internet = internet;
+        this.courier = courier;
+        this.instruments = instruments;
+        admission = new Admission(essentials.timers(), upKbit, links::backlogMillis);
+        desk = new BuildDesk(essentials, identity, links, courier, admission, instruments, this);
+    }
+
+    /** Takes a frame of a type below {@link TunnelFrame#POST}. One for a hop that is gone is late, not wrong. */
+    public void onFrame(Link link, byte[] buffer, int offset, int length) throws Malformed {
+        if (length < TunnelFrame.HEADER) throw new Malformed("truncated");
+        int type = buffer[offset];
+        long id = Bytes.i64(buffer, offset + 1);
+        int at = offset + TunnelFrame.HEADER;
+        int rest = length - TunnelFrame.HEADER;
+        if (type == TunnelFrame.PARCEL) {
+            onParcel(link, id, buffer, at, rest);
+        } else if (type == TunnelFrame.BOUNCE) {
+            courier.onBounce(link, id, new WireReader(buffer, at, rest).oneOf(Bounce.values()));
+        } else if (link.dialled() != null) {
+            MiddleHop hop = byFarId.get(id);
+            if (hop != null && hop.far == link) hop.onFarFrame(type, buffer, at, rest);
+        } else if (type == TunnelFrame.BUILD) {
+            desk.onBuild(link, neighbour(link), id, byNearId.containsKey(id), new WireReader(buffer, at, rest));
+        } else {
+            Hop hop = byNearId.get(id);
+            if (hop != null && hop.terms.near() == link) hop.onNearFrame(type, buffer, at, rest);
+        }
+    }
+
+    public void onClosed(Link link, boolean failed) {
+        if (failed) courier.onFailed(link);
+        else if (link.dialled() != null) return; // We hold the far link of every hop, so it does not go unused.
+        for (Hop hop : List.copyOf(hops)) {
+            if (hop.terms.near() == link) hop.close();
+            else if (hop instanceof MiddleHop middle && middle.far == link) middle.onFarGone();
+        }
+    }
+
+    public void reportLag(long millis) {
+        admission.reportLag(millis);
+    }
+
+    public void drain() {
+        admission.drain();
+        for (Hop hop : hops) hop.tell(new Notice(Notice.Kind.LEAVING));
+    }
+
+    public int tunnelCount() {
+        return hops.size();
+    }
+
+    public double reservedShare() {
+        return admission.reservedShare();
+    }
+
+    public void addCounters(Map<String, Long> into) {
+        desk.addCounters(into);
+        into.put("cells_forwarded", forwarded);
+        into.put("cells_dropped_in_reservation", droppedInReservation);
+        into.put("cells_dropped_over_reservation", droppedOverReservation);
+    }
+
+    public List<Map<String, Object>> records() {
+        return hops.stream().map(Hop::describe).toList();
+    }
+
+    /** An endpoint as it appears in {@link #records()}. */
+    public static String describe(Endpoint endpoint) {
+        byte[] address = endpoint.revealAddress();
+        if (!endpoint.isIpv4()) return "[" + HexFormat.of().formatHex(address) + "]:" + endpoint.port();
+        return "%d.%d.%d.%d:%d"
+                .formatted(address[0] & 0xff, address[1] & 0xff, address[2] & 0xff, address[3] & 0xff, endpoint.port());
+    }
+
+    private void onParcel(Link link, long leaseId, byte[] buffer, int at, int length) throws Malformed {
+        Delivery.checkLength(length);
+        long reference = Bytes.i64(buffer, at);
+        GatewayHop gateway = byLeaseId.get(leaseId);
+        if (gateway != null && gateway.offer(buffer, at, length)) return;
+        if (link.queued() < 64)
+            link.send(TunnelFrame.bounce(reference, gateway == null ? Bounce.UNKNOWN : Bounce.BUSY));
+    }
+
+    void add(Hop hop) {
+        hops.add(hop);
+        byNearId.put(hop.terms.nearId(), hop);
+        if (hop instanceof MiddleHop middle) byFarId.put(middle.farId, middle);
+        if (hop instanceof GatewayHop gateway) byLeaseId.put(gateway.leaseId, gateway);
+    }
+
+    void forget(Hop hop) {
+        hops.remove(hop);
+        byNearId.remove(hop.terms.nearId());
+        if (hop instanceof MiddleHop middle) byFarId.remove(middle.farId);
+        if (hop instanceof GatewayHop gateway) byLeaseId.remove(gateway.leaseId);
+        admission.release(neighbour(hop.terms.near()), hop.terms.rateClass());
+    }
+
+    void forward(RelayInstruments.Onward onward, byte[] buffer, int offset, int length) {
+        forwarded++;
+        instruments.forward(onward, buffer, offset, length);
+    }
+
+    void onDropped(boolean withinReservation) {
+        if (withinReservation) droppedInReservation++;
+        else droppedOverReservation++;
+        instruments.onDropped(withinReservation);
+    }
+
+    /** Room for one cell's frame, until the next is handled. */
+    byte[] scratchFrame() {
+        return scratchFrame;
+    }
+
+    Timers timers() {
+        return essentials.timers();
+    }
+
+    private long neighbour(Link link) {
+        return internet.subnet(link.endpoint());
+    }
+}

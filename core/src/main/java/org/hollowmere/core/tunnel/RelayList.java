@@ -1,0 +1,13 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.List;
+import org.hollowmere.core.link.Contact;
+
+/** The relays that a router knows of. */
+public interface RelayList {
+    /** A relay, and what it claims that it can send. */
+    record Entry(Contact contact, int upKbit) {}
+
+    /** Those to draw hops from, at most one for each subnet; none while the router knows too few to choose well. */
+    List<Entry> candidates();
+}

@@ -1,0 +1,41 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.Objects;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Expiring;
+import org.hollowmere.core.time.Timers;
+
+/** What a router's own builds have lately shown about relays. It can lower a relay's chances, and never raise them. */
+final class Reputation {
+    private static final int MOST_REMEMBERED = 512;
+    private static final long REMEMBER_MILLIS = 600_000;
+    /** Not nothing: in a small network the relay that just failed may be the only one left to try. */
+    private static final double SHUNNED = 0.001;
+
+    private record Standing(double weight, long shunnedUntil) {}
+
+    private final Timers timers;
+    private final Expiring<RouterId, Standing> standings;
+
+    Reputation(Timers timers) {
+        this.timers = timers;
+        this.standings = new Expiring<>(timers, REMEMBER_MILLIS, MOST_REMEMBERED);
+    }
+
+    double weight(RouterId relay) {
+        Standing standing = standings.get(relay);
+        if (standing == null) return 1;
+        return timers.now() < standing.shunnedUntil ? SHUNNED : standing.weight;
+    }
+
+    void shun(RouterId relay, long millis) {
+        Standing old = standings.get(relay);
+        standings.put(relay, new Standing(old == null ? 1 : old.weight, timers.now() + millis));
+    }
+
+    /** The relay had a part in a failure that may not have been its fault. */
+    void doubt(RouterId relay) {
+        Standing old = Objects.requireNonNullElse(standings.get(relay), new Standing(1, Long.MIN_VALUE));
+        standings.put(relay, new Standing(Math.max(0.05, old.weight * 0.6), old.shunnedUntil));
+    }
+}

@@ -1,0 +1,46 @@
+package org.hollowmere.core.tunnel;
+
+import org.hollowmere.core.wire.WireWriter;
+
+/** The first byte of the link frames that tunnels use. Eight bytes follow in each, which name a hop or a parcel. */
+public final class TunnelFrame {
+    /** Asks for nothing; it only makes a link prove itself. */
+    static final int NOTHING = 0;
+
+    static final int BUILD = 1;
+    static final int ANSWER = 2;
+    /** A refusal that cost no cryptography. */
+    static final int DECLINE = 3;
+
+    static final int CELL = 4;
+    static final int CREDIT = 5;
+    /** A hop's word to the owner. */
+    static final int NOTICE = 6;
+    /** Asks the far end for a notice, to time the tunnel. */
+    static final int ECHO = 7;
+
+    static final int CLOSE = 8;
+    /** From an endpoint to a gateway. */
+    static final int PARCEL = 9;
+
+    static final int BOUNCE = 10;
+    /** From an endpoint to a floodfill. This and all higher types belong to the network database. */
+    public static final int POST = 11;
+
+    static final int HEADER = 9;
+
+    private TunnelFrame() {}
+
+    static WireWriter start(int type, long id) {
+        return new WireWriter().u8(type).i64(id);
+    }
+
+    static byte[] bare(int type, long id) {
+        return start(type, id).toBytes();
+    }
+
+    /** Sends back the parcel or post that began with {@code reference}. */
+    public static byte[] bounce(long reference, Bounce why) {
+        return start(BOUNCE, reference).u8(why.ordinal()).toBytes();
+    }
+}

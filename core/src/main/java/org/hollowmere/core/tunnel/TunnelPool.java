@@ -1,0 +1,193 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Allowance;
+import org.hollowmere.core.time.Expiring;
+import org.hollowmere.core.time.Timers;
+
+/** One destination's tunnels. No other destination ever uses them. */
+public final class TunnelPool implements Tunnels {
+    public static final int LEAST_TUNNELS = 2 * Demand.LEAST_TUNNELS;
+    /** A peer chooses its gateways, so it must not be able to make us rebuild at will, and draw new hops until it is one. */
+    private static final double MAKE_WAY_PER_SECOND = 1 / 30.0;
+
+    private final Timers timers;
+    private final TunnelObserver observer;
+    private final Tunnels.Listener listener;
+    private final LongSupplier headroom;
+    private final Lane outboundLane;
+    private final Lane inboundLane;
+    private final LoopTests tests;
+    private final Allowance makingWay;
+    private final Expiring<RouterId, Boolean> avoided;
+    private List<Tunnel.Outbound> outbound = List.of();
+    private List<Tunnel.Inbound> inbound = List.of();
+    private int numbers;
+    private boolean changeDue;
+    private boolean closed;
+
+    /** {@code headroom} says how many more tunnels the router may keep. */
+    public TunnelPool(Circuits circuits, LongSupplier headroom, TunnelObserver observer, Tunnels.Listener listener) {
+        this.timers = circuits.essentials().timers();
+        this.headroom = headroom;
+        this.observer = observer;
+        this.listener = listener;
+        outboundLane = new Lane(this, circuits, observer, false);
+        inboundLane = new Lane(this, circuits, observer, true);
+        tests = new LoopTests(circuits.essentials(), outboundLane, inboundLane);
+        makingWay = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
+        avoided = new Expiring<>(timers, 30_000, 8);
+    }
+
+    @Override
+    public List<Tunnel.Outbound> outbound() {
+        return outbound;
+    }
+
+    @Override
+    public List<Tunnel.Inbound> inbound() {
+        return inbound;
+    }
+
+    @Override
+    public void makeWayFor(RouterId router) {
+        for (Lane lane : List.of(outboundLane, inboundLane)) {
+            List<OwnTunnel> inUse = lane.inUse();
+            if (inUse.isEmpty() || !inUse.stream().allMatch(tunnel -> tunnel.hasHop(router))) continue;
+            avoided.put(router, true);
+            if (inUse.stream().noneMatch(OwnTunnel::isDue) && makingWay.take()) lane.replace(inUse.getFirst());
+        }
+    }
+
+    /** Tunnels to keep ready in each direction, beyond those in use. */
+    public void keepSpares(int count) {
+        outboundLane.keepSpares(count);
+        inboundLane.keepSpares(count);
+    }
+
+    /** What this pool takes of the router's ceiling. */
+    public int claimed() {
+        return outboundLane.wanted() + inboundLane.wanted();
+    }
+
+    /** Tunnels in service, spares included. */
+    public int count(boolean inward) {
+        return (inward ? inboundLane : outboundLane).serving().size();
+    }
+
+    public void close() {
+        closed = true;
+        tests.close();
+        outboundLane.close();
+        inboundLane.close();
+        relist();
+    }
+
+    int nextNumber() {
+        return numbers++;
+    }
+
+    int headroom() {
+        return (int) headroom.getAsLong();
+    }
+
+    Set<RouterId> relaysInUse() {
+        var relays = new HashSet<RouterId>(avoided.keys());
+        for (Lane lane : List.of(outboundLane, inboundLane)) {
+            for (Circuit circuit : circuitsOf(lane)) circuit.hops.forEach(hop -> relays.add(hop.id()));
+        }
+        return relays;
+    }
+
+    /** How bad it would be for {@code lane} to use this guard: worst of all if its own tunnels already do. */
+    double loadOn(RouterId guard, Lane lane) {
+        double load = avoided.has(guard) ? 100 : 0;
+        for (Lane other : List.of(outboundLane, inboundLane)) {
+            for (Circuit circuit : circuitsOf(other)) {
+                if (circuit.hasHop(guard)) load += other == lane ? 3 : 1;
+            }
+        }
+        return load;
+    }
+
+    /** Those that are here to stay, or may be soon. */
+    private static List<Circuit> circuitsOf(Lane lane) {
+        var circuits = new ArrayList<>(lane.building());
+        for (OwnTunnel tunnel : lane.serving()) {
+            if (!tunnel.isDue()) circuits.add(tunnel.circuit);
+        }
+        return circuits;
+    }
+
+    void onChanged() {
+        relist();
+        if (changeDue) return;
+        changeDue = true;
+        timers.defer(() -> {
+            changeDue = false;
+            if (!closed) listener.onTunnelsChanged();
+        });
+    }
+
+    void onTimed() {
+        relist();
+    }
+
+    void suspect(OwnTunnel tunnel) {
+        tests.suspect(tunnel);
+    }
+
+    void replaceNow(OwnTunnel tunnel) {
+        laneOf(tunnel).replace(tunnel);
+    }
+
+    void onLost(OwnTunnel tunnel) {
+        laneOf(tunnel).onLost(tunnel);
+    }
+
+    void onCell(OwnTunnel tunnel) {
+        laneOf(tunnel).onCell();
+    }
+
+    void onSent(OwnTunnel tunnel, Contact to) {
+        observer.onSent(tunnel.number, to);
+    }
+
+    void onRoom() {
+        timers.defer(() -> {
+            if (!closed) listener.onRoom();
+        });
+    }
+
+    void onParcel(byte[] parcel) {
+        if (!closed && !tests.onParcel(parcel)) listener.onParcel(parcel);
+    }
+
+    void onBounce(long target, Bounce bounce) {
+        if (bounce == Bounce.BUSY) tests.onBusy(target);
+        listener.onBounce(target, bounce);
+    }
+
+    private Lane laneOf(OwnTunnel tunnel) {
+        return tunnel.circuit.inbound ? inboundLane : outboundLane;
+    }
+
+    private void relist() {
+        outbound = quickestFirst(outboundLane, Tunnel.Outbound.class);
+        inbound = quickestFirst(inboundLane, Tunnel.Inbound.class);
+    }
+
+    private static <T extends Tunnel> List<T> quickestFirst(Lane lane, Class<T> kind) {
+        return lane.inUse().stream()
+                .sorted(Comparator.comparingLong(Tunnel::roundTripMillis))
+                .map(kind::cast)
+                .toList();
+    }
+}
