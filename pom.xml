@@ -106,6 +106,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <!-- One test class for every eight cores, each with a network of its own. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <hollowmere.home>${maven.multiModuleProjectDirectory}</hollowmere.home>
             <hollowmere.libsodium>${libsodium}</hollowmere.libsodium>

@@ -1,0 +1,82 @@
+package org.hollowmere.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ClientTest {
+    private Client client;
+    private SocketChannel router;
+
+    @BeforeEach
+    void connectThroughAPathTooLongForTheKernel(@TempDir Path root) throws IOException {
+        Path data = Files.createDirectory(root.resolve("d".repeat(150)));
+        try (var listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+            SocketPath.use(data.resolve("api.sock"), listener::bind);
+            client = Client.connect(data);
+            router = listener.accept();
+        }
+    }
+
+    @AfterEach
+    void disconnect() throws IOException {
+        client.close();
+        router.close();
+    }
+
+    @Test
+    void matchesRepliesToRequestsInAnyOrder() throws IOException {
+        var first = client.send("a", "there.hollow", "hi".getBytes(UTF_8));
+        var second = client.answer("b", new byte[0]);
+        assertThat(new BufferedReader(Channels.newReader(router, UTF_8)).readLine())
+                .isEqualTo("{\"id\":0,\"op\":\"send\",\"stream\":\"a\",\"to\":\"there.hollow\",\"data\":\"aGk=\"}");
+
+        say("{'id':1,'ok':false,'error':'stream_closed','hint':'Open another.'}", "{'id':0,'ok':true,'seq':7}");
+
+        assertThat(Client.await(first)).isEqualTo(7);
+        assertThatThrownBy(() -> Client.await(second))
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo("stream_closed"));
+    }
+
+    @Test
+    void givesTheLastEventsBeforeItReportsTheEnd() throws IOException {
+        var unanswered = client.request("status");
+        say("{'event':'invented_later'}", "{'event':'delivered','stream':'a','seq':3}");
+        router.shutdownOutput();
+
+        assertThatThrownBy(() -> Client.await(unanswered)).hasMessageContaining("closed");
+        assertThat(client.next()).isEqualTo(new Event.Delivered("a", 3));
+        assertThatThrownBy(client::next).hasMessageContaining("closed");
+    }
+
+    @Test
+    void findsAReplyBehindMoreEventsThanItWouldOtherwiseHold() throws IOException {
+        var reply = client.request("status");
+        String message = "{'event':'message','stream':'a','from':'x','seq':0,'data':'" + "A".repeat(1 << 20) + "'}";
+        for (int i = 0; i < 20; i++) say(message);
+        say("{'id':0,'ok':true,'ready':true}");
+
+        assertThat(Client.await(reply).flag("ready")).isTrue();
+    }
+
+    private void say(String... lines) throws IOException {
+        for (String line : lines)
+            Channels.newOutputStream(router).write((line.replace('\'', '"') + "\n").getBytes(UTF_8));
+    }
+}

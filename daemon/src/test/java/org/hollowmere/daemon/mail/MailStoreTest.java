@@ -1,0 +1,188 @@
+package org.hollowmere.daemon.mail;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hollowmere.daemon.mail.MailStore.Verdict.FULL;
+import static org.hollowmere.daemon.mail.MailStore.Verdict.LATE;
+import static org.hollowmere.daemon.mail.MailStore.Verdict.SAFE;
+import static org.hollowmere.daemon.mail.MailStore.Verdict.SKIPPED;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.daemon.mail.MailStore.Ack;
+import org.hollowmere.daemon.mail.MailStore.Arrival;
+import org.hollowmere.daemon.mail.MailStore.Verdict;
+import org.hollowmere.daemon.node.Deadline;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MailStoreTest {
+    private static final int QUOTA = 1 << 20;
+    private static final long MINUTE = 60_000;
+
+    private Path file;
+    private MailStore store;
+
+    @BeforeEach
+    void open(@TempDir Path root) throws Exception {
+        file = root.resolve("an odd name?#%").resolve("tips.db");
+        store = new MailStore(file, QUOTA);
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        store.close();
+    }
+
+    @Test
+    void keepsLettersInOrderUntilTheyAreAcknowledged() throws Exception {
+        store(letter("a", 0, "one"), letter("b", 0, ""), letter("a", 1, "two"), letter("a", 2, "three"));
+        store.remove(List.of(new Ack("a", 1)), store.newestId());
+        reopen();
+
+        assertThat(texts()).containsExactly("", "three");
+    }
+
+    @Test
+    void anAckRemovesNothingThatTheReaderCannotHaveSeen() throws Exception {
+        store(letter("a", 0, "shown"), letter("a", 0, "of a later stream"));
+        long shown = store.newestId();
+        store(letter("b", 0, "not shown"));
+
+        store.remove(List.of(new Ack("a", 0), new Ack("b", 0)), shown);
+
+        assertThat(texts()).containsExactly("of a later stream", "not shown");
+    }
+
+    @Test
+    void aKeyCountsOncePerSenderForAWeekEvenAfterItsLetterIsRead() throws Exception {
+        assertThat(store(keyed(1, "first"), keyed(1, "again"), keyed(2, "another sender's")))
+                .containsOnly(SAFE);
+        assertThat(texts()).containsExactly("first", "another sender's");
+        store.remove(List.of(new Ack("k", 99)), store.newestId());
+        reopen();
+
+        store.store(List.of(keyed(1, "after seven days")), Duration.ofDays(7).toMillis());
+        store.store(List.of(keyed(1, "after nine days")), Duration.ofDays(9).toMillis());
+
+        assertThat(texts()).containsExactly("after nine days");
+    }
+
+    @Test
+    void aFullMailboxKeepsAPrefixAndTakesMoreOnceItIsRead() throws Exception {
+        String big = "x".repeat(QUOTA * 2 / 3);
+        assertThat(store(letter("a", 0, big), letter("a", 1, big), letter("a", 2, "small"), letter("b", 0, "fits")))
+                .containsExactly(SAFE, FULL, SKIPPED, SAFE);
+        assertThat(store(letter("c", 0, big))).containsExactly(FULL);
+
+        store.remove(List.of(new Ack("a", 0)), store.newestId());
+
+        assertThat(store(letter("d", 0, big))).containsExactly(SAFE);
+    }
+
+    @Test
+    void doesNotBeginALetterThatIsNearItsDeadline() throws Exception {
+        Arrival late = withClock(letter("a", 0, "late"), () -> MINUTE - MailStore.SYNC_MARGIN_MILLIS + 1);
+
+        assertThat(store(late, letter("a", 1, "behind it"), letter("b", 0, "timely")))
+                .containsExactly(LATE, SKIPPED, SAFE);
+        assertThat(texts()).containsExactly("timely");
+    }
+
+    @Test
+    void takesBackASyncThatEndedAfterTheDeadlineAndItsKeysToo() throws Exception {
+        store(letter("a", 0, "earlier"));
+        var freezesAfterOneLook = new AtomicLong();
+
+        assertThat(store(withClock(keyed(1, "late"), () -> freezesAfterOneLook.getAndAdd(2 * MINUTE))))
+                .containsExactly(LATE);
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("earlier", "sent again");
+    }
+
+    @Test
+    void noticesAChangedByteInALetter() throws Exception {
+        store(letter("a", 0, "meet at nine"));
+        store.close();
+        Files.writeString(file, Files.readString(file, ISO_8859_1).replace("nine", "five"), ISO_8859_1);
+        store = new MailStore(file, QUOTA);
+
+        assertThatThrownBy(this::texts).matches(failure -> MailFile.isDamage((Exception) failure));
+    }
+
+    @Test
+    void leavesNoTraceOfAnAcknowledgedLetter() throws Exception {
+        store(letter("a", 0, "meet at nine"));
+        reopen();
+        store.remove(List.of(new Ack("a", 0)), store.newestId());
+        store.close();
+
+        assertThat(Files.readString(file, ISO_8859_1)).doesNotContain("meet at nine");
+    }
+
+    @Test
+    void refusesADamagedFileAndLeavesItAlone() throws Exception {
+        store(letter("a", 0, "x".repeat(50_000)));
+        store.close();
+        byte[] good = Files.readAllBytes(file);
+        byte[] noHeader = good.clone();
+        Arrays.fill(noHeader, 0, 16, (byte) 7);
+        byte[] noTables = good.clone();
+        Arrays.fill(noTables, 4096, 3 * 4096, (byte) 7);
+
+        for (byte[] damaged : List.of(new byte[0], Arrays.copyOf(good, good.length / 2), noHeader, noTables)) {
+            Files.write(file, damaged);
+            assertThatThrownBy(() -> new MailStore(file, QUOTA)).hasMessageContaining("is damaged");
+            assertThat(file).hasBinaryContent(damaged);
+        }
+    }
+
+    private void reopen() throws Exception {
+        store.close();
+        store = new MailStore(file, QUOTA);
+    }
+
+    private List<Verdict> store(Arrival... arrivals) throws SQLException {
+        return store.store(List.of(arrivals), 0);
+    }
+
+    private List<String> texts() throws SQLException {
+        return store.read(0).values().stream()
+                .map(letter -> new String(letter.data(), ISO_8859_1))
+                .toList();
+    }
+
+    private static Arrival letter(String stream, long seq, String text) {
+        return new Arrival(
+                new Letter(stream, seq, sender(0), text.getBytes(ISO_8859_1)), new byte[0], deadline(() -> 0));
+    }
+
+    private static Arrival keyed(int sender, String text) {
+        return new Arrival(
+                new Letter("k", 0, sender(sender), text.getBytes(ISO_8859_1)), new byte[32], deadline(() -> 0));
+    }
+
+    private static Arrival withClock(Arrival arrival, LongSupplier clock) {
+        return new Arrival(arrival.letter(), arrival.key(), deadline(clock));
+    }
+
+    private static Deadline deadline(LongSupplier clock) {
+        return new Deadline(Deadline.monotonicClock() + 60 * MINUTE, MINUTE, clock);
+    }
+
+    private static Address sender(int number) {
+        byte[] key = new byte[Address.SIZE];
+        key[0] = (byte) number;
+        return new Address(key);
+    }
+}

@@ -1,0 +1,156 @@
+package org.hollowmere.daemon.mail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Event;
+import org.hollowmere.daemon.fixture.Events;
+import org.hollowmere.daemon.fixture.Probe;
+import org.hollowmere.daemon.fixture.RealNetwork;
+import org.hollowmere.daemon.fixture.Run;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Each test has a router of its own for its mailbox. */
+@Timeout(240)
+class MailboxIT {
+    private static final int SENDER = 15;
+
+    @RegisterExtension
+    static final RealNetwork NETWORK = new RealNetwork(16);
+
+    @Test
+    void mailWaitsForItsReaderAndIsShownAgainUntilAcknowledged() throws Exception {
+        String address = create(10);
+        try (Client source = NETWORK.connect(SENDER)) {
+            source.openThrowaway();
+            for (String key : List.of("a", "b", "a", "c"))
+                Client.await(source.send("s", address, Probe.make(key.charAt(0), 50), key));
+            for (int seq = 0; seq < 4; seq++) assertThat(source.next()).isEqualTo(new Event.Delivered("s", seq));
+
+            String stream;
+            try (Client reader = NETWORK.connect(10)) {
+                reader.openMailbox("box");
+                List<Event.Message> shown = take(reader, 3);
+                assertThat(shown)
+                        .noneMatch(Event.Message::again)
+                        .extracting(Event.Message::seq)
+                        .containsExactly(0L, 1L, 3L);
+                stream = shown.getFirst().stream();
+                Client.await(reader.ack(stream, 0));
+                Client.await(reader.answer(stream, Probe.make(9, 50)));
+                assertThat(Probe.verify(Events.next(source, Event.Message.class).data()))
+                        .isEqualTo(9);
+            }
+            NETWORK.restart(10);
+            try (Client reader = NETWORK.connect(10)) {
+                assertThat(reader.openMailbox("box")).isEqualTo(address);
+                assertThat(take(reader, 2))
+                        .allMatch(message -> message.again() && message.stream().equals(stream))
+                        .extracting(Event.Message::seq)
+                        .containsExactly(1L, 3L);
+            }
+        }
+    }
+
+    /** The kernel's limit on a file's size stands in for a full disk, since it needs no privileges. */
+    @Test
+    void aFullDiskIsAFailureForTheSenderAndPasses() throws Exception {
+        String address = create(11);
+        Run.tool("prlimit", "--pid", NETWORK.pid(11), "--fsize=1000000:");
+        try (Client source = NETWORK.connect(SENDER)) {
+            source.openThrowaway();
+            int confirmed = fill(source, "first", address);
+
+            Run.tool("prlimit", "--pid", NETWORK.pid(11), "--fsize=unlimited:");
+            Client.await(source.send("second", address, Probe.make(confirmed, 100_000)));
+            assertThat(source.next()).isEqualTo(new Event.Delivered("second", 0));
+
+            NETWORK.restart(11);
+            assertThat(readAll(11, confirmed + 1))
+                    .isEqualTo(LongStream.rangeClosed(0, confirmed).boxed().toList());
+        }
+    }
+
+    @Test
+    void aMailboxAtItsQuotaTakesMoreOnceItIsRead() throws Exception {
+        NETWORK.restart(12, "--mail-quota-mib", "1");
+        String address = create(12);
+        try (Client source = NETWORK.connect(SENDER)) {
+            source.openThrowaway();
+            int confirmed = fill(source, "first", address);
+            assertThat(readAll(12, confirmed))
+                    .isEqualTo(LongStream.range(0, confirmed).boxed().toList());
+
+            assertThat(fill(source, "second", address)).isEqualTo(confirmed);
+        }
+    }
+
+    @Test
+    void damagedMailStopsItsMailboxOnlyAndIsLeftAlone() throws Exception {
+        create(13);
+        NETWORK.signal(13, "TERM");
+        Run.await(
+                "the router to stop",
+                () -> NETWORK.testnet().routers().get(13).process().isEmpty());
+        Path file = Files.writeString(NETWORK.data(13).resolve("mail/box.db"), "not a database ".repeat(1000));
+        NETWORK.restart(13);
+
+        try (Client client = NETWORK.connect(13)) {
+            assertThatThrownBy(() -> client.openMailbox("box"))
+                    .hasMessageStartingWith("storage")
+                    .hasMessageContaining("damaged");
+            assertThat(client.status().texts("warnings")).anyMatch(warning -> warning.contains(file.toString()));
+            client.openMailbox("another");
+        }
+        assertThat(file).hasContent("not a database ".repeat(1000));
+    }
+
+    private static String create(int router) throws IOException {
+        try (Client client = NETWORK.connect(router)) {
+            return client.openMailbox("box");
+        }
+    }
+
+    /** Sends 100 kB at a time until one fails as it should, and says how many were confirmed. */
+    private static int fill(Client source, String stream, String address) throws IOException {
+        for (int seq = 0; ; seq++) {
+            assertThat(seq).as("messages that fitted in a megabyte").isLessThan(12);
+            Client.await(source.send(stream, address, Probe.make(seq, 100_000)));
+            if (!(source.next() instanceof Event.Failed failed)) continue;
+            assertThat(failed.reason()).isEqualTo("peer_full");
+            assertThat(seq).isPositive();
+            Events.next(source, Event.Closed.class);
+            return seq;
+        }
+    }
+
+    private static List<Long> readAll(int router, int count) throws IOException {
+        try (Client reader = NETWORK.connect(router)) {
+            reader.openMailbox("box");
+            List<Event.Message> messages = take(reader, count);
+            for (Event.Message message : messages) Client.await(reader.ack(message.stream(), message.seq()));
+            return messages.stream()
+                    .map(message -> Probe.verify(message.data()))
+                    .toList();
+        }
+    }
+
+    /** Exactly this many. */
+    private static List<Event.Message> take(Client reader, int count) throws IOException {
+        var messages = new ArrayList<Event.Message>();
+        while (messages.size() < count) messages.add(Events.next(reader, Event.Message.class));
+        for (Event event; (event = reader.poll(Duration.ofMillis(500))) != null; )
+            assertThat(event).isInstanceOf(Event.Published.class);
+        return messages;
+    }
+}

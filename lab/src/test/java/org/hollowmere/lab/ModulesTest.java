@@ -1,0 +1,52 @@
+package org.hollowmere.lab;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+/** Rules for the whole project. They are here because only the lab sees every module. */
+class ModulesTest {
+    private static final JavaClasses ALL = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("org.hollowmere");
+
+    @Test
+    void noPackagesDependOnEachOther() {
+        slices().matching("org.hollowmere.(**)").should().beFreeOfCycles().check(ALL);
+    }
+
+    @Test
+    void theClientLibraryStandsAlone() {
+        noClasses()
+                .that()
+                .resideInAPackage("org.hollowmere.client..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("org.hollowmere.core..", "org.hollowmere.daemon..")
+                .check(ALL);
+    }
+
+    @Test
+    void aRouterLoadsHeavyLibrariesOnlyWhereTheyAreUsed() {
+        noClasses()
+                .that()
+                .resideInAPackage("org.hollowmere.daemon..")
+                .and()
+                .haveNameNotMatching(".*\\.ConfigFile.*")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("com.fasterxml.jackson.databind..", "com.fasterxml.jackson.dataformat..")
+                .check(ALL);
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("org.hollowmere.daemon.mail")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("org.sqlite..", "java.sql..")
+                .check(ALL);
+    }
+}
