@@ -1,0 +1,17 @@
+# The first working commit
+
+`e2258d349758cb5f4f6a74f3916e2ccedac7b024`, tagged `first-working`, is the first commit at which the main job was seen to work
+on real processes: a message crossed a network of routers to a cryptographic address, and its receipt came back. Later
+versions are timed against it.
+
+`./hollowmere demo --once` there, once built (real, one run, loopback, a 32-core machine shared with other work):
+
+| step | seconds from the start |
+| --- | --- |
+| 20 router processes have joined | 5.4 |
+| the receiver's address is published | 6.0 |
+| the receipt, 47 ms after the send | 6.1 |
+| every process has stopped | 6.7 |
+
+Nothing had been tuned. It already has the application socket, `testnet`, `card` and `router`, so one driver can time
+both it and any later commit.
