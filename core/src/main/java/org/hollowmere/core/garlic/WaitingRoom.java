@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * oldest are dropped, and their senders try again.
  */
 final class WaitingRoom {
-    private static final long STAY_MILLIS = 5_000;
+    private static final long STAY_MILLIS = 15_000;
     private static final int MAX_PARCELS = 2048;
     private static final int MAX_GARLIC_PER_TAG = 64;
 

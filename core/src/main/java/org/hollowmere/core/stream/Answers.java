@@ -15,7 +15,7 @@ final class Answers {
     private final ReplayWindow received;
     private final Inbox inbox;
     private long dueAt = Timers.NEVER;
-    private boolean twice;
+    private int doubledAnswers;
     private boolean full;
     private int latest = -1;
     private long latestAt;
@@ -36,7 +36,7 @@ final class Answers {
 
     /** Whether an answer is owed that the peer wants on two routes. */
     boolean isWantedTwice() {
-        return twice && dueAt != Timers.NEVER;
+        return doubledAnswers > 0 && dueAt != Timers.NEVER;
     }
 
     void onParcel(int counter, Cloves cloves, Inbox.Fate fate, long now) {
@@ -48,7 +48,8 @@ final class Answers {
             if (cloves.wantsAnswer()) oldestUnreported = Math.min(oldestUnreported, counter);
         }
         if (!cloves.wantsAnswer() || (cloves.ask() == Ask.TWICE && fate == Inbox.Fate.KNOWN)) return;
-        twice |= cloves.ask() == Ask.TWICE || cloves.ask() == Ask.AGAIN;
+        // Two: the acknowledgement, and the receipt if that comes later.
+        if (cloves.ask() == Ask.TWICE || cloves.ask() == Ask.AGAIN) doubledAnswers = 2;
         oweBy(fate == Inbox.Fate.KNOWN && cloves.ask() != null ? now : now + HOLD_MILLIS);
     }
 
@@ -75,7 +76,7 @@ final class Answers {
         if (dueAt == Timers.NEVER) return;
         dueAt = Timers.NEVER;
         full = false;
-        twice &= inbox.receipts() < inbox.handedOver();
+        doubledAnswers = inbox.receipts() < inbox.handedOver() ? Math.max(0, doubledAnswers - 1) : 0;
         oldestReportedTwice = oldestReportedOnce;
         oldestReportedOnce = oldestUnreported;
         oldestUnreported = NONE;

@@ -69,9 +69,10 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     @Override
     public boolean hasRoom() {
         if (closing || ended) return false;
-        if (outbox.hasRoom() && destinationHasRoom()) return true;
+        boolean ownRoom = outbox.hasRoom(host.dispatcher().isCongested());
+        if (ownRoom && destinationHasRoom()) return true;
         wantsRoom = true;
-        if (outbox.hasRoom()) host.roster().awaitRoom(this);
+        if (ownRoom) host.roster().awaitRoom(this);
         return false;
     }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Gets one stream's pieces, answers and leases to the peer: fills parcels, and tries again until they are heard. */
 final class Courier {
     private static final long NO_ROUTE_RETRY_MILLIS = 1_000;
+    private static final long LEAST_REST_MILLIS = 250;
 
     /** The stream that a courier works for. */
     interface Owner {
@@ -39,8 +40,10 @@ final class Courier {
     /** Grows whenever the opening and the offer should be sent again, on whichever route is used. */
     private int edition;
 
+    private int crowdedOpenings;
     private int pushedIn = -1;
     private boolean lacksLeases;
+    private boolean piecesStranded;
     private long retryAt = Timers.NEVER;
     private @Nullable End end;
 
@@ -52,7 +55,7 @@ final class Courier {
         this.outbox = outbox;
         this.answers = new Answers(session.received(), inbox);
         this.offer = new Offer(around);
-        this.routes = new Routes(around, offer);
+        this.routes = new Routes(around, offer, outbox);
         this.flight = new Flight(around, dispatcher, outbox, routes);
         this.questions = new Questions(around);
     }
@@ -67,7 +70,7 @@ final class Courier {
     }
 
     boolean isPeerFull() {
-        return around.now() < flight.peerFullUntil() + flight.patience();
+        return flight.isPeerFull();
     }
 
     long peerGoneAt() {
@@ -99,26 +102,28 @@ final class Courier {
             routes.onPushed(cloves.leases());
             if (!first) resendIf(flight.giveUpOn(route -> !routes.isOpen(route)));
         }
-        if (fate == Inbox.Fate.NEW && outbox.isEmpty() && cloves.ask() != Ask.AGAIN) routes.beginExchange();
+
         questions.onHeard(!cloves.pieces().isEmpty());
         answers.onParcel(counter, cloves, fate, around.now());
     }
 
     void onDelivered() {
         questions.onDelivered();
-        if (outbox.isEmpty()) routes.beginExchange();
     }
 
     void oweReceipt() {
         answers.oweBy(around.now());
     }
 
-    void onBounce(long leaseId, Bounce bounce) {
+    /** {@code sure}: no other stream has sent to that lease lately, so the parcel was ours. */
+    void onBounce(long leaseId, Bounce bounce, boolean sure) {
         if (end != null) return;
         for (Route route : routes.to(leaseId, around.now() - Dispatcher.BOUNCE_MILLIS)) {
-            route.rest(around.now(), around.random().nextDouble());
-            if (flight.lastWasAnswer(route)) oweReceipt();
-            if (bounce == Bounce.BUSY) flight.onBusy(route);
+            boolean answer = flight.lastWasAnswer(route);
+            if (bounce == Bounce.BUSY && !answer && route.inFlight == 0) continue;
+            route.rest(around.now(), restAfter(bounce, route));
+            if (answer && (sure || bounce != Bounce.BUSY)) oweReceipt();
+            if (bounce == Bounce.BUSY) flight.onBusy(route, sure);
             else flight.giveUpOn(route::equals);
             lacksLeases |= bounce != Bounce.BUSY && routes.choose(Need.ROOM, null) == null;
             resendIf(true);
@@ -142,7 +147,8 @@ final class Courier {
             resendIf(true);
         }
         if (around.now() >= retryAt) retryAt = Timers.NEVER;
-        boolean quiet = !flight.isAwaiting() && !outbox.hasPiece();
+        // Pieces that have no route may have arrived all the same, and a question can go where they cannot.
+        boolean quiet = !flight.isAwaiting() && (!outbox.hasPiece() || (piecesStranded && hasSpoken()));
         questions.tend(quiet, !outbox.isEmpty(), flight.patience());
         if (around.now() >= answers.dueAt()) dispatcher.requestAnswer(this);
         requestTurn();
@@ -151,7 +157,7 @@ final class Courier {
     long alarm() {
         long alarm = around.sooner(questions.alarm(), answers.dueAt());
         alarm = around.sooner(alarm, retryAt);
-        alarm = around.sooner(alarm, flight.peerFullUntil());
+
         return Math.min(alarm, flight.checkAt());
     }
 
@@ -171,6 +177,7 @@ final class Courier {
         boolean urgent = owed || questions.isDue();
         if (!data && !urgent) return Progress.IDLE;
         Route route = data ? routes.choose(Need.WINDOW_AND_ROOM, null) : null;
+        if (data) piecesStranded = route == null && routes.obstacle() == Routes.Obstacle.NO_LEASE;
         if (route == null) {
             data = false;
             if (urgent) route = routes.choose(Need.ROOM, null);
@@ -194,6 +201,13 @@ final class Courier {
         if (route != null) send(route, answers.current(around.now()), List.of(), Need.NOTHING);
     }
 
+    /** Streams that meet a busy gateway all rest alike: if the unlucky rested longer, they would starve. */
+    private long restAfter(Bounce bounce, Route route) {
+        long least =
+                bounce == Bounce.BUSY ? dispatcher.busyRestMillis() : LEAST_REST_MILLIS << route.strikes(around.now());
+        return around.random().nextLong(least, 2 * least);
+    }
+
     private boolean hasData() {
         return outbox.hasPiece() && flight.allowsData();
     }
@@ -212,7 +226,11 @@ final class Courier {
             case NO_LEASE -> {
                 routes.makeWay();
                 // A new peer's leases may be a moment behind its first piece.
-                lacksLeases |= pushedIn >= 0 || session.counter() > 0 || !session.isEstablished();
+                boolean expectsLeases = pushedIn < 0 && session.counter() == 0 && session.isEstablished();
+                if (!lacksLeases && !expectsLeases) {
+                    lacksLeases = true;
+                    owner.wake();
+                }
                 retryAt = Math.min(retryAt, around.now() + NO_ROUTE_RETRY_MILLIS);
             }
         }
@@ -226,7 +244,9 @@ final class Courier {
                 && flight.silence() == 0
                 && Copies.areWorthIt(!session.isEstablished(), slices.getLast().piecesInMessage());
         boolean copyAnswer = answers.isWantedTwice();
-        Route twin = (copyData || copyAnswer) && !dispatcher.isCongested() ? routes.choose(twinNeeds, route) : null;
+        Route twin = (copyData || copyAnswer) && !dispatcher.isCongested()
+                ? routes.choose(copyData ? Need.WINDOW_AND_ROOM : twinNeeds, route)
+                : null;
         Ask ask = null;
         if (asks && flight.silence() > 0) ask = Ask.AGAIN;
         else if (twin != null && copyData) ask = Ask.TWICE;
@@ -243,7 +263,10 @@ final class Courier {
     private void carry(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {
         boolean greets = route.edition != edition;
         route.edition = edition;
-        if (greets) for (byte[] part : session.opening(around.random())) route.tunnel.send(route.lease, part);
+        List<byte[]> opening = greets ? session.opening(around.random()) : List.of();
+        // A busy gateway takes the head of a burst and drops its tail, so the parcels take turns at being first.
+        int behind = opening.isEmpty() || !dispatcher.isCongested() ? 0 : ++crowdedOpenings % (opening.size() + 1);
+        for (byte[] part : opening.subList(behind, opening.size())) route.tunnel.send(route.lease, part);
         List<Piece> pieces = slices.stream().map(outbox::pieceOf).toList();
         List<Lease> leases = end == null ? offer.unconfirmed() : List.of();
         var cloves = new Cloves(ack, ask, leases, pieces, end);
@@ -255,9 +278,11 @@ final class Courier {
             bytes = cloves.toBytes();
         }
         post(route, cloves, bytes, slices);
+        for (byte[] part : opening.subList(0, behind)) route.tunnel.send(route.lease, part);
     }
 
     private void post(Route route, Cloves cloves, byte[] bytes, List<Slice> slices) {
+        if (!slices.isEmpty()) route.lastPiece = around.now();
         if (!cloves.leases().isEmpty()) offer.onSent(session.counter());
         flight.add(session.counter(), route, slices, cloves.wantsAnswer());
         route.tunnel.send(route.lease, session.seal(bytes));

@@ -5,7 +5,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.tunnel.Bounce;
 import org.hollowmere.core.tunnel.Tunnel;
 
 /**
@@ -17,6 +18,9 @@ final class Dispatcher {
     private static final int LEAST_OVERLOAD = 64;
     private static final long SLOW_WAIT_MILLIS = 250;
     private static final long CONGESTION_LASTS_MILLIS = 3_000;
+    private static final long STARVED_WAIT_MILLIS = 1_000;
+    private static final long SLOT_MILLIS = 100;
+    private static final long BUSY_SPELL_MILLIS = 250;
     private static final int MAX_RECENT_SENDS = 1024;
     private static final int MAX_PASSED_OVER = 64;
 
@@ -37,16 +41,23 @@ final class Dispatcher {
     private final Surroundings around;
     private final RoundTrip roundTrips = new RoundTrip();
     private final Recent parcelsSent = new Recent();
+    private final Recent busySpells = new Recent();
     private final ArrayDeque<Send> recentSends = new ArrayDeque<>(2);
     private final LinkedHashMap<Courier, Turn> answers = new LinkedHashMap<>(2);
     private final LinkedHashMap<Courier, Turn> small = new LinkedHashMap<>(2);
     private final LinkedHashMap<Courier, Turn> bulk = new LinkedHashMap<>(2);
+    private final Timer nextSlot;
     private int smallBacklog;
     private boolean scheduled;
     private long congestedUntil = Long.MIN_VALUE;
+    private long starvedUntil = Long.MIN_VALUE;
+    private long slotEnds = Long.MIN_VALUE;
+    private int slotAllowance;
+    private long busySpellEnds = Long.MIN_VALUE;
 
     Dispatcher(Surroundings around) {
         this.around = around;
+        this.nextSlot = around.timers().timer(this::resume);
     }
 
     /** Round trips of all streams, as a first guess for a new one. */
@@ -59,12 +70,22 @@ final class Dispatcher {
         return around.now() < congestedUntil;
     }
 
+    /** Whether even small messages have lately had a long wait for our own tunnels. */
+    boolean isStarved() {
+        return around.now() < starvedUntil;
+    }
+
     /** Whether the small messages that wait are more than about ten seconds of work. */
     boolean isOverloaded() {
         return smallBacklog > LEAST_OVERLOAD && smallBacklog > parcelsSent.at(around.now());
     }
 
-    void onBusy() {
+    /** How long to leave a busy gateway alone: longer, the more of the recent past gateways have been busy. */
+    long busyRestMillis() {
+        return BUSY_SPELL_MILLIS + (long) (busySpells.at(around.now()) * BUSY_SPELL_MILLIS / 3);
+    }
+
+    private void onBusy() {
         congestedUntil = around.now() + CONGESTION_LASTS_MILLIS;
     }
 
@@ -102,6 +123,7 @@ final class Dispatcher {
     void onSent(Courier courier, long leaseId) {
         long now = around.now();
         parcelsSent.add(1, now);
+        slotAllowance--;
         while (!recentSends.isEmpty()
                 && (recentSends.size() >= MAX_RECENT_SENDS || now - recentSends.element().at > BOUNCE_MILLIS)) {
             recentSends.remove();
@@ -111,14 +133,21 @@ final class Dispatcher {
         recentSends.add(new Send(leaseId, courier, now));
     }
 
-    /** Visits, once each, the streams that a bounce from this lease may concern. */
-    void forSendersTo(long leaseId, Consumer<Courier> visit) {
-        recentSends.stream()
-                .filter(send -> send.leaseId == leaseId)
+    /** Tells the streams that have lately sent to a lease. */
+    void onBounce(long leaseId, Bounce bounce) {
+        List<Courier> senders = recentSends.stream()
+                .filter(send -> send.leaseId == leaseId && around.now() - send.at <= BOUNCE_MILLIS)
                 .map(Send::courier)
                 .distinct()
-                .toList()
-                .forEach(visit);
+                .toList();
+        if (bounce == Bounce.BUSY && !senders.isEmpty()) {
+            onBusy();
+            if (around.now() >= busySpellEnds) {
+                busySpellEnds = around.now() + BUSY_SPELL_MILLIS;
+                busySpells.add(1, around.now());
+            }
+        }
+        for (Courier sender : senders) sender.onBounce(leaseId, bounce, senders.size() == 1);
     }
 
     private void run() {
@@ -136,11 +165,16 @@ final class Dispatcher {
             Map.Entry<Courier, Turn> next = lane.firstEntry();
             Courier courier = next.getKey();
             leave(lane, courier);
-            if (lane != bulk && around.now() - next.getValue().since > SLOW_WAIT_MILLIS) onBusy();
+            long waited = lane == bulk ? 0 : around.now() - next.getValue().since;
+            if (waited > SLOW_WAIT_MILLIS) onBusy();
+            if (waited > STARVED_WAIT_MILLIS) starvedUntil = congestedUntil;
             Progress progress = Progress.SENT;
-            for (int i = 0; i < share && progress == Progress.SENT; i++) progress = courier.sendNext(lane == answers);
+            for (int i = 0; i < (isStarved() ? 1 : share) && progress == Progress.SENT; i++)
+                progress = courier.sendNext(lane == answers);
             if (progress == Progress.NO_ROOM) passedOver.add(next);
             else if (progress == Progress.SENT && lane != answers) courier.requestTurn();
+            // Finishing one stream's messages before beginning another's keeps the average wait short.
+            if (lane == small && small.containsKey(courier)) small.putFirst(courier, small.get(courier));
             courier.onServed();
         }
         for (Map.Entry<Courier, Turn> entry : passedOver.reversed()) {
@@ -155,7 +189,19 @@ final class Dispatcher {
     }
 
     private boolean hasRoom() {
-        for (Tunnel.Outbound tunnel : around.tunnels().outbound()) if (tunnel.hasRoom()) return true;
+        for (Tunnel.Outbound tunnel : around.tunnels().outbound()) if (tunnel.hasRoom()) return isWithinPace();
+        return false;
+    }
+
+    /** An empty tunnel takes a burst that is many seconds of a starved line, so feed it at twice the recent rate. */
+    private boolean isWithinPace() {
+        long now = around.now();
+        if (now >= slotEnds) {
+            slotEnds = now + SLOT_MILLIS;
+            slotAllowance = 1 + (int) (2 * parcelsSent.at(now) * SLOT_MILLIS / Recent.SPAN_MILLIS);
+        }
+        if (slotAllowance > 0 || !isStarved()) return true;
+        nextSlot.at(slotEnds);
         return false;
     }
 }

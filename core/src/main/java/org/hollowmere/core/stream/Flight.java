@@ -24,7 +24,7 @@ final class Flight {
     private static final int PROBING_SILENCE = 2;
 
     private static final int PROBING_PARCELS = 2;
-    private static final long PEER_FULL_MILLIS = 2_000;
+    private static final long MAX_LOCAL_WAIT_MILLIS = 15_000;
 
     private static final class Sent {
         final int counter;
@@ -55,7 +55,7 @@ final class Flight {
     private int silence;
     private int round;
     private long checkAt = Timers.NEVER;
-    private long peerFullUntil = Long.MIN_VALUE;
+    private long peerFullAt = Long.MIN_VALUE;
 
     Flight(Surroundings around, Dispatcher dispatcher, Outbox outbox, Routes routes) {
         this.around = around;
@@ -77,13 +77,14 @@ final class Flight {
         return checkAt;
     }
 
-    long peerFullUntil() {
-        return peerFullUntil;
+    /** Whether the peer has lately turned pieces away, and taken none since. */
+    boolean isPeerFull() {
+        return around.now() < peerFullAt + 2 * patience();
     }
 
     boolean allowsData() {
-        if (around.now() < peerFullUntil && !outbox.hasLostPiece()) return false;
-        return awaited < PROBING_PARCELS || silence < (dispatcher.isCongested() ? 1 : PROBING_SILENCE);
+        if (awaited < PROBING_PARCELS) return true;
+        return !isPeerFull() && silence < (dispatcher.isCongested() ? 1 : PROBING_SILENCE);
     }
 
     long patience() {
@@ -106,11 +107,12 @@ final class Flight {
     boolean onAck(Ack ack, boolean peerAsksAgain) {
         long now = around.now();
         boolean answered = ack.full();
-        if (ack.full()) peerFullUntil = now + PEER_FULL_MILLIS;
+        if (ack.full()) peerFullAt = now;
         for (Sent parcel : sent) {
             if (!ack.covers(parcel.counter)) continue;
             if (parcel.counter == ack.latest() && ack.delayMillis() < Ack.MAX_DELAY) measure(parcel, ack);
             answered |= parcel.awaited || parcel.slices.stream().anyMatch(Slice::isNeeded);
+            if (!parcel.slices.isEmpty() && parcel.at >= peerFullAt) peerFullAt = Long.MIN_VALUE;
             parcel.route.onArrived(parcel.counter, now);
             parcel.slices.forEach(outbox::onArrived);
             routes.onWorked(parcel.route);
@@ -140,9 +142,15 @@ final class Flight {
         for (Sent parcel : sent) {
             if (!parcel.awaited || now < lostAt(parcel)) continue;
             Route route = parcel.route;
-            boolean silent = route.highestArrived < parcel.counter && now >= peerFullUntil;
-            if (!silent || silence > 0 || dispatcher.isCongested()) route.window.onLoss(parcel.at, route.inFlight, now);
-            if (silent) {
+            if (isPeerFull()) {
+                lose(parcel);
+            } else if (route.highestArrived > parcel.counter) {
+                route.window.onLoss(parcel.at, now);
+                lose(parcel);
+            } else if (dispatcher.isStarved() && now - parcel.at < MAX_LOCAL_WAIT_MILLIS && !route.tunnel.hasRoom()) {
+                route.lastStirred = now; // The parcel may not even have left.
+            } else {
+                if (silence > 0 || dispatcher.isCongested()) route.window.onLoss(parcel.at, now);
                 anySilent = true;
                 routes.onSilent(route);
                 giveUpOn(route::equals);
@@ -150,8 +158,6 @@ final class Flight {
                     round++;
                     silence++;
                 }
-            } else {
-                lose(parcel);
             }
         }
         checkAt = Timers.NEVER;
@@ -167,12 +173,12 @@ final class Flight {
         return awaited < before;
     }
 
-    /** A busy gateway turned one parcel away; the last one sent is the likeliest. */
-    void onBusy(Route route) {
+    /** A busy gateway turned one parcel away. If it was ours, the last one sent is the likeliest. */
+    void onBusy(Route route, boolean ours) {
         for (Sent parcel : sent.reversed()) {
             if (!parcel.awaited || !parcel.route.equals(route)) continue;
-            route.window.onLoss(parcel.at, route.inFlight, around.now());
-            lose(parcel);
+            route.window.onBusy(parcel.at, route.inFlight, around.now());
+            if (ours) lose(parcel);
             return;
         }
     }
@@ -211,9 +217,8 @@ final class Flight {
         for (int tries = dispatcher.isCongested() ? 0 : 1; tries < silence && patience < most; tries++) {
             patience += patience / 2;
         }
-        // While earlier parcels keep arriving, this one is most likely in a queue behind them.
-        long queued = route.lastArrival == Long.MIN_VALUE ? parcel.at : route.lastArrival + patience / 2;
-        return Math.max(parcel.at + Math.min(patience, most), queued);
+        // While earlier parcels keep moving, this one is most likely in a queue behind them.
+        return Math.max(parcel.at + Math.min(patience, most), route.lastStirred + patience() / 2);
     }
 
     private void lose(Sent parcel) {

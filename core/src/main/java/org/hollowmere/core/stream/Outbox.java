@@ -20,6 +20,8 @@ final class Outbox {
     /** So much may wait unsent before anything is known of the stream's speed. */
     private static final int LEAST_BACKLOG = 256 << 10;
 
+    private static final int LEAST_CONGESTED_BACKLOG = 1 << 10;
+
     private static final Comparator<Slice> OLDEST_FIRST =
             Comparator.<Slice>comparingLong(slice -> slice.entry.seq).thenComparingInt(slice -> slice.index);
 
@@ -95,10 +97,11 @@ final class Outbox {
     }
 
     /** Whether the stream's own limits allow another message: among them, ten seconds of work at its recent speed. */
-    boolean hasRoom() {
+    boolean hasRoom(boolean congested) {
+        int least = congested ? LEAST_CONGESTED_BACKLOG : LEAST_BACKLOG;
         return bytes < Memory.STREAM_BYTES
                 && waiting.size() < Memory.STREAM_MESSAGES
-                && (unsentBytes < LEAST_BACKLOG || unsentBytes < arrivedBytes.at(around.now()));
+                && (unsentBytes < least || unsentBytes < arrivedBytes.at(around.now()));
     }
 
     boolean destinationHasMemory() {
@@ -114,6 +117,11 @@ final class Outbox {
         unsentBytes += entry.size;
         hold(Memory.costOf(entry.size));
         return entry.seq;
+    }
+
+    /** When the oldest message without an outcome was accepted; now, if there is none. */
+    long oldestAcceptedAt() {
+        return isEmpty() ? around.now() : waiting.element().acceptedAt;
     }
 
     /** When the oldest message fails. */

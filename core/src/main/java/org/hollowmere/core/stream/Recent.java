@@ -2,7 +2,7 @@ package org.hollowmere.core.stream;
 
 /** A sum that fades, so that at a steady rate it holds what was added in the last ten seconds. */
 final class Recent {
-    private static final double SPAN_MILLIS = 10_000;
+    static final double SPAN_MILLIS = 10_000;
 
     private double sum;
     private long asOf;

@@ -7,8 +7,8 @@ import org.hollowmere.core.tunnel.Tunnel;
 /** One of our outbound tunnels and one of the peer's leases, with what a stream has learnt of the pair. */
 final class Route {
     private static final long STRIKES_LAST_MILLIS = 20_000;
-    private static final long LEAST_REST_MILLIS = 250;
-    private static final int MAX_STRIKES = 5;
+
+    private static final int MAX_STRIKES = 4;
 
     final Tunnel.Outbound tunnel;
     final Window window = new Window();
@@ -18,7 +18,8 @@ final class Route {
     int roundTrip;
     int highestArrived = -1;
     long lastUsed;
-    long lastArrival = Long.MIN_VALUE;
+    long lastPiece = Long.MIN_VALUE;
+    long lastStirred = Long.MIN_VALUE;
     long restsUntil = Long.MIN_VALUE;
 
     private int strikes;
@@ -57,16 +58,16 @@ final class Route {
         struckAt = now;
     }
 
-    /** A bounce: leave this lease alone for a while, and for longer each time. */
-    void rest(long now, double jitter) {
+    /** A bounce: leave this lease alone for a while. */
+    void rest(long now, long millis) {
         if (now < restsUntil) return;
         strike(now);
-        restsUntil = now + (long) ((LEAST_REST_MILLIS << (strikes - 1)) * (1 + jitter));
+        restsUntil = now + millis;
     }
 
     void onArrived(int counter, long now) {
         strikes = 0;
         highestArrived = Math.max(highestArrived, counter);
-        lastArrival = now;
+        lastStirred = now;
     }
 }

@@ -17,6 +17,7 @@ final class Routes {
     private static final long MAKE_WAY_EVERY_MILLIS = 5_000;
 
     // Among routes with equally little trouble, the cheapest wins. Its places in the two lists cost one each.
+    private static final int CLOSES_OTHER_WAYS = 1000;
     private static final int SHARES_WITH_TWIN = 400;
     private static final int NARROWS_OFFER = 200;
     private static final int SHARES_WITH_BUSY_ROUTE = 100;
@@ -41,15 +42,17 @@ final class Routes {
 
     private final Surroundings around;
     private final Offer offer;
+    private final Outbox outbox;
     private final List<Route> used = new ArrayList<>(2);
     private List<Lease> leases = List.of();
     private @Nullable Route preferred;
     private @Nullable Route lastSilent;
     private Obstacle obstacle = Obstacle.NO_LEASE;
-    private long exchangeBegan = Long.MIN_VALUE;
+
     private long mayMakeWayAt = Long.MIN_VALUE;
 
-    Routes(Surroundings around, Offer offer) {
+    Routes(Surroundings around, Offer offer, Outbox outbox) {
+        this.outbox = outbox;
         this.around = around;
         this.offer = offer;
     }
@@ -73,11 +76,6 @@ final class Routes {
     /** Whether both halves of a route still exist. */
     boolean isOpen(Route route) {
         return route.tunnel.isInService() && route.lease.isLive(around.time()) && find(leases, route.lease) != null;
-    }
-
-    /** Says that what is sent from now on has nothing in common with what went before. */
-    void beginExchange() {
-        exchangeBegan = around.now();
     }
 
     void onWorked(Route route) {
@@ -126,7 +124,7 @@ final class Routes {
             }
             for (int t = 0; t < tunnels.size(); t++) {
                 Tunnel.Outbound tunnel = tunnels.get(t);
-                if (!isAllowed(tunnel, gateway)) continue;
+                if (!isAllowed(tunnel, gateway, need) || (twin != null && wouldLink(twin, tunnel, gateway))) continue;
                 if (twin != null && twin.uses(tunnel) && twin.gateway().equals(gateway)) continue;
                 // A sound route that is merely full is worth waiting for.
                 int trouble = trouble(tunnel, lease);
@@ -143,6 +141,7 @@ final class Routes {
                     continue;
                 }
                 int cost = l + t + (clashes > 0 ? NARROWS_OFFER : 0) + sharing(tunnel, lease, twin);
+                if (cost < bestCost && closesOtherWays(tunnel, gateway)) cost += CLOSES_OTHER_WAYS;
                 if (cost < bestCost) {
                     bestCost = cost;
                     bestTunnel = tunnel;
@@ -166,6 +165,7 @@ final class Routes {
 
     /** The last resort, when every live gateway is a hop of all our tunnels in some direction. */
     void makeWay() {
+
         if (around.now() < mayMakeWayAt) return;
         for (Lease lease : leases) {
             RouterId gateway = lease.gateway().id();
@@ -186,17 +186,28 @@ final class Routes {
                 && route.tunnel.hasRoom()
                 && !offer.hasHop(route.gateway())
                 && !offer.isAllGone()
-                && isAllowed(route.tunnel, route.gateway());
+                && !closesOtherWays(route.tunnel, route.gateway())
+                && isAllowed(route.tunnel, route.gateway(), need);
     }
 
     /** No relay may be the gateway and also a hop of this try, or the first hop of another try at the same message. */
-    private boolean isAllowed(Tunnel.Outbound tunnel, RouterId gateway) {
+    private boolean isAllowed(Tunnel.Outbound tunnel, RouterId gateway, Need need) {
         if (tunnel.hasHop(gateway)) return false;
-        for (Route route : used) {
-            if (route.lastUsed < exchangeBegan || !isRecent(route)) continue;
-            if (route.tunnel.hasGuard(gateway) || tunnel.hasGuard(route.gateway())) return false;
-        }
+        if (need != Need.WINDOW_AND_ROOM) return true;
+        for (Route route : used)
+            if (route.lastPiece >= outbox.oldestAcceptedAt() && wouldLink(route, tunnel, gateway)) return false;
         return true;
+    }
+
+    private static boolean wouldLink(Route other, Tunnel.Outbound tunnel, RouterId gateway) {
+        return other.tunnel.hasGuard(gateway) || tunnel.hasGuard(other.gateway());
+    }
+
+    /** Whether using this pair would, by that rule, close another way for a second try. */
+    private boolean closesOtherWays(Tunnel.Outbound tunnel, RouterId gateway) {
+        for (Lease lease : leases) if (tunnel.hasGuard(lease.gateway().id())) return true;
+        for (Tunnel.Outbound other : around.tunnels().outbound()) if (other.hasGuard(gateway)) return true;
+        return false;
     }
 
     private boolean isClearOfUsedGateways(Tunnel tunnel) {

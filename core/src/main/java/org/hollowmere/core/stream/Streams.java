@@ -78,12 +78,7 @@ public final class Streams implements Tunnels.Listener {
 
     @Override
     public void onBounce(long target, Bounce bounce) {
-        host.around()
-                .timers()
-                .defer(() -> host.dispatcher().forSendersTo(target, courier -> {
-                    if (bounce == Bounce.BUSY) host.dispatcher().onBusy();
-                    courier.onBounce(target, bounce);
-                }));
+        host.around().timers().defer(() -> host.dispatcher().onBounce(target, bounce));
     }
 
     @Override

@@ -13,6 +13,7 @@ final class Window {
     private static final double TARGET_QUEUE_MILLIS = 120;
     private static final double PROBING_GROWTH = 0.125;
     private static final double STEERING_GAIN = 0.5;
+    private static final float SHRINK = 0.7f;
 
     private float size = INITIAL;
     private boolean starting = true;
@@ -46,10 +47,16 @@ final class Window {
     }
 
     /** Shrinks, once for all the losses among parcels that were in flight together. */
-    void onLoss(long sentAt, int inFlight, long now) {
+    void onLoss(long sentAt, long now) {
         if (sentAt <= calmAfter) return;
         calmAfter = now;
         starting = false;
-        size = Math.max(LEAST, 0.7f * Math.min(size, Math.max(inFlight, INITIAL / 4)));
+        size = Math.max(LEAST, SHRINK * size);
+    }
+
+    /** A gateway has said that what is in flight is too much, however little of the window that is. */
+    void onBusy(long sentAt, int inFlight, long now) {
+        if (sentAt > calmAfter) size = Math.min(size, inFlight);
+        onLoss(sentAt, now);
     }
 }

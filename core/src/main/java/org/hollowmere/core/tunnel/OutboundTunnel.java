@@ -3,6 +3,7 @@ package org.hollowmere.core.tunnel;
 import java.util.ArrayList;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
@@ -35,6 +36,11 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     @Override
     public void post(Contact floodfill, byte[] bytes) {
         add(new Delivery(floodfill, Delivery.TO_FLOODFILL, bytes));
+    }
+
+    @Override
+    public boolean hasGuard(RouterId router) {
+        return circuit.hops.getFirst().id().equals(router);
     }
 
     @Override

@@ -29,10 +29,8 @@ public interface Tunnel {
         /** Whether the first hop would take a cell now. If not, parcels wait here, up to a bound, and are then lost. */
         boolean hasRoom();
 
-        /** Whether {@code router} may be the first hop, the one that knows who we are. */
-        default boolean hasGuard(RouterId router) {
-            return hasHop(router);
-        }
+        /** Whether {@code router} is the first hop, the one that knows who we are. */
+        boolean hasGuard(RouterId router);
     }
 
     interface Inbound extends Tunnel {
