@@ -5,10 +5,14 @@ daemon_classpath="$daemon_jar:$root/daemon/target/lib/*"
 built=$root/daemon/target/sources.checksum
 
 properties=("-Dhollowmere.home=$root")
+use_native() {
+    properties+=("-Dhollowmere.libsodium=$root/core/target/native/$1")
+    properties+=("-Dorg.sqlite.lib.path=$root/daemon/target/native/org/sqlite/native/$2")
+}
 case $OSTYPE-$HOSTTYPE in # Elsewhere, the system's own libsodium is used.
-    linux-gnu*-x86_64) properties+=("-Dhollowmere.libsodium=$root/core/target/native/linux64/libsodium.so") ;;
-    linux-gnu*-aarch64) properties+=("-Dhollowmere.libsodium=$root/core/target/native/arm64/libsodium.so") ;;
-    darwin*-a*64) properties+=("-Dhollowmere.libsodium=$root/core/target/native/mac_arm/libsodium.dylib") ;;
+    linux-gnu*-x86_64) use_native linux64/libsodium.so Linux/x86_64 ;;
+    linux-gnu*-aarch64) use_native arm64/libsodium.so Linux/aarch64 ;;
+    darwin*-a*64) use_native mac_arm/libsodium.dylib Mac/aarch64 ;;
 esac
 
 # Runs a command in one launcher at a time. Where there is no flock(1), launchers are trusted not to race.

@@ -1,0 +1,38 @@
+# The JVM's ahead-of-time cache of loaded and linked classes. A router works without it, but starts more slowly and
+# shares less memory with its neighbours.
+
+cache=$root/daemon/target/router.aot
+
+# The JVM accepts a cache only with the very jars that made it; a copy of them will not do.
+cache_inputs() {
+    echo "$JAVA_HOME"
+    LC_ALL=C TZ=UTC ls -lni "$JAVA_HOME/release" "$root"/daemon/jvm/* "$daemon_jar" "$root"/daemon/target/lib/*.jar
+}
+
+cache_is_current() {
+    local jar
+    for jar in "$daemon_jar" "$root"/daemon/target/lib/*.jar; do
+        [[ $cache.inputs -nt $jar ]] || return 1
+    done
+    [[ $(<"$cache.inputs") == "$(cache_inputs)" ]]
+}
+
+# A failure is remembered like a success, so that it is not paid for at every start.
+make_cache() {
+    cache_is_current && return
+    echo "hollowmere: rehearsing once, to make later starts quick" >&2
+    local scratch
+    scratch=$(mktemp -d)
+    rm -f "$cache"
+    if "$JAVA_HOME/bin/java" "@$root/daemon/jvm/router.options" "@$root/daemon/jvm/dense.options" "${properties[@]}" \
+        "-XX:AOTCacheOutput=$scratch/router.aot" -cp "$daemon_classpath" \
+        org.hollowmere.daemon.cli.Rehearsal "$scratch/network" >"$cache.log" 2>&1 </dev/null; then
+        mv "$scratch/router.aot" "$cache" || rm -f "$cache"
+    fi
+    rm -rf "$scratch"
+    cache_inputs >"$cache.inputs"
+}
+
+refresh_cache() {
+    [[ ! -w ${cache%/*} ]] || cache_is_current || locked make_cache
+}
