@@ -35,7 +35,10 @@ final class HotKeys {
     void onFetch(Link front, LeaseRecord record) {
         BlindedKey key = record.proof().key();
         Count count = counts.get(key);
-        if (count == null) counts.put(key, count = new Count());
+        if (count == null) {
+            count = new Count();
+            counts.put(key, count);
+        }
         if (++count.fetches < HOT_FROM) return;
         Expiring<Endpoint, Link> fronts = subscribers.get(key);
         if (fronts == null) fronts = new Expiring<>(essentials.timers(), SUBSCRIPTION_MILLIS, MOST_SUBSCRIBERS);

@@ -57,7 +57,7 @@ final class CreditWindow {
         long due = departed + window;
         boolean runningOut = due > limit && limit - received < (window + 1) / 2;
         boolean tooGenerous = limit > received && limit - due > window;
-        if (runningOut && (due - limit >= window / 8 || departed == received) || tooGenerous) grant(due);
+        if ((runningOut && (due - limit >= window / 8 || departed == received)) || tooGenerous) grant(due);
     }
 
     private void grant(long newLimit) {
