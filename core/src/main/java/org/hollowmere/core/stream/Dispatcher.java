@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Bounce;
 import org.hollowmere.core.tunnel.Tunnel;
@@ -159,7 +160,7 @@ final class Dispatcher {
     }
 
     /** Gives each stream in a lane up to {@code share} parcels at a time, until the lane or the room runs out. */
-    private void serve(LinkedHashMap<Courier, Turn> lane, int share) {
+    private void serve(SequencedMap<Courier, Turn> lane, int share) {
         List<Map.Entry<Courier, Turn>> passedOver = new ArrayList<>(0);
         while (!lane.isEmpty() && passedOver.size() < MAX_PASSED_OVER && hasRoom()) {
             Map.Entry<Courier, Turn> next = lane.firstEntry();
