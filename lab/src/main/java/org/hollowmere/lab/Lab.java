@@ -1,5 +1,8 @@
 package org.hollowmere.lab;
 
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.lab.bench.BenchCommand;
+import org.hollowmere.lab.bench.MergeCommand;
 import org.hollowmere.lab.report.CheckCommand;
 import org.hollowmere.lab.report.PlotCommand;
 import org.hollowmere.lab.scenario.BadScenario;
@@ -15,12 +18,12 @@ import picocli.CommandLine.ScopeType;
         name = "hollowmere",
         scope = ScopeType.INHERIT,
         mixinStandardHelpOptions = true,
-        subcommands = {SimCommand.class, Lab.Tools.class})
+        subcommands = {SimCommand.class, BenchCommand.class, Lab.Tools.class})
 public final class Lab {
     @Command(
             name = "lab",
             description = "Tools for scenarios and their histories.",
-            subcommands = {FloorCommand.class, CheckCommand.class, PlotCommand.class})
+            subcommands = {FloorCommand.class, MergeCommand.class, CheckCommand.class, PlotCommand.class})
     static final class Tools {}
 
     private Lab() {}
@@ -33,6 +36,10 @@ public final class Lab {
         return new CommandLine(new Lab())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((problem, command, _) -> {
+                    if (problem instanceof Problem) {
+                        command.getErr().println(problem.getMessage());
+                        return ExitCode.SOFTWARE;
+                    }
                     if (!(problem instanceof BadScenario)) throw problem;
                     command.getErr().println("Bad scenario: " + problem.getMessage() + ". See scenarios/FORMAT.md.");
                     return ExitCode.USAGE;

@@ -59,6 +59,16 @@ public record DataDirectory(Path root) {
         return key(file, Envelope.DESTINATION_KEY);
     }
 
+    /** For a testnet whose keys are decided in advance. A key that is already there stands. */
+    public void adoptRouterIdentity(Seed identity) throws IOException {
+        createKey(root.resolve("router.key"), Envelope.ROUTER_KEY, identity);
+    }
+
+    /** As {@link #adoptRouterIdentity}. */
+    public void adoptDestinationKeys(String name, Seed keys) throws IOException, Problem {
+        createKey(destinationKeyFile(name), Envelope.DESTINATION_KEY, keys);
+    }
+
     public Path destinationKeyFile(String name) throws Problem {
         return root.resolve("destinations").resolve(checkName(name) + ".key");
     }
@@ -118,7 +128,7 @@ public record DataDirectory(Path root) {
 
     private static Seed key(Path file, Envelope envelope) throws Problem {
         try {
-            if (Files.notExists(file)) createKey(file, envelope);
+            if (Files.notExists(file)) createKey(file, envelope, Seed.generate(new SecureRandom()));
             byte[] seed = envelope.unwrap(Files.readAllBytes(file));
             if (seed.length != Seed.SIZE) throw new Malformed("it has the wrong length");
             return new Seed(seed);
@@ -131,10 +141,9 @@ public record DataDirectory(Path root) {
         }
     }
 
-    private static void createKey(Path file, Envelope envelope) throws IOException {
+    private static void createKey(Path file, Envelope envelope, Seed seed) throws IOException {
         try {
-            PrivateFiles.create(
-                    file, envelope.wrap(Seed.generate(new SecureRandom()).reveal()));
+            PrivateFiles.create(file, envelope.wrap(seed.reveal()));
         } catch (FileAlreadyExistsException e) {
             if (Files.notExists(file)) throw e; // Otherwise another process was quicker, and its key stands.
         }

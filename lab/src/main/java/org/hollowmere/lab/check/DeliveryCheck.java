@@ -83,7 +83,7 @@ final class DeliveryCheck {
             return Math.min(fate.deliveredAt, fate.failedAt) <= deadline ? null : "had its outcome only after 60 s";
         }
         // A socket that closes fails everything that was waiting on it.
-        boolean socketClosed = timeline.nextDeath(router, fate.acceptedAt) <= deadline;
+        boolean socketClosed = timeline.wasDown(router, fate.acceptedAt, deadline);
         return socketClosed || deadline >= timeline.end() ? null : "had no outcome within 60 s";
     }
 

@@ -104,6 +104,10 @@ public final class Timeline {
         return any(router, t, t, spell -> spell.trouble == Trouble.HOSTILE);
     }
 
+    boolean wasDown(int router, long from, long to) {
+        return any(router, from, to, spell -> spell.trouble == Trouble.DOWN) || nextDeath(router, from) <= to;
+    }
+
     boolean wasPaused(int router, long from, long to) {
         return any(router, from, to, Spell::isPause);
     }

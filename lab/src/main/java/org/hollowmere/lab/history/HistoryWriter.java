@@ -98,7 +98,7 @@ public final class HistoryWriter implements AutoCloseable {
         add(Kind.SCHEDULED, conversation, t, message, size);
     }
 
-    /** {@code stream} is 0 for the conversation's first stream, 1 for the one after that failed, and so on */
+    /** {@code stream} is any number that tells the conversation's streams apart. */
     public void accepted(long t, int conversation, int message, int stream, long seq) {
         add(Kind.ACCEPTED, conversation, t, message, stream, seq);
     }

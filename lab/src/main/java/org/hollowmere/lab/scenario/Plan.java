@@ -142,6 +142,11 @@ public final class Plan {
         return probes.after(fault);
     }
 
+    /** The probes for a restart that no scenario asked for, as when a real machine comes back from a power cut. */
+    public List<Conversation> probesAfterOutage(PlannedRouter restarted, int prober, long at) {
+        return probes.afterOutage(restarted, prober, at);
+    }
+
     public Payloads payloads() {
         return new Payloads(scenario.seed());
     }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -17,6 +18,7 @@ final class Probes {
     private static final long SETTLED_MILLIS = 45_000;
     private static final int SIZE = 64;
     private static final int DRAWS = 200;
+    private static final long FIRST_OUTAGE_ID = Conversation.FIRST_PROBE_ID / 2 * 3;
 
     private final Dice dice;
     private final List<PlannedRouter> routers;
@@ -45,11 +47,6 @@ final class Probes {
 
     List<Conversation> after(Fault fault) {
         if (!(fault.change() instanceof Change.Restart) || fault.at() >= end) return List.of();
-        long until = Math.min(end, fault.at() + TRY_FOR_MILLIS);
-        long[] times = LongStream.iterate(fault.at(), at -> at < until, at -> at + GAP_MILLIS)
-                .toArray();
-        int[] sizes = new int[times.length];
-        Arrays.fill(sizes, SIZE);
         PlannedRouter restarted = routers.get(fault.router());
         List<Conversation> probes = new ArrayList<>();
         for (int i = 0; i < restarted.destinations(); i++) {
@@ -57,9 +54,25 @@ final class Probes {
             long id = Conversation.FIRST_PROBE_ID + (long) fault.event() * hosts.length + target;
             int prober = prober(id, fault);
             if (prober == Conversation.NOBODY) continue;
-            probes.add(new Conversation(id, Conversation.Kind.PROBE, prober, target, times, sizes));
+            probes.add(series(id, prober, target, fault.at()));
         }
         return probes;
+    }
+
+    List<Conversation> afterOutage(PlannedRouter restarted, int prober, long at) {
+        if (at >= end) return List.of();
+        return IntStream.range(restarted.firstDestination(), restarted.firstDestination() + restarted.destinations())
+                .mapToObj(target -> series(FIRST_OUTAGE_ID + at * hosts.length + target, prober, target, at))
+                .toList();
+    }
+
+    private Conversation series(long id, int prober, int target, long from) {
+        long until = Math.min(end, from + TRY_FOR_MILLIS);
+        long[] times = LongStream.iterate(from, at -> at < until, at -> at + GAP_MILLIS)
+                .toArray();
+        int[] sizes = new int[times.length];
+        Arrays.fill(sizes, SIZE);
+        return new Conversation(id, Conversation.Kind.PROBE, prober, target, times, sizes);
     }
 
     /** If no router is left in peace, any that is up will have to do. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.lab.drive.Director;
 import org.hollowmere.lab.history.History;
 import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.history.Run;
@@ -89,8 +90,10 @@ public final class Simulation {
                 var desk = new Desk(world.settings().newCrypto(), new HistoryWriter(out, "shard"), postbags.getFirst());
                 shards.add(new Shard(world, layout, number, desk));
             }
-            var director = new Director(
-                    world, history, router -> shards.get(layout.shardOf(router)).rouse(router));
+            Director.introduce(plan, history);
+            var stage = new Stagehand(
+                    world, router -> shards.get(layout.shardOf(router)).rouse(router));
+            var director = new Director(plan, history, stage);
             new Crew(postbags.size(), shards.size(), new Windows(director, watcher)).runToEnd();
             for (Shard shard : shards) shard.machines.forEach(machine -> machine.finish(plan.end()));
         } finally {

@@ -1,4 +1,4 @@
-package org.hollowmere.lab.sim;
+package org.hollowmere.lab.drive;
 
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -8,26 +8,38 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.scenario.Change;
+import org.hollowmere.lab.scenario.Conversation;
 import org.hollowmere.lab.scenario.Fault;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.Scenario.Event;
 
-/**
- * Deals out the faults between windows, and records them. A machine suffers its own at their very millisecond; the wires
- * change at the start of the window in which the fault falls.
- */
-final class Director {
+/** Deals out a plan's faults, to the simulator or to a benchmark, and records them. */
+public final class Director {
+    /** Where the routers run. */
+    public interface Stage {
+        void apply(Fault fault);
+
+        /** Probes that are in no itinerary, because the plan could not foresee their restart. */
+        void probe(Conversation probes);
+
+        /** The routers to which the hot destinations now publish. */
+        List<Integer> hotFloodfills();
+
+        /** Whether this belongs in this stage's part of the history. */
+        default boolean records(int router, Change change) {
+            return true;
+        }
+    }
+
     private record Cue(Fault fault, int order) {}
 
-    private final World world;
     private final Plan plan;
     private final HistoryWriter history;
-    private final IntFunction<Machine> machines;
+    private final Stage stage;
     private final PriorityQueue<Cue> cues = new PriorityQueue<>(
             Comparator.comparingLong((Cue cue) -> cue.fault().at()).thenComparingInt(Cue::order));
     private final ArrayDeque<Event> lateEvents;
@@ -39,18 +51,16 @@ final class Director {
     private final BitSet up = new BitSet();
     private int cueCount;
 
-    Director(World world, HistoryWriter history, IntFunction<Machine> machines) {
-        this.world = world;
-        this.plan = world.plan();
+    public Director(Plan plan, HistoryWriter history, Stage stage) {
+        this.plan = plan;
         this.history = history;
-        this.machines = machines;
+        this.stage = stage;
         this.lateEvents = new ArrayDeque<>(plan.lateEvents());
         for (Event event : plan.scenario().events()) events.put(event.number(), event);
         plan.faults().forEach(this::cue);
-        for (PlannedRouter router : plan.routers()) introduce(router);
     }
 
-    void dealUntil(long end) {
+    public void dealUntil(long end) {
         while (!lateEvents.isEmpty()
                 && plan.trafficStart() + lateEvents.element().at() < end) {
             plan.resolve(lateEvents.remove(), hotFloodfills()).forEach(this::cue);
@@ -62,11 +72,14 @@ final class Director {
         }
     }
 
-    private void introduce(PlannedRouter router) {
-        int line = plan.scenario().network().lines().indexOf(router.line());
-        history.router(router.index(), router.region(), line, router.floodfill());
-        for (int i = 0; i < router.destinations(); i++) {
-            history.destination(router.firstDestination() + i, router.index(), router.hot() && i == 0);
+    /** Records who is in the run, which a history must say exactly once. */
+    public static void introduce(Plan plan, HistoryWriter history) {
+        for (PlannedRouter router : plan.routers()) {
+            int line = plan.scenario().network().lines().indexOf(router.line());
+            history.router(router.index(), router.region(), line, router.floodfill());
+            for (int i = 0; i < router.destinations(); i++) {
+                history.destination(router.firstDestination() + i, router.index(), router.hot() && i == 0);
+            }
         }
     }
 
@@ -76,11 +89,7 @@ final class Director {
     }
 
     private List<Integer> hotFloodfills() {
-        return plan.routers().stream()
-                .filter(PlannedRouter::hot)
-                .flatMap(host -> machines.apply(host.index()).life().stream())
-                .flatMap(life -> life.hotHomes().stream())
-                .map(home -> world.directory().router(home.endpoint()))
+        return stage.hotFloodfills().stream()
                 .filter(router -> router >= 0 && up.get(router))
                 .toList();
     }
@@ -94,39 +103,39 @@ final class Director {
     }
 
     private void deal(Fault fault, boolean late) {
-        int router = fault.router();
         long t = fault.at() - plan.trafficStart();
         switch (fault.change()) {
-            case Change.Join _, Change.Restart _ -> {
-                up.set(router);
-                history.started(t, router, fault.change() instanceof Change.Restart);
-            }
-            case Change.Kill _ -> {
-                up.clear(router);
-                history.killed(t, router);
-            }
-            case Change.Pause _ -> history.paused(t, router, t + length(fault));
+            case Change.Join _, Change.Restart _ -> up.set(fault.router());
+            case Change.Kill _ -> up.clear(fault.router());
             case Change.Cut _ -> recordCut(fault, t);
+            default -> {}
+        }
+        if (stage.records(fault.router(), fault.change())) record(fault, t);
+        stage.apply(fault);
+        if (late) plan.probesAfter(fault).forEach(stage::probe);
+    }
+
+    private void record(Fault fault, long t) {
+        int router = fault.router();
+        switch (fault.change()) {
+            case Change.Join _ -> history.started(t, router, false);
+            case Change.Restart _ -> history.started(t, router, true);
+            case Change.Kill _ -> history.killed(t, router);
+            case Change.Pause _ -> history.paused(t, router, t + length(fault));
             case Change.Betray _ -> history.betrayed(t, router);
             default -> {}
         }
-        world.wires().apply(fault);
-        machines.apply(router).expect(fault);
-        if (late)
-            plan.probesAfter(fault)
-                    .forEach(
-                            probes -> machines.apply(plan.hostOf(probes.from())).expect(probes));
     }
 
     /** If an event picks most of the network, it is the rest that are on the small side, from its first cut to its last. */
     private void recordCut(Fault fault, long t) {
         BitSet side = routersOf(picked, fault);
         if (2 * side.cardinality() <= up.cardinality()) {
-            history.isolated(t, fault.router(), t + length(fault));
+            if (stage.records(fault.router(), fault.change())) history.isolated(t, fault.router(), t + length(fault));
         } else if (routersOf(struck, fault).cardinality() == 1) {
             long until = t + event(fault).pick().over() + length(fault);
             IntStream.range(0, plan.routers().size())
-                    .filter(router -> !side.get(router))
+                    .filter(router -> !side.get(router) && stage.records(router, fault.change()))
                     .forEach(router -> history.isolated(t, router, until));
         }
     }

@@ -1,0 +1,89 @@
+package org.hollowmere.lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.store.DataDirectory;
+import org.hollowmere.daemon.store.PrivateFiles;
+import org.hollowmere.lab.scenario.Change;
+import org.hollowmere.lab.scenario.PlannedRouter;
+
+/** The routers' directories: the keys that the plan gives them, and what a restart leaves of the rest. */
+final class Disks {
+    static final String LOG = "log";
+    private static final String PEERS = "peers";
+    private static final String OLD_PEERS = "peers-at-traffic-start";
+
+    private final Share share;
+    private final Board board;
+    private final Crypto crypto = new SodiumCrypto();
+
+    Disks(Share share, Board board) {
+        this.share = share;
+        this.board = board;
+    }
+
+    /** The name under which a destination's keys are kept. */
+    static String nameOf(int destination) {
+        return "destination-" + destination;
+    }
+
+    /** Adds whatever a router needs to start and does not have. */
+    void furnish(Path home, PlannedRouter router, Seed identity) throws IOException, Problem {
+        var directory = new DataDirectory(home);
+        directory.adoptRouterIdentity(identity);
+        for (int i = 0; i < router.destinations(); i++) {
+            int destination = router.firstDestination() + i;
+            directory.adoptDestinationKeys(nameOf(destination), share.plan().destinationKeys(destination));
+        }
+        var cards = new ArrayList<String>();
+        for (PlannedRouter.Introduction floodfill : router.bootstrap()) {
+            cards.add(RouterCard.introduction(floodfill.identity(), board.endpoint(floodfill.router()), crypto)
+                    .revealText());
+        }
+        Files.write(home.resolve(RouterProcess.BOOTSTRAP), cards);
+    }
+
+    void backUp(int router) throws IOException {
+        Path home = share.home(router);
+        if (Files.exists(home.resolve(PEERS))) {
+            PrivateFiles.replace(home.resolve(OLD_PEERS), Files.readAllBytes(home.resolve(PEERS)));
+        }
+    }
+
+    /** Leaves the router's identity to {@link #furnish}. */
+    void rewind(int router, Change.Disk disk) throws IOException {
+        if (disk == Change.Disk.KEPT) return;
+        Path home = share.home(router);
+        Files.deleteIfExists(home.resolve("router.key"));
+        Files.deleteIfExists(home.resolve(PEERS));
+        if (disk == Change.Disk.OLD && Files.exists(home.resolve(OLD_PEERS))) {
+            Files.copy(home.resolve(OLD_PEERS), home.resolve(PEERS), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+    }
+
+    static List<Path> filesIn(Path directory) throws IOException {
+        return everythingIn(directory).stream().filter(Files::isRegularFile).toList();
+    }
+
+    static void remove(Path directory) throws IOException {
+        for (Path path : everythingIn(directory)) Files.delete(path);
+    }
+
+    private static List<Path> everythingIn(Path directory) throws IOException {
+        if (Files.notExists(directory)) return List.of();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.sorted(Comparator.reverseOrder()).toList();
+        }
+    }
+}

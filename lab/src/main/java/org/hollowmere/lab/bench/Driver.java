@@ -1,0 +1,168 @@
+package org.hollowmere.lab.bench;
+
+import java.io.IOException;
+import java.nio.channels.SelectionKey;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.lab.drive.Director;
+import org.hollowmere.lab.history.Inspector;
+import org.hollowmere.lab.scenario.Change;
+import org.hollowmere.lab.scenario.Conversation;
+import org.hollowmere.lab.scenario.Fault;
+import org.hollowmere.lab.scenario.Plan;
+import org.hollowmere.lab.scenario.PlannedRouter;
+
+/** Plays one machine's share of a plan in real time, on one thread. */
+final class Driver implements Director.Stage {
+    private static final long FAULTS_EVERY_MILLIS = 20;
+
+    /** Asking for a relay's records is work for it, so that waits until the waits have been measured. */
+    private static final long INSPECT_FROM_MILLIS = 20_000;
+
+    private static final long INSPECT_OVER_MILLIS = 20_000;
+
+    private final Office office;
+    private final Share share;
+    private final Plan plan;
+    private final Timers timers;
+    private final Weather weather;
+    private final Fleet fleet;
+    private final Pulse pulse;
+    private final Director director;
+    private final Map<Integer, Station> stations = new LinkedHashMap<>();
+
+    Driver(Office office, Weather weather, Fleet fleet) throws IOException {
+        this.office = office;
+        this.share = office.share();
+        this.plan = share.plan();
+        this.timers = office.timers();
+        this.weather = weather;
+        this.fleet = fleet;
+        pulse = new Pulse(office, fleet, stations.values());
+        for (PlannedRouter router : share.routers()) {
+            stations.put(router.index(), new Station(office, fleet, router, pulse::onOffered));
+        }
+        director = new Director(plan, office.history(), this);
+    }
+
+    /** The first routers start one by one, floodfills first: a JVM's first second costs as much as its next minute. */
+    void begin() {
+        long first = -plan.trafficStart() - share.rampMillis();
+        for (Station station : stations.values()) {
+            int router = station.planned().index();
+            if (router >= plan.scenario().routers()) station.switchOn(false);
+            else at(first + share.rampMillis() * router / plan.scenario().routers(), station::startEarly);
+        }
+    }
+
+    /** Catches up with the plan after the machine lost power, and starts the routers that should be running. */
+    void resume(boolean disksLost) {
+        timers.advance(office.board().now());
+        dealFaults();
+        if (disksLost) stations.values().forEach(Station::loseDisk);
+        var returning = new ArrayList<Station>();
+        for (Station station : stations.values()) {
+            if (station.isWanted()) returning.add(station);
+            else station.switchOn(false);
+        }
+        List<Station> probers = returning.stream()
+                .filter(station -> station.planned().destinations() > 0)
+                .toList();
+        for (int i = 0; i < returning.size(); i++) {
+            Station station = returning.get(i);
+            long t = timers.now() + share.rampMillis() * i / returning.size();
+            at(t, () -> station.switchOn(true));
+            // No other machine knows of this restart, so the probes come from a router that came back earlier.
+            int place = probers.indexOf(station);
+            if (place < 0 || probers.size() < 2) continue;
+            Station prober = probers.get(place == 0 ? 1 : place / 2);
+            plan.probesAfterOutage(station.planned(), prober.planned().firstDestination(), t + plan.trafficStart())
+                    .forEach(prober::expect);
+        }
+    }
+
+    void run(Inspector inspector) throws IOException {
+        if (timers.now() < 0) at(0, fleet::backUpDisks);
+        at(-plan.trafficStart(), this::keepDealingFaults);
+        scheduleInspections(inspector);
+        long end = plan.end() - plan.trafficStart();
+        for (long now = office.board().now(); now < end; now = office.board().now()) {
+            timers.advance(now);
+            long next = Math.min(end, Math.min(timers.run(), pulse.beat(now)));
+            fleet.checkOrders();
+            // The history has a message before its router hears the ack, so no crash can leave a receipt unexplained.
+            office.history().flush();
+            office.unflushed().forEach(ApiSocket::flush);
+            office.unflushed().clear();
+            long wait = next - office.board().now();
+            if (wait > 0) office.selector().select(Driver::serve, wait);
+            else office.selector().selectNow(Driver::serve);
+        }
+    }
+
+    @Override
+    public void apply(Fault fault) {
+        weather.apply(fault);
+        Station station = stations.get(fault.router());
+        if (station != null) station.apply(fault);
+    }
+
+    @Override
+    public void probe(Conversation probes) {
+        Station station = stations.get(plan.hostOf(probes.from()));
+        if (station != null) station.expect(probes);
+    }
+
+    /** The fleet records starts when they really happen. */
+    @Override
+    public boolean records(int router, Change change) {
+        return share.has(router) && change instanceof Change.Onset;
+    }
+
+    @Override
+    public List<Integer> hotFloodfills() {
+        var floodfills = new ArrayList<Integer>();
+        for (int router : fleet.running().keySet()) {
+            Path homes = share.home(router).resolve(BenchHarness.HOT_HOMES);
+            try {
+                for (String line : Files.readAllLines(homes)) floodfills.add(Integer.parseInt(line));
+            } catch (IOException _) {
+                // It hosts no hot destination.
+            }
+        }
+        return floodfills;
+    }
+
+    private void keepDealingFaults() {
+        dealFaults();
+        timers.after(FAULTS_EVERY_MILLIS, this::keepDealingFaults);
+    }
+
+    private void dealFaults() {
+        director.dealUntil(timers.now() + plan.trafficStart() + 1);
+    }
+
+    private void scheduleInspections(Inspector inspector) {
+        long from = plan.scenario().durationMillis() + INSPECT_FROM_MILLIS;
+        for (Station station : stations.values()) {
+            if (station.applications().isEmpty()) continue;
+            long offset = INSPECT_OVER_MILLIS
+                    * station.planned().index()
+                    / plan.routers().size();
+            at(from + offset, () -> station.applications().getFirst().inspect(inspector));
+        }
+    }
+
+    private void at(long t, Runnable action) {
+        timers.timer(action).at(t);
+    }
+
+    private static void serve(SelectionKey key) {
+        ((ApiSocket) key.attachment()).onReady();
+    }
+}

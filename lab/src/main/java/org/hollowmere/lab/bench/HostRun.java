@@ -1,0 +1,102 @@
+package org.hollowmere.lab.bench;
+
+import java.io.IOException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.store.PrivateFiles;
+import org.hollowmere.lab.history.History;
+import org.hollowmere.lab.history.HistoryWriter;
+import org.hollowmere.lab.history.Inspector;
+import org.hollowmere.lab.history.Kind;
+import org.hollowmere.lab.scenario.PlannedRouter;
+
+/** One machine's share of a benchmark, from empty directories to a spooled history and empty directories again. */
+final class HostRun {
+    private static final int MAX_COMPLAINTS = 500;
+
+    private final Share share;
+    private final Launcher launcher;
+    private final Crypto crypto = new SodiumCrypto();
+    private final List<Address> addresses;
+
+    HostRun(Share share, List<String> jvmOptions) {
+        this.share = share;
+        launcher = new Launcher(share, jvmOptions);
+        addresses = IntStream.range(0, share.plan().destinationCount())
+                .mapToObj(
+                        destination -> share.plan().destinationKeys(destination).address(crypto))
+                .toList();
+    }
+
+    /** Clears away an earlier run, and does what is slow before the clock starts. */
+    void prepare() throws IOException, InterruptedException, Problem {
+        History.clear(share.out());
+        Disks.remove(share.scratch());
+        PrivateFiles.createDirectories(share.scratch());
+        launcher.train(new Disks(share, new Weather(share, addresses).board()));
+    }
+
+    /** Returns the routers that crashed. */
+    Set<Integer> play(boolean resuming) throws IOException, InterruptedException, Problem {
+        boolean disksLost = Files.notExists(share.scratch());
+        PrivateFiles.createDirectories(share.scratch());
+        var weather = new Weather(share, addresses);
+        Board board = weather.board();
+        var inspector = new Inspector(addresses);
+        var fleet = new Fleet(share, board, new Disks(share, board), launcher);
+        Thread meter = Thread.ofPlatform().daemon().start(new Meter(share, board, fleet));
+        try (var history = new HistoryWriter(share.out(), "driver");
+                Selector selector = Selector.open()) {
+            try (fleet) {
+                var timers = new Timers(board.now());
+                var office =
+                        new Office(share, board, addresses, crypto, history, timers, selector, new LinkedHashSet<>());
+                var driver = new Driver(office, weather, fleet);
+                if (resuming) driver.resume(disksLost);
+                else driver.begin();
+                driver.run(inspector);
+            } finally {
+                meter.interrupt();
+                meter.join();
+                for (SelectionKey key : selector.keys()) key.channel().close();
+            }
+            inspectDisks(inspector, board.now(), history);
+        } finally {
+            Disks.remove(share.scratch());
+        }
+        return fleet.crashed();
+    }
+
+    /** Searches every file of every router for addresses, and keeps what their logs say beyond routine. */
+    private void inspectDisks(Inspector inspector, long now, HistoryWriter history) throws IOException {
+        var complaints = new ArrayList<String>();
+        for (PlannedRouter router : share.routers()) {
+            for (Path file : Disks.filesIn(share.home(router.index()))) {
+                byte[] bytes = Files.readAllBytes(file);
+                boolean isLog = file.endsWith(Disks.LOG);
+                inspector.inspect(now, router.index(), isLog ? Kind.Place.LOG : Kind.Place.DISK, bytes, history);
+                if (!isLog) continue;
+                new String(bytes, StandardCharsets.UTF_8)
+                        .lines()
+                        .filter(line -> !line.contains("INFO"))
+                        .limit(MAX_COMPLAINTS - complaints.size())
+                        .forEach(line -> complaints.add("router " + router.index() + ": " + line));
+            }
+        }
+        Path log = Files.write(share.out().resolve("host-" + share.host() + ".log"), complaints);
+        if (!complaints.isEmpty()) System.err.println("Some routers logged warnings or errors: see " + log);
+    }
+}

@@ -1,0 +1,106 @@
+package org.hollowmere.lab.bench;
+
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.lab.scenario.Plan;
+import org.hollowmere.lab.scenario.PlannedRouter;
+import org.hollowmere.lab.scenario.Scenario;
+
+/**
+ * The machines of a benchmark, and which runs which router. Every machine works out the same from the same lines: a name
+ * or an IPv4 address, and perhaps a region, whose routers then go only to such machines.
+ */
+final class Hosts {
+    private static final int FIRST_PORT = 10_000;
+    private static final int PORT_LIMIT = 16_384;
+    private static final String FORM = "Give one host to a line: a name or an IPv4 address, then perhaps a region.";
+
+    private final List<String> names = new ArrayList<>();
+    private final List<String> regions = new ArrayList<>();
+    private final int[] hostOf;
+    private final int[] portOf;
+
+    Hosts(List<String> lines, Plan plan) throws Problem {
+        List<String> known = plan.scenario().network().regions().stream()
+                .map(Scenario.Region::name)
+                .toList();
+        for (String[] words : words(lines)) {
+            if (words.length > 2 || (words.length == 2 && !known.contains(words[1]))) {
+                throw new Problem("Host " + words[0] + " must have one of the regions " + known + ", or none.", FORM);
+            }
+            names.add(words[0]);
+            regions.add(words.length == 2 ? words[1] : "");
+        }
+        hostOf = new int[plan.routers().size()];
+        portOf = new int[hostOf.length];
+        int[] load = new int[names.size()];
+        for (PlannedRouter router : plan.routers()) {
+            int host = leastLoaded(known.get(router.region()), load);
+            hostOf[router.index()] = host;
+            portOf[router.index()] = FIRST_PORT + load[host]++;
+            if (portOf[router.index()] >= PORT_LIMIT) {
+                throw new Problem("Host " + names.get(host) + " would run out of ports.", "Use more hosts.");
+            }
+        }
+    }
+
+    /** The words of each line that is neither blank nor a comment. */
+    static List<String[]> words(List<String> lines) {
+        return lines.stream()
+                .map(line -> line.replaceFirst("#.*", "").strip())
+                .filter(line -> !line.isEmpty())
+                .map(line -> line.split("\\s+", -1))
+                .toList();
+    }
+
+    int count() {
+        return names.size();
+    }
+
+    int hostOf(int router) {
+        return hostOf[router];
+    }
+
+    /** Whether {@code word} is the host's index, name or region. */
+    boolean isCalled(int host, String word) {
+        return List.of(String.valueOf(host), names.get(host), regions.get(host)).contains(word);
+    }
+
+    /** By router. */
+    List<Endpoint> endpoints() throws Problem {
+        var addresses = new ArrayList<byte[]>();
+        for (String name : names) addresses.add(resolve(name));
+        return IntStream.range(0, hostOf.length)
+                .mapToObj(router -> Endpoint.of(addresses.get(hostOf[router]), portOf[router]))
+                .toList();
+    }
+
+    private int leastLoaded(String region, int[] load) throws Problem {
+        String wanted = regions.contains(region) ? region : "";
+        int best = -1;
+        for (int host = 0; host < load.length; host++) {
+            if (regions.get(host).equals(wanted) && (best < 0 || load[host] < load[best])) best = host;
+        }
+        if (best < 0) throw new Problem("No host can take the routers of " + region + ".", FORM);
+        return best;
+    }
+
+    private static byte[] resolve(String name) throws Problem {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(name))
+                    .filter(Inet4Address.class::isInstance)
+                    .findFirst()
+                    .orElseThrow(UnknownHostException::new)
+                    .getAddress();
+        } catch (UnknownHostException _) {
+            throw new Problem("Host " + name + " has no IPv4 address.", FORM);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package org.hollowmere.lab.bench;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.lab.scenario.PlannedRouter;
+
+/** Starts router processes with the options of a shipped testnet router, and a start-up cache that they all share. */
+final class Launcher {
+    private static final long TRAINING_LIMIT_SECONDS = 120;
+
+    private final Share share;
+    private final List<String> extraOptions;
+    private final Path cache;
+
+    Launcher(Share share, List<String> extraOptions) {
+        this.share = share;
+        this.extraOptions = extraOptions;
+        // The JVM trusts a cache only with the very jars and options that made it.
+        var build = new StringBuilder(Runtime.version().toString()).append(extraOptions);
+        for (String entry : classPath().split(File.pathSeparator, -1)) {
+            build.append(entry).append(new File(entry).lastModified());
+        }
+        cache = root().resolve(
+                        "lab/target/bench-%08x.aot".formatted(build.toString().hashCode()));
+    }
+
+    /** Makes the cache from one short run, unless this build has one. Without it routers only start more slowly. */
+    void train(Disks disks) throws IOException, InterruptedException, Problem {
+        if (Files.exists(cache) || share.routers().isEmpty()) return;
+        PlannedRouter router = share.routers().getFirst();
+        Path home = share.scratch().resolve("training");
+        disks.furnish(home, router, router.identity());
+        Path draft = Path.of(cache + "." + ProcessHandle.current().pid());
+        Process process = start("-XX:AOTCacheOutput=" + draft, Rehearsal.class, router.index(), home, home);
+        try {
+            if (process.waitFor(TRAINING_LIMIT_SECONDS, TimeUnit.SECONDS) && Files.exists(draft)) {
+                Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
+            }
+        } finally {
+            process.destroyForcibly().waitFor();
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    /** The process dies with the calling thread. */
+    Process start(int router) throws IOException {
+        String useCache = Files.exists(cache) ? "-XX:AOTCache=" + cache : "-Xshare:auto";
+        return start(useCache, RouterProcess.class, router, share.home(router), share.out());
+    }
+
+    private Process start(String cacheOption, Class<?> main, int router, Path home, Path out) throws IOException {
+        var command = new ArrayList<String>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add("@" + root().resolve("daemon/jvm/router.options"));
+        command.add("@" + root().resolve("daemon/jvm/dense.options"));
+        command.add(cacheOption);
+        for (String name : System.getProperties().stringPropertyNames()) {
+            if (name.startsWith("hollowmere.")) command.add("-D" + name + "=" + System.getProperty(name));
+        }
+        command.addAll(extraOptions);
+        command.addAll(List.of("-cp", classPath(), main.getName()));
+        command.addAll(List.of(share.board().toString(), String.valueOf(router), home.toString(), out.toString()));
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(home.resolve(Disks.LOG).toFile()))
+                .start();
+    }
+
+    private static Path root() {
+        return Path.of(System.getProperty("hollowmere.home", "."));
+    }
+
+    static String classPath() {
+        return System.getProperty("java.class.path");
+    }
+}

@@ -1,0 +1,42 @@
+package org.hollowmere.lab.bench;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.lab.history.HistoryWriter;
+
+/** Faults that befell whole machines. They enter the history as the scenario's own do, and excuse by the same rule. */
+final class OutsideFaults {
+    private static final String FORM = "A line is \"power_loss HOST AT\", \"pause HOST FROM UNTIL\" or"
+            + " \"isolate HOST FROM UNTIL\", with a host's index, name or region, and Unix seconds.";
+
+    private OutsideFaults() {}
+
+    static void record(List<String> lines, Hosts hosts, int routers, long trafficAt, HistoryWriter history)
+            throws Problem {
+        for (String[] words : Hosts.words(lines)) {
+            var unclear = new Problem("Cannot understand the fault \"" + String.join(" ", words) + "\".", FORM);
+            if (!String.join(" ", words)
+                    .matches("(power_loss \\S+|(pause|isolate) \\S+ \\d+(\\.\\d+)?) \\d+(\\.\\d+)?")) {
+                throw unclear;
+            }
+            int[] struck = IntStream.range(0, routers)
+                    .filter(router -> hosts.isCalled(hosts.hostOf(router), words[1]))
+                    .toArray();
+            if (struck.length == 0) throw unclear;
+            long from = millis(words[2]) - trafficAt;
+            long until = millis(words[words.length - 1]) - trafficAt;
+            for (int router : struck) {
+                switch (words[0]) {
+                    case "power_loss" -> history.killed(from, router);
+                    case "pause" -> history.machinePaused(from, router, until);
+                    default -> history.isolated(from, router, until);
+                }
+            }
+        }
+    }
+
+    private static long millis(String seconds) {
+        return Math.round(1000 * Double.parseDouble(seconds));
+    }
+}

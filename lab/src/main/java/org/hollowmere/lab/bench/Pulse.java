@@ -1,0 +1,58 @@
+package org.hollowmere.lab.bench;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LongSummaryStatistics;
+
+/** Records and shows, every few seconds, whether the driver and its machine are keeping up. */
+final class Pulse {
+    private static final long EVERY_MILLIS = 10_000;
+
+    private final Office office;
+    private final Fleet fleet;
+    private final Collection<Station> stations;
+    private LongSummaryStatistics lateness = new LongSummaryStatistics();
+    private Linux.Load load = Linux.load();
+    private long due;
+
+    Pulse(Office office, Fleet fleet, Collection<Station> stations) throws IOException {
+        this.office = office;
+        this.fleet = fleet;
+        this.stations = stations;
+        due = after(office.board().now());
+    }
+
+    void onOffered(long lateMillis) {
+        lateness.accept(lateMillis);
+    }
+
+    /** Says when to call again. */
+    long beat(long now) throws IOException {
+        if (now < due) return due;
+        Linux.Load before = load;
+        load = Linux.load();
+        int busy = load.busyPercentSince(before);
+        long worst = Math.max(0, lateness.getMax());
+        office.history().lateness(now, office.share().host(), lateness.getCount(), lateness.getSum(), worst, busy);
+        long ready = stations.stream()
+                .flatMap(station -> station.applications().stream())
+                .filter(Application::isReady)
+                .count();
+        System.err.printf(
+                "%5d s of %d: %d routers, %d destinations ready, %d messages offered at most %d ms late, machine %d%% busy%n",
+                now / 1000,
+                office.share().plan().scenario().durationMillis() / 1000,
+                fleet.running().size(),
+                ready,
+                lateness.getCount(),
+                worst,
+                busy);
+        lateness = new LongSummaryStatistics();
+        due = after(now);
+        return due;
+    }
+
+    private static long after(long now) {
+        return now - Math.floorMod(now, EVERY_MILLIS) + EVERY_MILLIS;
+    }
+}

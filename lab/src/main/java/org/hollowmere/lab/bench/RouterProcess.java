@@ -1,0 +1,56 @@
+package org.hollowmere.lab.bench;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.daemon.Daemon;
+import org.hollowmere.daemon.config.AppSettings;
+import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.node.RouterLoop;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.lab.bench.Board.Column;
+import org.hollowmere.lab.history.HistoryWriter;
+
+/** One router of a benchmark: the shipped daemon in a {@link BenchHarness}. It runs until its input ends. */
+public final class RouterProcess {
+    static final String BOOTSTRAP = "bootstrap";
+
+    private RouterProcess() {}
+
+    /** Takes the board, the router's number, its directory, and the run's output directory. */
+    public static void main(String[] args) throws IOException, Problem {
+        Linux.dieWithParent();
+        Board board = Board.open(Path.of(args[0]));
+        int router = Integer.parseInt(args[1]);
+        Path home = Path.of(args[2]);
+        var harness = new BenchHarness(board, router, home, new HistoryWriter(Path.of(args[3]), "router-" + router));
+        RouterLoop loop = Daemon.start(settings(board, router, home), harness).loop();
+        loop.execute(() -> harness.tick(loop));
+        var _ = loop.stopped().exceptionally(crash -> {
+            crash.printStackTrace();
+            Runtime.getRuntime().halt(1);
+            return null;
+        });
+        System.in.transferTo(OutputStream.nullOutputStream());
+        loop.submit(Executors.callable(harness::finish)).join();
+        System.exit(0);
+    }
+
+    private static Settings settings(Board board, int router, Path home) throws IOException {
+        Endpoint endpoint = board.endpoint(router);
+        return new Settings(
+                home,
+                new InetSocketAddress(InetAddress.getByAddress(endpoint.revealAddress()), endpoint.port()),
+                home.resolve(BOOTSTRAP),
+                true,
+                board.is(router, Column.FLOODFILL),
+                (int) board.get(router, Column.UP_KBIT),
+                (int) board.get(router, Column.MAX_TUNNELS),
+                Settings.DEFAULT_MAIL_QUOTA_MIB,
+                AppSettings.NONE);
+    }
+}
