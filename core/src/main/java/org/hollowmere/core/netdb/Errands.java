@@ -77,7 +77,7 @@ public final class Errands {
 
     void send(Way way, RouterCard floodfill, Request request) {
         // Only a lookup is in a hurry. Without early keys, four renewals share a cell.
-        boolean lookup = request instanceof Request.Lookup;
+        boolean lookup = request instanceof Request.Lookup || request instanceof Request.FindAlias;
         Contact to = lookup ? floodfill.contact() : floodfill.contact().withoutEarlyKey();
         try {
             byte[] key = homeKeys.get(to.id());

@@ -38,6 +38,7 @@ final class Floodfill {
     private final FloodfillInstruments instruments;
     private final Shelf shelf;
     private final Shelf copies;
+    private final AliasShelf aliases;
     private final HotKeys hotKeys;
     private final Reassembly reassembly;
     private final Allowance work;
@@ -60,6 +61,7 @@ final class Floodfill {
         this.instruments = instruments;
         shelf = new Shelf(essentials, MOST_RECORDS);
         copies = new Shelf(essentials, MOST_COPIES);
+        aliases = new AliasShelf(essentials.timers());
         hotKeys = new HotKeys(essentials);
         reassembly = new Reassembly(essentials.timers());
         work = new Allowance(essentials.timers(), 3_000, 3_000);
@@ -88,6 +90,12 @@ final class Floodfill {
                         renewed == null ? Reply.Word.NOT_FOUND : store(renewed, () -> new Request.Renew(proof, null)));
             }
             case Request.Lookup lookup -> onLookup(lookup);
+            case Request.StoreAlias(AliasSlot slot, AliasSlot.Entry entry, ReturnAddress replyTo) -> {
+                boolean ours = table.isAmongClosest(links.id(), slot.revealPrefix(), FARTHEST_HOME);
+                reply(replyTo, ours && aliases.put(slot, entry) ? Reply.Word.STORED : Reply.Word.UNSURE);
+            }
+            case Request.FindAlias(AliasSlot slot, ReturnAddress replyTo) ->
+                reply(replyTo, new Reply.AliasEntries(aliases.get(slot)));
         }
     }
 
@@ -104,7 +112,7 @@ final class Floodfill {
         LeaseRecord copy = switch (Request.read(new WireReader(request))) {
             case Request.Store store -> store.record();
             case Request.Renew renew -> copies.renewedBy(renew.proof());
-            case Request.Lookup _ -> throw new Malformed("not a record");
+            case Request.Lookup _, Request.StoreAlias _, Request.FindAlias _ -> throw new Malformed("not a record");
         };
         if (copy != null) copies.put(copy);
     }
@@ -113,6 +121,10 @@ final class Floodfill {
         List<LeaseRecord> records = shelf.all();
         records.addAll(copies.all());
         return records;
+    }
+
+    AliasShelf aliases() {
+        return aliases;
     }
 
     void addCounters(Map<String, Long> into) {

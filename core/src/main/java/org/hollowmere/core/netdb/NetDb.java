@@ -156,6 +156,7 @@ public final class NetDb {
                     "proved_at", proof.madeAt(),
                     "ciphertext", hex.formatHex(record.ciphertext()))));
         }
+        if (floodfill != null) records.addAll(floodfill.aliases().describe());
         return records;
     }
 

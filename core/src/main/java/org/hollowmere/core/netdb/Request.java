@@ -18,6 +18,10 @@ sealed interface Request {
         private static final int SIZE = Parts.SIZE - Envelope.OVERHEAD;
     }
 
+    record StoreAlias(AliasSlot slot, AliasSlot.Entry entry, ReturnAddress replyTo) implements Request {}
+
+    record FindAlias(AliasSlot slot, ReturnAddress replyTo) implements Request {}
+
     static Request read(WireReader in) throws Malformed {
         return switch (in.u8()) {
             case 1 -> in.end(new Store(LeaseRecord.read(in), in.flag() ? ReturnAddress.read(in) : null));
@@ -26,6 +30,12 @@ sealed interface Request {
                 if (in.remaining() != Lookup.SIZE - 1) throw new Malformed("a lookup is padded");
                 yield new Lookup(new BlindedKey(in.bytes(Id.SIZE)), in.i64(), ReturnAddress.read(in));
             }
+            case 4 ->
+                in.end(new StoreAlias(
+                        new AliasSlot(in.bytes(Id.SIZE)),
+                        new AliasSlot.Entry(in.bytes(Id.SIZE)),
+                        ReturnAddress.read(in)));
+            case 5 -> in.end(new FindAlias(new AliasSlot(in.bytes(Id.SIZE)), ReturnAddress.read(in)));
             default -> throw new Malformed("unknown request");
         };
     }
@@ -37,6 +47,10 @@ sealed interface Request {
             case Renew(Proof proof, ReturnAddress replyTo) -> writeIfAny(replyTo, proof.write(out.u8(2)));
             case Lookup(BlindedKey key, long home, ReturnAddress replyTo) ->
                 replyTo.write(out.u8(3).bytes(key.reveal()).i64(home)).zeros(Lookup.SIZE - out.length());
+            case StoreAlias(AliasSlot slot, AliasSlot.Entry entry, ReturnAddress replyTo) ->
+                replyTo.write(out.u8(4).bytes(slot.reveal()).bytes(entry.reveal()));
+            case FindAlias(AliasSlot slot, ReturnAddress replyTo) ->
+                replyTo.write(out.u8(5).bytes(slot.reveal()));
         }
         return out.toBytes();
     }

@@ -1,6 +1,7 @@
 package org.hollowmere.core.router;
 
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.netdb.Aliases;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.Stream;
@@ -15,6 +16,8 @@ public interface Destination extends Resolver {
 
     /** Whether it has tunnels and, if it publishes, can be found. */
     boolean isReady();
+
+    Aliases aliases();
 
     RouterStatus.OfDestination status();
 

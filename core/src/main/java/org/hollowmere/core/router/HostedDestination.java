@@ -6,9 +6,11 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.OpeningKeys;
+import org.hollowmere.core.netdb.Aliases;
 import org.hollowmere.core.netdb.Errands;
 import org.hollowmere.core.netdb.FloodfillTable;
 import org.hollowmere.core.netdb.Lookups;
+import org.hollowmere.core.netdb.OwnAliases;
 import org.hollowmere.core.netdb.Publisher;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
@@ -37,6 +39,7 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
     private final TunnelPool pool;
     private final Errands errands;
     private final Lookups lookups;
+    private final OwnAliases aliases;
     private final OpeningKeys openingKeys;
     private final Streams streams;
     private final @Nullable Publisher publisher;
@@ -58,6 +61,7 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
         pool = new TunnelPool(host.circuits, host.tunnelHeadroom, observer, this);
         errands = new Errands(essentials, pool);
         lookups = new Lookups(essentials, host.floodfills, errands, observer);
+        aliases = new OwnAliases(essentials, host.floodfills, errands, address);
         // A new opening key goes out with the next renewal; the old one stays good far longer than that.
         openingKeys = new OpeningKeys(essentials.crypto(), essentials.random(), essentials.timers(), () -> {});
         streams = new Streams(
@@ -116,6 +120,11 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
     }
 
     @Override
+    public Aliases aliases() {
+        return aliases;
+    }
+
+    @Override
     public boolean isReady() {
         return !pool.outbound().isEmpty() && !pool.inbound().isEmpty() && (publisher == null || publisher.isFindable());
     }
@@ -130,6 +139,7 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
         if (closed) return;
         closed = true;
         if (publisher != null) publisher.close();
+        aliases.close();
         streams.close();
         openingKeys.close();
         host.onClosed.accept(this);

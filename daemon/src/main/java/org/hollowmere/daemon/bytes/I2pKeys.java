@@ -7,6 +7,7 @@ import java.util.Base64;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.netdb.Alias;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
@@ -35,6 +36,11 @@ public final class I2pKeys {
 
     public static String revealPrivateKey(Seed keys, Crypto crypto) {
         return encode(privateKey(keys, crypto));
+    }
+
+    /** What a {@code .b32.i2p} name spells. */
+    public static Alias aliasOf(Address address) {
+        return new Alias(sha256(destination(address)));
     }
 
     public static Address parseDestination(String text) throws Malformed {

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.netdb.Aliases;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.router.Router;
 import org.hollowmere.core.router.RouterStatus;
@@ -77,6 +78,11 @@ public final class Destinations implements Opener {
         @Override
         public void resolve(Address address, long newerThan, Answer answer) {
             destination.resolve(address, newerThan, answer);
+        }
+
+        @Override
+        public Aliases aliases() {
+            return destination.aliases();
         }
 
         @Override

@@ -12,6 +12,7 @@ import org.hollowmere.daemon.bytes.ByteStream;
 import org.hollowmere.daemon.bytes.Heading;
 import org.hollowmere.daemon.bytes.Host;
 import org.hollowmere.daemon.bytes.Hosts;
+import org.hollowmere.daemon.bytes.I2pKeys;
 import org.hollowmere.daemon.node.Reactor;
 import org.hollowmere.daemon.sam.Subsession.Listening;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,14 @@ final class Session implements Host.Listener {
     private final Host host;
     private final Map<Listening, Subsession> listeners = new HashMap<>();
     private @Nullable Timer lingering;
+    private int unpublished = 2;
 
     Session(Seed keys, boolean primary, Hosts hosts, Reactor reactor, Runnable whenReady) throws Refused {
         this.primary = primary;
         this.reactor = reactor;
         this.whenReady = whenReady;
         host = hosts.publish(keys, this);
+        host.destination().aliases().publish(I2pKeys.aliasOf(address()), this::onReady);
     }
 
     Host host() {
@@ -75,9 +78,10 @@ final class Session implements Host.Listener {
         host.close();
     }
 
+    /** Called for its leases and for its alias. Clients hand its name out as soon as they hear that it is ready. */
     @Override
     public void onReady() {
-        if (!isClosing()) whenReady.run();
+        if (--unpublished == 0 && !isClosing()) whenReady.run();
     }
 
     @Override

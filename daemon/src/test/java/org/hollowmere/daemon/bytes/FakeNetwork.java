@@ -7,15 +7,20 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.netdb.Alias;
+import org.hollowmere.core.netdb.Aliases;
+import org.hollowmere.core.netdb.Lookups;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.node.Opener;
@@ -37,6 +42,7 @@ public final class FakeNetwork implements Opener {
 
     private final Reactor reactor;
     private final Map<Address, Place> places = new HashMap<>();
+    private final Map<Alias, Address> named = new HashMap<>();
     private final ArrayDeque<Runnable> travelling = new ArrayDeque<>();
     private final ArrayDeque<Runnable> news = new ArrayDeque<>();
 
@@ -78,7 +84,7 @@ public final class FakeNetwork implements Opener {
         reactor.after(0, () -> news.remove().run());
     }
 
-    private final class Place implements Destination {
+    private final class Place implements Destination, Aliases {
         final Address address;
         final boolean published;
         final Listener listener;
@@ -113,6 +119,28 @@ public final class FakeNetwork implements Opener {
         }
 
         @Override
+        public Aliases aliases() {
+            return this;
+        }
+
+        @Override
+        public void publish(Alias alias, Runnable whenFindable) {
+            send(() -> {
+                named.put(alias, address);
+                whenFindable.run();
+            });
+        }
+
+        @Override
+        public void lookUp(Alias alias, Predicate<Address> isNamed, Aliases.Answer answer) {
+            send(() -> {
+                Address found = named.get(alias);
+                if (found != null && isNamed.test(found)) answer.onFound(found);
+                else answer.onFailed(Lookups.Failure.NOT_FOUND);
+            });
+        }
+
+        @Override
         public boolean isReady() {
             return !building.isSet();
         }
@@ -130,7 +158,7 @@ public final class FakeNetwork implements Opener {
         }
 
         @Override
-        public void resolve(Address wanted, long newerThan, Answer answer) {
+        public void resolve(Address wanted, long newerThan, Resolver.Answer answer) {
             throw new UnsupportedOperationException("byte streams leave lookups to the streams below them");
         }
     }

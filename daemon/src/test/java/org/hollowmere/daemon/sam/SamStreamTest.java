@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.daemon.sam.SamClient.field;
 
 import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.Base64;
+import org.hollowmere.core.wire.Base32;
 import org.hollowmere.daemon.bytes.App;
 import org.hollowmere.daemon.bytes.Bench;
 import org.junit.jupiter.api.Test;
@@ -31,6 +34,21 @@ class SamStreamTest {
         assertThat(service.accept().readLine()).isEqualTo("early");
         assertThat(caller.readLine()).isEqualTo(OK);
         assertThat(bench.network.messages).hasSize(1);
+    }
+
+    @Test
+    void aNameThatTheClientComputedCanBeCalledAndLookedUp() throws Exception {
+        byte[] blob =
+                Base64.getDecoder().decode(bob.destination().replace('-', '+').replace('~', '/'));
+        String name = Base32.encode(MessageDigest.getInstance("SHA-256").digest(blob)) + ".b32.i2p";
+        assertThat(field(sam.hello().ask("NAMING LOOKUP NAME=" + name), "VALUE"))
+                .isEqualTo(bob.destination());
+        assertThat(alice.control().ask("NAMING LOOKUP NAME=" + "a".repeat(52) + ".b32.i2p"))
+                .contains("KEY_NOT_FOUND");
+
+        App acceptor = sam.hello().write("STREAM ACCEPT ID=bob SILENT=true\n");
+        sam.hello().write("STREAM CONNECT ID=alice DESTINATION=" + name + "\nby name\n");
+        assertThat(acceptor.readLine()).isEqualTo("by name");
     }
 
     @Test
