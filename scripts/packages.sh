@@ -14,4 +14,11 @@ install_packages() {
     ((EUID == 0)) || as_root=(sudo "${as_root[@]}")
     { "${as_root[@]}" apt-get update -qq && "${as_root[@]}" apt-get install -qq --no-install-recommends "${missing[@]}"; } ||
         fail "Cannot install: ${missing[*]}." "Install them, and run this again."
+
+    # Debian starts the servers that it installs. The tests run their own, on loopback.
+    for package in "${missing[@]}"; do
+        [[ $package == nginx || $package == ngircd ]] || continue
+        { "${as_root[@]}" service "$package" stop && "${as_root[@]}" update-rc.d "$package" disable; } >/dev/null ||
+            echo "Cannot switch off the system's $package service; the tests do not need it." >&2
+    done
 }
