@@ -24,7 +24,7 @@ public final class Fate {
     long handedAt = NEVER;
     long handedSeq;
     long position;
-    boolean intact = true;
+    long ackedAt = NEVER;
 
     int outcomes;
     long deliveredAt = NEVER;

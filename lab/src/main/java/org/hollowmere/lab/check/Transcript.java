@@ -21,7 +21,7 @@ public record Transcript(int number, int sender, int target, List<Fate> messages
     private static final int ACCEPTED_SEQ = Kind.ACCEPTED.column("seq");
     private static final int HANDED_SEQ = Kind.HANDED.column("seq");
     private static final int POSITION = Kind.HANDED.column("position");
-    private static final int INTACT = Kind.HANDED.column("intact");
+    private static final int ACKED = Kind.HANDED.column("acked");
     private static final int REJECTION = Kind.REJECTED.column("reason");
     private static final int OUTCOME = Kind.FAILED.column("outcome");
     private static final int REASON = Kind.FAILED.column("reason");
@@ -33,6 +33,7 @@ public record Transcript(int number, int sender, int target, List<Fate> messages
                     new Transcript(all.who(row), all.getInt(row, SENDER), all.getInt(row, TARGET), new ArrayList<>());
             conversation.readRequests(part);
             conversation.readHandovers(part.of(Kind.HANDED));
+            conversation.readAcks(part.of(Kind.ACKED));
             conversation.readOutcomes(part.of(Kind.DELIVERED), part.of(Kind.FAILED));
             action.accept(conversation);
         }
@@ -63,12 +64,23 @@ public record Transcript(int number, int sender, int target, List<Fate> messages
 
     private void readHandovers(Table handed) {
         read(handed, (fate, row) -> {
-            fate.intact &= handed.is(row, INTACT);
             if (fate.handovers++ > 0) return;
+            if (handed.is(row, ACKED)) fate.ackedAt = handed.time(row);
             fate.handedAt = handed.time(row);
             fate.handedSeq = handed.get(row, HANDED_SEQ);
             fate.position = handed.get(row, POSITION);
         });
+    }
+
+    /** An acknowledgement also covers the earlier messages of its stream. */
+    private void readAcks(Table acked) {
+        read(acked, (fate, row) -> fate.ackedAt = Math.min(fate.ackedAt, acked.time(row)));
+        Fate later = null;
+        for (Fate fate : messages.reversed()) {
+            if (fate.acceptedAt == Timeline.NEVER) continue;
+            if (later != null && later.stream == fate.stream) fate.ackedAt = Math.min(fate.ackedAt, later.ackedAt);
+            later = fate;
+        }
     }
 
     private void readOutcomes(Table delivered, Table failed) {

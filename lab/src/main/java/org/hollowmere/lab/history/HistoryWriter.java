@@ -84,7 +84,7 @@ public final class HistoryWriter implements AutoCloseable {
         add(Kind.PROBED, destination, t);
     }
 
-    /** The destination was handed bytes that belong to no message of the run. */
+    /** The destination was handed bytes, or told of an outcome, that belong to no message of its own. */
     public void garbled(long t, int destination) {
         add(Kind.GARBLED, destination, t);
     }
@@ -109,14 +109,19 @@ public final class HistoryWriter implements AutoCloseable {
     }
 
     /**
-     * The receiving application got a message.
+     * The receiving application got a message: the right bytes, from the right sender.
      *
      * @param seq the number that its router gave
      * @param position how many messages the application had got on that stream before
-     * @param intact whether these are the right bytes, from the right sender, at the right destination
+     * @param acked whether the application acknowledged it at once
      */
-    public void handed(long t, int conversation, int message, long seq, long position, boolean intact) {
-        add(Kind.HANDED, conversation, t, message, seq, position, bit(intact));
+    public void handed(long t, int conversation, int message, long seq, long position, boolean acked) {
+        add(Kind.HANDED, conversation, t, message, seq, position, bit(acked));
+    }
+
+    /** The receiving application acknowledged a message later, and with it all before it on its stream. */
+    public void acked(long t, int conversation, int message) {
+        add(Kind.ACKED, conversation, t, message);
     }
 
     public void delivered(long t, int conversation, int message) {

@@ -63,7 +63,8 @@ public enum Kind {
     SCHEDULED(Subject.CONVERSATION, number("message"), number("size")),
     ACCEPTED(Subject.CONVERSATION, number("message"), number("stream"), number("seq")),
     REJECTED(Subject.CONVERSATION, number("message"), word("reason", Reason.class)),
-    HANDED(Subject.CONVERSATION, number("message"), number("seq"), number("position"), flag("intact")),
+    HANDED(Subject.CONVERSATION, number("message"), number("seq"), number("position"), flag("acked")),
+    ACKED(Subject.CONVERSATION, number("message")),
     DELIVERED(Subject.CONVERSATION, number("message")),
     FAILED(Subject.CONVERSATION, number("message"), word("outcome", Outcome.class), word("reason", Reason.class)),
 

@@ -101,7 +101,7 @@ final class Chart {
         drawAxes();
         for (Guide level : levels) {
             rule(LEFT, y(level.at), RIGHT, y(level.at), FAINT, "5 4");
-            text(RIGHT, y(level.at) - 4, "end", FAINT, escape(level.name));
+            text(LEFT + 4, y(level.at) - 3, "start", FAINT, escape(level.name));
         }
         for (int i = 0; i < lines.size(); i++) draw(lines.get(i), COLOURS.get(i % COLOURS.size()));
         int height = drawLegend();

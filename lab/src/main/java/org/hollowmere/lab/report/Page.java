@@ -57,7 +57,7 @@ final class Page {
                 "",
                 "packets per router",
                 "{cost.packets_per_router_s} / s",
-                "{cost.wire_bytes_per_confirmed_byte} bytes per confirmed byte");
+                "{cost.wire_bytes_per_confirmed_byte} wire bytes per byte");
         html.append("</div>");
     }
 

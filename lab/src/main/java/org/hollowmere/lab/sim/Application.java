@@ -138,19 +138,23 @@ final class Application {
                 stream.ack(seq);
             } else {
                 int conversation = Math.toIntExact(Payloads.conversationOf(bytes));
-                desk.history.handed(clock.forHistory(), conversation, Payloads.indexOf(bytes), seq, position, true);
-                respond(stream, seq);
+                int index = Payloads.indexOf(bytes);
+                boolean prompt = manner == Manner.PROMPT;
+                desk.history.handed(clock.forHistory(), conversation, index, seq, position, prompt);
+                respond(stream, () -> {
+                    if (!prompt) desk.history.acked(clock.forHistory(), conversation, index);
+                    stream.ack(seq);
+                });
             }
         }
 
-        private void respond(Stream stream, long seq) {
+        private void respond(Stream stream, Runnable ack) {
             switch (manner) {
-                case PROMPT -> stream.ack(seq);
-                case SLOW ->
-                    chores.after(1 + random.nextLong(SLOWEST_ACK_MILLIS >> random.nextInt(8)), () -> stream.ack(seq));
+                case PROMPT -> ack.run();
+                case SLOW -> chores.after(1 + random.nextLong(SLOWEST_ACK_MILLIS >> random.nextInt(8)), ack);
                 case DEAF -> {}
                 case FICKLE -> {
-                    if (random.nextBoolean()) stream.ack(seq);
+                    if (random.nextBoolean()) ack.run();
                     int whim = random.nextInt(40);
                     if (whim < 4) stream.close();
                     else if (whim < 8) stream.abort(Reason.STREAM_CLOSED);

@@ -68,8 +68,9 @@ class CheckerTest {
         history.handed(500, 5, 0, 0, 0, true);
         schedule(6, 1);
         accept(7, 1);
+        history.handed(300, 7, 0, 0, 0, false);
         history.delivered(400, 7, 0);
-        history.handed(500, 7, 0, 0, 0, true);
+        history.acked(500, 7, 0);
         accept(8, 3);
         history.paused(10_000, 3, 40_000);
         history.failed(61_000, 8, 0, UNKNOWN, TIMEOUT);
@@ -83,7 +84,7 @@ class CheckerTest {
                 "has 2 outcomes",
                 "rejected, but arrived",
                 "neither accepted nor rejected",
-                "receipt before it arrived",
+                "receipt before the application acknowledged",
                 "outcome only after 60 s");
     }
 
@@ -95,7 +96,7 @@ class CheckerTest {
         }
         history.handed(500, 0, 0, 0, 0, true);
         history.handed(600, 0, 0, 0, 0, true);
-        history.handed(500, 1, 0, 0, 0, false);
+
         history.handed(60_001, 2, 0, 0, 0, true);
         history.handed(500, 4, 0, 0, 0, true);
         for (int conversation = 3; conversation < 5; conversation++) {
@@ -109,11 +110,10 @@ class CheckerTest {
         assertStories(
                 "delivery",
                 "handed over 2 times",
-                "wrong bytes",
                 "after its 60 s were up",
                 "out of order",
                 "on a stream that had failed",
-                "bytes that nobody sent");
+                "wrong bytes");
     }
 
     @Test
