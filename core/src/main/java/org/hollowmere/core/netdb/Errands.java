@@ -97,7 +97,7 @@ public final class Errands {
         for (int i = 0; i < tunnels.size(); i++) {
             T tunnel = tunnels.get((turn + i) % tunnels.size());
             for (RouterCard floodfill : floodfills) {
-                if (tunnel.hasHop(floodfill.id())) continue candidates;
+                if (tunnel.hasHop(floodfill.contact())) continue candidates;
             }
             return tunnel;
         }

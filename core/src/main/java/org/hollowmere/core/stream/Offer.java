@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
-import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.tunnel.Lease;
 import org.hollowmere.core.tunnel.Tunnel;
 
@@ -25,13 +25,13 @@ final class Offer {
         this.around = around;
     }
 
-    boolean hasHop(RouterId gateway) {
+    boolean hasHop(Contact gateway) {
         for (Tunnel.Inbound tunnel : offered) if (tunnel.hasHop(gateway)) return true;
         return false;
     }
 
     /** Brings the offer up to date for sending to {@code gateway}, and says whether it changed. */
-    boolean prepareFor(RouterId gateway, Predicate<Tunnel> clearOfOtherGateways) {
+    boolean prepareFor(Contact gateway, Predicate<Tunnel> clearOfOtherGateways) {
         if (!stale && !hasHop(gateway)) return false;
         stale = false;
         var candidates = new ArrayList<>(around.tunnels().inbound());

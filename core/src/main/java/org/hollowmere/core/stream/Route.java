@@ -1,6 +1,6 @@
 package org.hollowmere.core.stream;
 
-import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.tunnel.Lease;
 import org.hollowmere.core.tunnel.Tunnel;
 
@@ -36,8 +36,8 @@ final class Route {
                 && one.gateway().id().equals(other.gateway().id());
     }
 
-    RouterId gateway() {
-        return lease.gateway().id();
+    Contact gateway() {
+        return lease.gateway();
     }
 
     boolean uses(Tunnel.Outbound other) {

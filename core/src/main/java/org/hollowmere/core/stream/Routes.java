@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.Lease;
 import org.hollowmere.core.tunnel.Tunnel;
@@ -113,7 +113,7 @@ final class Routes {
         obstacle = Obstacle.NO_LEASE;
         for (int l = 0; l < leases.size(); l++) {
             Lease lease = leases.get(l);
-            RouterId gateway = lease.gateway().id();
+            Contact gateway = lease.gateway();
             int clashes = countWithHop(around.tunnels().inbound(), gateway);
             if (!lease.isLive(around.time())
                     || clashes == around.tunnels().inbound().size()) continue;
@@ -125,7 +125,7 @@ final class Routes {
             for (int t = 0; t < tunnels.size(); t++) {
                 Tunnel.Outbound tunnel = tunnels.get(t);
                 if (!isAllowed(tunnel, gateway, need) || (twin != null && wouldLink(twin, tunnel, gateway))) continue;
-                if (twin != null && twin.uses(tunnel) && twin.gateway().equals(gateway)) continue;
+                if (twin != null && twin.uses(tunnel) && twin.gateway().id().equals(gateway.id())) continue;
                 // A sound route that is merely full is worth waiting for.
                 int trouble = trouble(tunnel, lease);
                 if (trouble > leastTrouble) continue;
@@ -168,7 +168,7 @@ final class Routes {
 
         if (around.now() < mayMakeWayAt) return;
         for (Lease lease : leases) {
-            RouterId gateway = lease.gateway().id();
+            Contact gateway = lease.gateway();
             boolean blocks = isHopOfAll(around.tunnels().inbound(), gateway)
                     || isHopOfAll(around.tunnels().outbound(), gateway);
             if (!blocks || !lease.isLive(around.time())) continue;
@@ -191,7 +191,7 @@ final class Routes {
     }
 
     /** No relay may be the gateway and also a hop of this try, or the first hop of another try at the same message. */
-    private boolean isAllowed(Tunnel.Outbound tunnel, RouterId gateway, Need need) {
+    private boolean isAllowed(Tunnel.Outbound tunnel, Contact gateway, Need need) {
         if (tunnel.hasHop(gateway)) return false;
         if (need != Need.WINDOW_AND_ROOM) return true;
         for (Route route : used)
@@ -199,13 +199,13 @@ final class Routes {
         return true;
     }
 
-    private static boolean wouldLink(Route other, Tunnel.Outbound tunnel, RouterId gateway) {
+    private static boolean wouldLink(Route other, Tunnel.Outbound tunnel, Contact gateway) {
         return other.tunnel.hasGuard(gateway) || tunnel.hasGuard(other.gateway());
     }
 
     /** Whether using this pair would, by that rule, close another way for a second try. */
-    private boolean closesOtherWays(Tunnel.Outbound tunnel, RouterId gateway) {
-        for (Lease lease : leases) if (tunnel.hasGuard(lease.gateway().id())) return true;
+    private boolean closesOtherWays(Tunnel.Outbound tunnel, Contact gateway) {
+        for (Lease lease : leases) if (tunnel.hasGuard(lease.gateway())) return true;
         for (Tunnel.Outbound other : around.tunnels().outbound()) if (other.hasGuard(gateway)) return true;
         return false;
     }
@@ -228,7 +228,7 @@ final class Routes {
         int trouble = 0;
         for (Route route : used) {
             int strikes = route.strikes(around.now());
-            boolean sameGateway = route.gateway().equals(lease.gateway().id());
+            boolean sameGateway = route.gateway().id().equals(lease.gateway().id());
             if (sameGateway) trouble += 2 * strikes;
             if (route.uses(tunnel)) trouble += sameGateway ? 3 * strikes : strikes;
             if (sameGateway && strikes > 0 && route.equals(lastSilent)) trouble += SILENT_GATEWAY_TROUBLE;
@@ -249,7 +249,7 @@ final class Routes {
     private int sharing(Tunnel.Outbound tunnel, Lease lease, @Nullable Route twin) {
         int cost = 0;
         if (twin != null && twin.uses(tunnel)) cost += SHARES_WITH_TWIN;
-        if (twin != null && twin.gateway().equals(lease.gateway().id())) cost += SHARES_WITH_TWIN;
+        if (twin != null && twin.gateway().id().equals(lease.gateway().id())) cost += SHARES_WITH_TWIN;
         Route own = find(tunnel, lease);
         if (own != null && own.inFlight > 0) return cost;
         for (Route route : used) {
@@ -289,13 +289,13 @@ final class Routes {
         return null;
     }
 
-    private static int countWithHop(List<? extends Tunnel> tunnels, RouterId router) {
+    private static int countWithHop(List<? extends Tunnel> tunnels, Contact router) {
         int count = 0;
         for (Tunnel tunnel : tunnels) if (tunnel.hasHop(router)) count++;
         return count;
     }
 
-    private static boolean isHopOfAll(List<? extends Tunnel> tunnels, RouterId router) {
+    private static boolean isHopOfAll(List<? extends Tunnel> tunnels, Contact router) {
         return !tunnels.isEmpty() && countWithHop(tunnels, router) == tunnels.size();
     }
 }

@@ -7,7 +7,6 @@ import java.util.Objects;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
-import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -107,11 +106,21 @@ final class Circuit {
         return Objects.requireNonNull(farEnd);
     }
 
-    boolean hasHop(RouterId router) {
+    boolean hasHop(Contact router) {
         for (Contact hop : hops) {
-            if (hop.id().equals(router)) return true;
+            if (circuits.mayBeOneOperator(hop, router)) return true;
         }
         return false;
+    }
+
+    List<Contact> hopsLike(Contact router) {
+        return hops.stream()
+                .filter(hop -> circuits.mayBeOneOperator(hop, router))
+                .toList();
+    }
+
+    boolean hasGuard(Contact router) {
+        return circuits.mayBeOneOperator(hops.getFirst(), router);
     }
 
     void onFrame(int type, byte[] buffer, int at, int length) throws Malformed {

@@ -105,6 +105,10 @@ public final class Circuits {
         return guards;
     }
 
+    boolean mayBeOneOperator(Contact one, Contact other) {
+        return chooser.mayBeOneOperator(one, other);
+    }
+
     Reputation reputation() {
         return reputation;
     }

@@ -6,9 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
-import org.hollowmere.core.link.RouterId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +39,10 @@ final class Guards {
 
     /** Of the guards in use, the one with the least {@code load}. More are in use for a destination with many tunnels. */
     @Nullable
-    Guard choose(RateClass rateClass, int tunnels, ToDoubleFunction<RouterId> load) {
+    Guard choose(RateClass rateClass, int tunnels, ToDoubleFunction<Contact> load) {
         List<Guard> inUse = inUse(rateClass, Math.clamp(tunnels, IN_USE, MOST_IN_USE));
         return essentials.sample(inUse, inUse.size()).stream()
-                .min(Comparator.comparingDouble(
-                        guard -> load.applyAsDouble(guard.contact().id())))
+                .min(Comparator.comparingDouble(guard -> load.applyAsDouble(guard.contact())))
                 .orElse(null);
     }
 

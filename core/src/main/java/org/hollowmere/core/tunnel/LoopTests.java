@@ -130,7 +130,7 @@ final class LoopTests {
     }
 
     private static boolean mayLoop(OwnTunnel out, OwnTunnel in) {
-        return !out.hasHop(in.circuit.hops.getLast().id());
+        return !out.hasHop(in.circuit.hops.getLast());
     }
 
     private void pass(Standing standing) {

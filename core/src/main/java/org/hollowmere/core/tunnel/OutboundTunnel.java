@@ -3,7 +3,6 @@ package org.hollowmere.core.tunnel;
 import java.util.ArrayList;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
@@ -39,8 +38,8 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     }
 
     @Override
-    public boolean hasGuard(RouterId router) {
-        return circuit.hops.getFirst().id().equals(router);
+    public boolean hasGuard(Contact router) {
+        return circuit.hasGuard(router);
     }
 
     @Override
@@ -52,7 +51,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
 
     private void add(Delivery delivery) {
         // The rule that promise 2 rests on. Callers choose their tunnel by it; this is the last line of defence.
-        if (hasHop(delivery.to().id())) throw new IllegalArgumentException("a hop must not also be the recipient");
+        if (hasHop(delivery.to())) throw new IllegalArgumentException("a hop must not also be the recipient");
         if (circuit.isClosed() || packer.cellsWaiting() >= MOST_WAITING) return;
         pool.onSent(this, delivery.to());
         packer.add(delivery.toBytes());

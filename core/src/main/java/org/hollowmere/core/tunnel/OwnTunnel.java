@@ -1,6 +1,6 @@
 package org.hollowmere.core.tunnel;
 
-import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.time.Timers;
 
 /** A built circuit in a destination's service, until it is lost or replaced. */
@@ -39,7 +39,7 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
     }
 
     @Override
-    public final boolean hasHop(RouterId router) {
+    public final boolean hasHop(Contact router) {
         return circuit.hasHop(router);
     }
 

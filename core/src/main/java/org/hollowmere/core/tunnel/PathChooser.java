@@ -64,12 +64,13 @@ final class PathChooser {
         return Math.max(1, 2L * claims[(claims.length - 1) / 2]);
     }
 
+    boolean mayBeOneOperator(Contact one, Contact other) {
+        return one.id().equals(other.id()) || internet.subnet(one.endpoint()) == internet.subnet(other.endpoint());
+    }
+
     private boolean isNear(Contact candidate, List<Contact> others) {
         for (Contact other : others) {
-            if (other.id().equals(candidate.id())
-                    || internet.subnet(other.endpoint()) == internet.subnet(candidate.endpoint())) {
-                return true;
-            }
+            if (mayBeOneOperator(candidate, other)) return true;
         }
         return false;
     }

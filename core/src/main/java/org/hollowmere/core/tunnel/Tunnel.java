@@ -1,11 +1,11 @@
 package org.hollowmere.core.tunnel;
 
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.link.RouterId;
 
 /** One of a destination's own tunnels. */
 public interface Tunnel {
-    boolean hasHop(RouterId router);
+    /** A router in a hop's subnet counts as that hop: one operator can have many identities. */
+    boolean hasHop(Contact router);
 
     /** There and back along its three links, when idle. */
     long roundTripMillis();
@@ -30,7 +30,7 @@ public interface Tunnel {
         boolean hasRoom();
 
         /** Whether {@code router} is the first hop, the one that knows who we are. */
-        boolean hasGuard(RouterId router);
+        boolean hasGuard(Contact router);
     }
 
     interface Inbound extends Tunnel {

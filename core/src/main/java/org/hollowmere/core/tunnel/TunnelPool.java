@@ -57,11 +57,11 @@ public final class TunnelPool implements Tunnels {
     }
 
     @Override
-    public void makeWayFor(RouterId router) {
+    public void makeWayFor(Contact router) {
         for (Lane lane : List.of(outboundLane, inboundLane)) {
             List<OwnTunnel> inUse = lane.inUse();
             if (inUse.isEmpty() || !inUse.stream().allMatch(tunnel -> tunnel.hasHop(router))) continue;
-            avoided.put(router, true);
+            for (OwnTunnel tunnel : inUse) tunnel.circuit.hopsLike(router).forEach(hop -> avoided.put(hop.id(), true));
             if (inUse.stream().noneMatch(OwnTunnel::isDue) && makingWay.take()) lane.replace(inUse.getFirst());
         }
     }
@@ -107,8 +107,8 @@ public final class TunnelPool implements Tunnels {
     }
 
     /** How bad it would be for {@code lane} to use this guard: worst of all if its own tunnels already do. */
-    double loadOn(RouterId guard, Lane lane) {
-        double load = avoided.has(guard) ? 100 : 0;
+    double loadOn(Contact guard, Lane lane) {
+        double load = avoided.has(guard.id()) ? 100 : 0;
         for (Lane other : List.of(outboundLane, inboundLane)) {
             for (Circuit circuit : circuitsOf(other)) {
                 if (circuit.hasHop(guard)) load += other == lane ? 3 : 1;

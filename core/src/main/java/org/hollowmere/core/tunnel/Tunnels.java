@@ -1,7 +1,7 @@
 package org.hollowmere.core.tunnel;
 
 import java.util.List;
-import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.link.Contact;
 
 /** A destination's tunnels in service, as its users see them. Lists are immutable, and the quickest comes first. */
 public interface Tunnels {
@@ -10,7 +10,7 @@ public interface Tunnels {
     List<Tunnel.Inbound> inbound();
 
     /** Says that {@code router} is a hop of every tunnel in some direction and must be sent to; one will be replaced. */
-    void makeWayFor(RouterId router);
+    void makeWayFor(Contact router);
 
     interface Listener {
         void onParcel(byte[] parcel);
