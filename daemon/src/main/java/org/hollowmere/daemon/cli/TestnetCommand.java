@@ -62,18 +62,25 @@ final class TestnetCommand {
     @Command(name = "status", description = "Show which routers are running and ready.")
     void status(@Mixin Output output) throws Problem {
         var rows = new ArrayList<Map<String, Object>>();
-        var text = new StringBuilder("router  port   role       pid      state");
+        var text = new StringBuilder("router  address              role       pid      state");
         for (LocalRouter router : Testnet.open(directory).routers()) {
             long pid = router.process().map(ProcessHandle::pid).orElse(0L);
             String state = pid == 0 ? "stopped" : router.isReady() ? "ready" : "not ready";
             Map<String, Object> row = Json.object(
-                    "router", router.index(), "port", router.port(), "floodfill", router.floodfill(), "state", state);
+                    "router",
+                    router.index(),
+                    "listen",
+                    router.listen(),
+                    "floodfill",
+                    router.floodfill(),
+                    "state",
+                    state);
             if (pid != 0) row.put("pid", pid);
             rows.add(row);
-            text.append("%n%6d  %-5d  %-9s  %-7s  %s"
+            text.append("%n%6d  %-19s  %-9s  %-7s  %s"
                     .formatted(
                             router.index(),
-                            router.port(),
+                            router.listen(),
                             router.floodfill() ? "floodfill" : "relay",
                             pid == 0 ? "-" : pid,
                             state));

@@ -3,7 +3,6 @@ package org.hollowmere.daemon.testnet;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +14,7 @@ import org.hollowmere.client.Client;
 import org.hollowmere.daemon.problem.Problem;
 
 /** One router of a {@link Testnet}, as a process that is known only by the files in its data directory. */
-public record LocalRouter(int index, Path data, int port, boolean floodfill) {
+public record LocalRouter(int index, Path data, InetSocketAddress address, boolean floodfill) {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     /** Loopback is no home line; this lets a test move megabytes without waiting for them. */
     private static final int UP_KBIT = 200_000;
@@ -24,8 +23,9 @@ public record LocalRouter(int index, Path data, int port, boolean floodfill) {
         return Path.of(System.getProperty("hollowmere.home", "."), "hollowmere");
     }
 
-    public InetSocketAddress address() {
-        return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port);
+    /** As {@code --listen} takes it. */
+    public String listen() {
+        return address.getHostString() + ":" + address.getPort();
     }
 
     public Path log() {
@@ -39,7 +39,7 @@ public record LocalRouter(int index, Path data, int port, boolean floodfill) {
         var command = new ArrayList<String>();
         if (Files.isExecutable(SETSID)) command.add(SETSID.toString());
         command.addAll(List.of(launcher().toString(), "router", "--testnet", "--data", data.toString()));
-        command.addAll(List.of("--listen", "127.0.0.1:" + port, "--up-kbit", Integer.toString(UP_KBIT)));
+        command.addAll(List.of("--listen", listen(), "--up-kbit", Integer.toString(UP_KBIT)));
         command.addAll(List.of("--bootstrap", data.resolveSibling("bootstrap").toString()));
         if (floodfill) command.add("--floodfill");
         command.addAll(moreOptions);

@@ -1,16 +1,14 @@
 package org.hollowmere.daemon.testnet;
 
 import java.io.IOException;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -28,10 +26,7 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
     public static final int MIN_ROUTERS = 10;
 
     private static final int MAX_ROUTERS = 2000;
-    /** Below the range that the kernel hands out by itself, so that a stopped router finds its port free again. */
-    private static final int LOWEST_PORT = 10_000;
-
-    private static final int HIGHEST_PORT = 32_000;
+    private static final String ADDRESSES = "addresses";
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(8);
 
@@ -40,22 +35,21 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
         if (size < MIN_ROUTERS || size > MAX_ROUTERS) {
             throw new Problem("A testnet has " + MIN_ROUTERS + " to " + MAX_ROUTERS + " routers.", "Change --routers.");
         }
-        var ports = new ArrayList<Integer>();
-        if (Files.exists(directory.resolve("ports"))) {
+        var addresses = new LinkedHashSet<String>();
+        if (Files.exists(directory.resolve(ADDRESSES))) {
             Testnet earlier = open(directory);
             if (earlier.running() > 0) {
                 throw new Problem(
                         "A testnet is running in " + directory + " already.",
                         "Stop it with `hollowmere testnet down --dir " + directory + "`, or choose another --dir.");
             }
-            earlier.routers.stream().limit(size).forEach(router -> ports.add(router.port()));
+            earlier.routers.stream().limit(size).forEach(router -> addresses.add(router.listen()));
         }
         try {
-            for (var taken = new HashSet<>(ports); ports.size() < size; ) ports.add(freePort(taken));
+            InetAddress host = Loopback.ofItsOwn();
+            while (addresses.size() < size) addresses.add(host.getHostAddress() + ":" + Loopback.freePort(host));
             Files.createDirectories(directory);
-            Files.write(
-                    directory.resolve("ports"),
-                    ports.stream().map(String::valueOf).toList());
+            Files.write(directory.resolve(ADDRESSES), addresses);
             Testnet network = open(directory);
             Files.write(directory.resolve("bootstrap"), network.floodfillCards());
             return network;
@@ -67,15 +61,14 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
     public static Testnet open(Path directory) throws Problem {
         try {
             Path root = directory.toRealPath();
-            List<String> ports = Files.readAllLines(root.resolve("ports"));
-            int floodfills = Math.max(Math.clamp(ports.size() / 4, 4, 5), Math.ceilDiv(ports.size(), 12));
+            List<String> lines = Files.readAllLines(root.resolve(ADDRESSES));
+            int floodfills = Math.max(Math.clamp(lines.size() / 4, 4, 5), Math.ceilDiv(lines.size(), 12));
             var routers = new ArrayList<LocalRouter>();
-            for (int k = 0; k < ports.size(); k++) {
-                routers.add(new LocalRouter(
-                        k, root.resolve(Integer.toString(k)), Integer.parseInt(ports.get(k)), k < floodfills));
+            for (int k = 0; k < lines.size(); k++) {
+                routers.add(new LocalRouter(k, root.resolve(Integer.toString(k)), parse(lines.get(k)), k < floodfills));
             }
             return new Testnet(root, List.copyOf(routers));
-        } catch (IOException | NumberFormatException _) {
+        } catch (IOException | IllegalArgumentException _) {
             throw new Problem(
                     "There is no testnet in " + directory + ".",
                     "Start one with `hollowmere testnet up`, or check --dir.");
@@ -146,15 +139,11 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
         return cards;
     }
 
-    private static int freePort(Set<Integer> taken) throws IOException {
-        for (int attempt = 0; ; attempt++) {
-            int port = ThreadLocalRandom.current().nextInt(LOWEST_PORT, HIGHEST_PORT);
-            try (var _ = new DatagramSocket(port, InetAddress.ofLiteral("127.0.0.1"))) {
-                if (taken.add(port)) return port;
-            } catch (IOException inUse) {
-                if (attempt >= 100) throw inUse;
-            }
-        }
+    private static InetSocketAddress parse(String line) {
+        int colon = line.indexOf(':');
+        if (colon < 0) throw new IllegalArgumentException("no port");
+        return new InetSocketAddress(
+                InetAddress.ofLiteral(line.substring(0, colon)), Integer.parseInt(line.substring(colon + 1)));
     }
 
     private static boolean within(Duration patience, BooleanSupplier condition) {
