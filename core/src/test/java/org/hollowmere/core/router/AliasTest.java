@@ -1,0 +1,212 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.netdb.Alias;
+import org.hollowmere.core.netdb.Aliases;
+import org.hollowmere.core.netdb.Lookups;
+import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.junit.jupiter.api.Test;
+
+/** Aliases among whole routers, in virtual time that starts five minutes before midnight. */
+class AliasTest {
+    private static final long START = Instant.parse("2030-01-01T23:55:00Z").toEpochMilli();
+    private static final long STEP_MILLIS = 20;
+    private static final int ROUTERS = 24;
+    private static final int FLOODFILLS = 10;
+
+    private final Crypto crypto = new SodiumCrypto();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Map<Endpoint, Router> routers = new LinkedHashMap<>();
+    private final ArrayDeque<Runnable> packets = new ArrayDeque<>();
+    private long now;
+
+    AliasTest() {
+        var seeds = new ArrayList<Seed>();
+        var cards = new ArrayList<RouterCard>();
+        for (int i = 0; i < ROUTERS; i++) seeds.add(Seed.generate(random));
+        for (int i = 0; i < FLOODFILLS; i++) cards.add(RouterCard.introduction(seeds.get(i), endpoint(i), crypto));
+        for (int i = 0; i < ROUTERS; i++) start(endpoint(i), seeds.get(i), i < FLOODFILLS, cards);
+        runFor(10_000);
+    }
+
+    @Test
+    void aNameLeadsToItsOwnerWhateverOthersStoreUnderIt() throws Refused {
+        Destination owner = open(ROUTERS - 1);
+        Alias name = aliasOf(owner.address());
+        assertThat(entries()).as("none unless asked for").isEmpty();
+        publish(open(ROUTERS - 2), name);
+        assertThat(lookUp(name)).isEqualTo(Lookups.Failure.NOT_FOUND);
+
+        publish(owner, name);
+        publish(open(ROUTERS - 3), name);
+        assertThat(lookUp(name)).isEqualTo(owner.address());
+    }
+
+    @Test
+    void floodfillsHoldNeitherNameNorKeyAndNothingThatLastsPastMidnight() throws Refused {
+        Destination owner = open(ROUTERS - 1);
+        Alias name = aliasOf(owner.address());
+        publish(owner, name);
+        List<Map<String, Object>> today = entries();
+        assertThat(today.toString())
+                .contains("ciphertext")
+                .doesNotContain(HexFormat.of().formatHex(name.reveal()))
+                .doesNotContain(HexFormat.of().formatHex(owner.address().reveal()));
+
+        runFor(300_000 - now);
+        assertThat(lookUp(name)).isEqualTo(owner.address());
+        assertThat(entries().stream().map(entry -> entry.get("slot")).distinct())
+                .hasSize(2);
+        assertThat(entries().stream().map(entry -> entry.get("ciphertext")).distinct())
+                .hasSize(2);
+    }
+
+    @Test
+    void aNameIsFoundAgainAfterAllItsFloodfillsHaveDied() throws Refused {
+        Destination owner = open(ROUTERS - 1);
+        Alias name = aliasOf(owner.address());
+        publish(owner, name);
+        runFor(2_000);
+        assertThat(routers.values().removeIf(router -> !entriesAt(router).isEmpty()))
+                .isTrue();
+
+        runFor(45_000);
+        assertThat(lookUp(name)).isEqualTo(owner.address());
+    }
+
+    private void publish(Destination destination, Alias name) {
+        var findable = new ArrayList<Alias>();
+        destination.aliases().publish(name, () -> findable.add(name));
+        runUntil(() -> !findable.isEmpty());
+    }
+
+    /** From a new destination, which remembers nothing. */
+    private Object lookUp(Alias name) throws Refused {
+        var answers = new ArrayList<Object>();
+        open(FLOODFILLS).aliases().lookUp(name, address -> aliasOf(address).equals(name), new Aliases.Answer() {
+            @Override
+            public void onFound(Address address) {
+                answers.add(address);
+            }
+
+            @Override
+            public void onFailed(Lookups.Failure failure) {
+                answers.add(failure);
+            }
+        });
+        runUntil(() -> !answers.isEmpty());
+        return answers.getFirst();
+    }
+
+    private Alias aliasOf(Address address) {
+        return new Alias(crypto.hash(address.reveal()));
+    }
+
+    private List<Map<String, Object>> entries() {
+        return routers.values().stream()
+                .flatMap(router -> entriesAt(router).stream())
+                .toList();
+    }
+
+    private static List<Map<String, Object>> entriesAt(Router router) {
+        return router.relayRecords().stream()
+                .filter(record -> "alias".equals(record.get("kind")))
+                .toList();
+    }
+
+    private Destination open(int router) throws Refused {
+        Destination destination =
+                Objects.requireNonNull(routers.get(endpoint(router))).open(Seed.generate(random), false, new Deaf());
+        runUntil(destination::isReady);
+        return destination;
+    }
+
+    private void start(Endpoint self, Seed identity, boolean floodfill, List<RouterCard> cards) {
+        var config = new RouterConfig(
+                self, Internet.TESTNET, floodfill, RouterConfig.DEFAULT_UP_KBIT, RouterConfig.DEFAULT_MAX_TUNNELS);
+        var setup = new RouterSetup(
+                config,
+                identity,
+                cards,
+                new byte[0],
+                crypto,
+                random.split(),
+                (to, packet, length) -> post(self, to, Arrays.copyOf(packet, length)),
+                Instruments.NONE);
+        routers.put(self, Router.start(setup, now, START));
+    }
+
+    private void post(Endpoint from, Endpoint to, byte[] packet) {
+        packets.add(() -> {
+            Router router = routers.get(to);
+            if (router != null) router.receive(from, packet, packet.length);
+        });
+    }
+
+    private void runFor(long millis) {
+        for (long end = now + millis; now < end; ) step();
+    }
+
+    private void runUntil(BooleanSupplier done) {
+        for (long end = now + 60_000; !done.getAsBoolean(); step())
+            assertThat(now).isLessThan(end);
+    }
+
+    private void step() {
+        routers.values().forEach(Router::finishTurn);
+        now += STEP_MILLIS;
+        routers.values().forEach(router -> router.advance(now, START + now));
+        for (int waiting = packets.size(); waiting > 0; waiting--)
+            packets.remove().run();
+    }
+
+    private static Endpoint endpoint(int router) {
+        return Endpoint.ipv4(0x0a000001 + (router << 16), 7470);
+    }
+
+    private static final class Deaf implements Destination.Listener {
+        @Override
+        public void onReady() {}
+
+        @Override
+        public void onPublished(long version) {}
+
+        @Override
+        public void onMessage(Stream stream, long seq, Message message, long deadline) {}
+
+        @Override
+        public void onDelivered(Stream stream, long seq) {}
+
+        @Override
+        public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {}
+
+        @Override
+        public void onRoom(Stream stream) {}
+
+        @Override
+        public void onClosed(Stream stream, Reason reason) {}
+    }
+}
