@@ -1,5 +1,7 @@
 package org.hollowmere.lab.report;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import static org.hollowmere.lab.check.Timeline.NEVER;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -51,13 +53,15 @@ final class SlowestWaits {
         BACK
     }
 
-    private final Tunnels tunnels;
+    /** By owner, the few tunnels that broke or were given up. */
+private final List<List<Tunnels.Life>> badTunnels;
+
     private final Table resolved;
     private final Map<Trait, Distribution> traits = new EnumMap<>(Trait.class);
     private final Map<Leg, Distribution> legs = new EnumMap<>(Leg.class);
 
     SlowestWaits(Checker checker) {
-        tunnels = checker.tunnels();
+        badTunnels = IntStream.range(0, checker.timeline().destinations()).mapToObj(owner -> checker.tunnels().of(owner).stream().filter(life -> life.brokeInService() || life.ending() == Ending.LOST).toList()).toList();
         resolved = checker.network().of(Kind.RESOLVED);
         for (Trait trait : Trait.values()) traits.put(trait, new Distribution());
         for (Leg leg : Leg.values()) legs.put(leg, new Distribution());
@@ -138,8 +142,8 @@ final class SlowestWaits {
 
     /** Whether a tunnel of the owner's was broken in that span; or, if not {@code broken}, sound but given up as lost. */
     private boolean hadBadTunnel(int owner, long from, long to, boolean broken) {
-        for (Tunnels.Life life : tunnels.of(owner)) {
-            if (life.brokeInService() != broken || (!broken && life.ending() != Ending.LOST)) continue;
+        for (Tunnels.Life life : badTunnels.get(owner)) {
+            if (life.brokeInService() != broken) continue;
             long since = broken ? life.brokenAt() : life.outOfServiceAt();
             long until = Math.min(life.outOfServiceAt(), life.orphanedAt());
             if (since <= to && from - (life.inbound() ? STALE_LEASE_MS : 0) <= until) return true;
