@@ -37,7 +37,8 @@ public final class Plan {
                 .toArray();
         this.presence = new Presence(routers.size(), faults);
         this.load = new Load(scenario, routers, faults, presence, new Popularity(scenario, routers, hosts, presence));
-        this.probes = new Probes(dice, routers, hosts, presence, faults, end());
+        this.probes = new Probes(
+                dice, routers, hosts, presence, faults, end(), !lateEvents().isEmpty());
     }
 
     public Scenario scenario() {

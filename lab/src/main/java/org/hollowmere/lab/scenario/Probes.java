@@ -25,9 +25,19 @@ final class Probes {
     private final int[] hosts;
     private final Presence presence;
     private final long end;
+    private final boolean floodfillsAtRisk;
     private final Map<Integer, List<Conversation>> byProber = new HashMap<>();
 
-    Probes(Dice dice, List<PlannedRouter> routers, int[] hosts, Presence presence, List<Fault> faults, long end) {
+    /** @param floodfillsAtRisk whether a late event may strike a floodfill that {@code faults} leave in peace */
+    Probes(
+            Dice dice,
+            List<PlannedRouter> routers,
+            int[] hosts,
+            Presence presence,
+            List<Fault> faults,
+            long end,
+            boolean floodfillsAtRisk) {
+        this.floodfillsAtRisk = floodfillsAtRisk;
         this.dice = dice;
         this.routers = routers;
         this.hosts = hosts;
@@ -83,7 +93,8 @@ final class Probes {
             int destination = random.nextInt(hosts.length);
             int host = hosts[destination];
             if (host == restart.router() || !presence.isUp(host, restart.at())) continue;
-            if (presence.isUntroubled(host, restart.at() - SETTLED_MILLIS, restart.at() + TRY_FOR_MILLIS)) {
+            boolean atRisk = floodfillsAtRisk && routers.get(host).floodfill();
+            if (!atRisk && presence.isUntroubled(host, restart.at() - SETTLED_MILLIS, restart.at() + TRY_FOR_MILLIS)) {
                 return destination;
             }
             fallback = destination;

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Crew {
     private static final int SPINS = 2_000;
-    private static final long NAP_NANOS = 20_000;
+    /** Naps grow, since a long wait means a busy machine, on which waking often only makes it longer. */
+    private static final long NAP_STEP_NANOS = 5_000;
+
+    private static final long LONGEST_NAP_NANOS = 1_000_000;
     private static final long OVER = -1;
 
     interface Work {
@@ -82,7 +85,7 @@ final class Crew {
     private long awaitRoundAfter(long last) {
         for (long tries = 0; round.get() == last; tries++) {
             if (tries < SPINS) Thread.onSpinWait();
-            else LockSupport.parkNanos(NAP_NANOS);
+            else LockSupport.parkNanos(Math.min(LONGEST_NAP_NANOS, (tries - SPINS + 1) * NAP_STEP_NANOS));
         }
         return round.get();
     }
