@@ -1,0 +1,99 @@
+"""The plans: which faults come when."""
+
+import asyncio
+import signal
+
+from . import evidence, faults
+from .traffic import MIB
+from .world import World
+
+WIDE_KBIT, THIN_KBIT = 50_000, 2_000
+
+
+async def start_and_copy_disks(world):
+    await world.start(WIDE_KBIT, MIB)
+    await asyncio.sleep(4)
+    for router in world.having("host", "floodfill", "relay"):
+        await router.copy_disk()
+
+
+async def rage(world, seconds):
+    until, running = world.record.now() + seconds, []
+    while (left := until - world.record.now()) > 0:
+        running.append(world.spawn(faults.any_fault(world, longest=left)))
+        await asyncio.sleep(world.random.expovariate(len(world.routers) / 60))
+    await asyncio.gather(*running)
+
+
+async def storm(world, minutes):
+    """Every kind of fault, overlapping, at random instants."""
+    await start_and_copy_disks(world)
+    await rage(world, minutes * 60)
+
+
+async def restarts(world, minutes):
+    """Restarts in a healthy network, from each kind of disk, and then with half of it dead."""
+    await start_and_copy_disks(world)
+    with world.record.span("healthy"):
+        for turn in range(12):
+            hosts = world.having("host")
+            await faults.restart(world, hosts[turn % len(hosts)], 0, world.random.choice(["kept", "old", "empty"]))
+            await asyncio.sleep(world.random.uniform(1, 4))
+    for _ in range(3):
+        await faults.kill_half_then_restart(world)
+        await asyncio.sleep(world.random.uniform(20, 30))
+
+
+async def overload(world, minutes):
+    """Every uplink is thin, and a crowd asks for more tunnels and bandwidth than there are."""
+    await world.start(THIN_KBIT, 2048, odd_apps=False)
+    await asyncio.sleep(35)
+    with world.record.span("overload"):
+        await world.traffic.surge(45, per_host=10, size=32_768)
+    await asyncio.sleep(50)
+
+
+async def starved(world, minutes):
+    """Two relays get little of a core, while new destinations keep asking for tunnels."""
+    await world.start(WIDE_KBIT, 8192, odd_apps=False)
+    await asyncio.sleep(10)
+    victims = zip(world.random.sample(world.having("relay"), 2), [12, 19])
+    starving = asyncio.gather(*(faults.starve(world, router, niceness, 60) for router, niceness in victims))
+    for _ in range(4):
+        await world.traffic.surge(15, per_host=2, size=8192)
+    await starving
+
+
+async def short(world, minutes):
+    """One of each of the main faults, all within a quarter of a minute."""
+    await start_and_copy_disks(world)
+    hosts, relays = (world.random.sample(world.having(role), 3) for role in ("host", "relay"))
+
+    async def soon(fault):
+        await asyncio.sleep(world.random.uniform(0, 6))
+        await fault
+
+    world.spawn(soon(hosts[0].freeze(63)))
+    faults.jump_a_clock(world)
+    await asyncio.gather(
+        soon(faults.restart(world, hosts[1], 0, world.random.choice(["kept", "old", "empty"]))),
+        soon(faults.restart(world, relays[0], 4, "empty")),
+        soon(faults.restart(world, world.random.choice(world.having("floodfill")), 4, "old")),
+        soon(faults.cut(world, [hosts[2]], 6, heard=False)),
+        soon(faults.garbage(world, relays[1])),
+        asyncio.sleep(10),
+    )
+
+
+PLANS = {plan.__name__: plan for plan in (storm, restarts, overload, starved, short)}
+
+
+async def run(name, launcher, folder, routers, seed, minutes):
+    world = World(launcher, folder, routers, seed)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
+    try:
+        world.spawn(evidence.keep_asking(world))
+        await PLANS[name](world, minutes)
+        await asyncio.gather(world.wind_down(), evidence.dump_and_search(world, every_heap=name == "storm"))
+    finally:
+        await world.stop()

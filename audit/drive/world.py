@@ -1,0 +1,119 @@
+"""A network of routers with its applications, from start to finish."""
+
+import asyncio
+import random
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+from . import firewall
+from .apps import App
+from .connection import ask_once
+from .record import Record
+from .routers import FAKETIME, Router, free_ports
+from .traffic import Traffic
+
+ODD_APPS = [
+    dict(name="dies", mortal=True),
+    dict(name="slow", manner="slow"),
+    dict(name="lazybox", manner="slow", mailbox=True, mortal=True),
+    dict(name="mute", manner="mute"),
+    dict(name="deaf", manner="deaf"),
+    dict(name="slowdies", manner="slow", mortal=True),
+]
+
+
+class World:
+    def __init__(self, launcher, folder, count, seed):
+        self.launcher, self.folder, self.seed = launcher, folder, seed
+        self.record = Record(folder / "record.jsonl")
+        self.random = self.random_for("faults")
+        roles = ["steady"] * 3 + ["host"] * (count // 5) + ["floodfill"] * max(4, count // 5)
+        roles += ["relay"] * (count - len(roles))
+        self.routers = [
+            Router(index, role, port, launcher, folder, self.record)
+            for index, (role, port) in enumerate(zip(roles, free_ports(count)))
+        ]
+        self.apps, self.traffic, self.winding_down = [], None, False
+        self.has_console = b"--console" in subprocess.check_output([launcher, "router", "--help"])
+        self._tasks = set()
+
+    def random_for(self, purpose):
+        return random.Random(f"{self.seed} {purpose}")
+
+    def having(self, *roles):
+        return [router for router in self.routers if router.role in roles]
+
+    def spawn(self, work):
+        task = asyncio.ensure_future(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._finished)
+        return task
+
+    def _finished(self, task):
+        self._tasks.discard(task)
+        if not task.cancelled() and task.exception():
+            self.record.add("audit_error", what=repr(task.exception()))
+
+    async def start(self, up_kbit, largest, odd_apps=True):
+        """Returns once every application is online and the load has begun."""
+        if not firewall.isolated():
+            self.record.skip("cut-offs: they need root, unshare, ip and nft")
+        self._set_clocks()
+        with ThreadPoolExecutor(4) as pool:
+            (self.folder / "bootstrap").write_bytes(b"".join(pool.map(Router.card, self.having("floodfill"))))
+        self.spawn(self.record.watch_own_lag())
+        for router in sorted(self.routers, key=lambda router: router.role != "floodfill"):
+            router.options += ["--up-kbit", str(up_kbit)] + ["--console", str(router.port)] * self.has_console
+            router.start("new")
+            self.spawn(self._watch(router))
+            await asyncio.sleep(0.1)
+        self.traffic = Traffic(self, largest)
+        self._add_apps(odd_apps)
+        while not all(app.address for app in self.apps):
+            if self.record.now() > 180:
+                raise TimeoutError(f"the network did not form; its logs are in {self.folder}")
+            await asyncio.sleep(0.2)
+        self.record.add("formed")
+        self.spawn(self.traffic.converse(per_second=len(self.routers) / 6))
+        self.spawn(self.traffic.look_up(per_second=8))
+
+    def _set_clocks(self):
+        if not FAKETIME:
+            return self.record.skip("wrong clocks: they need libfaketime")
+        # Only a minority of clocks is ever wrong, since routers take the time from their peers.
+        wrong = [self.having(role)[0] for role in ("steady", "host", "floodfill")] + [self.having("steady")[1]]
+        for router, seconds in zip(wrong, [3600, -3600, 0, 0]):
+            router.set_clock(seconds)
+
+    def _add_apps(self, odd_apps):
+        hosts = self.having("steady", "host")
+        for place, router in enumerate(hosts):
+            self.apps += [App(self, router, "plain"), App(self, router, "box", mailbox=True)]
+            if odd_apps:
+                self.apps.append(App(self, router, **ODD_APPS[(place + self.seed) % len(ODD_APPS)]))
+        for app in self.apps:
+            self.spawn(app.run())
+
+    async def _watch(self, router):
+        while True:
+            await asyncio.sleep(2)
+            router.notice_crash()
+            asked = self.record.now()
+            status = await ask_once(router, "status")
+            if status["ok"]:
+                wanted = {name: status.get(name) for name in ("ready", "clock", "tunnels", "reserved_share", "counters")}
+                self.record.add("status", router=router.index, asked=asked, **wanted)
+
+    async def wind_down(self):
+        """Stops the load, and waits out every deadline, so that what comes too late is seen too."""
+        self.winding_down = True
+        self.record.add("winding_down")
+        await asyncio.sleep(64)
+
+    async def stop(self):
+        self.record.add("finish")
+        for task in list(self._tasks):
+            task.cancel()
+        for process in [router.kill() for router in self.routers]:
+            if process:
+                process.wait()

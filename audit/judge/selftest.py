@@ -1,0 +1,110 @@
+"""Shows that every rule can fail: it passes the sample record, and catches a forgery of it."""
+
+import base64
+import random
+import struct
+
+from drive.needles import Needles
+
+from .history import History
+from .rules import RULES
+from .sample import QUIET, line, sample
+from .verdict import judge
+
+UNKNOWN = dict(kind="failed", outcome="unknown", reason="timeout")
+SHOWN_AGAIN = dict(like="message 4", t=52, session=4)
+
+# A forgery changes the named lines' fields, removes a line (None), or adds one (a new name).
+FORGERIES = [
+    ("delivery.send_is_answered", {"accepted 2": None, "outcome 2": None}),
+    ("delivery.numbered_in_order", {"accepted 2": dict(seq=5)}),
+    ("delivery.one_outcome", {"twice": dict(like="outcome 1")}),
+    ("delivery.one_outcome", {"stray": dict(like="outcome 1", seq=7)}),
+    ("delivery.outcome_in_time", {"outcome 2": None}),
+    ("delivery.outcome_in_time", {"outcome 2": dict(t=63.2)}),
+    ("delivery.failure_ends_the_stream", {"outcome 1": UNKNOWN}),
+    ("delivery.receipt_means_acknowledged", {"ack 2": dict(t=3)}),
+    ("delivery.not_delivered_is_certain", {"outcome 2": UNKNOWN | dict(outcome="not_delivered")}),
+    ("delivery.not_delivered_is_certain", {"accepted 2": dict(kind="rejected", error="timeout")}),
+    ("delivery.right_bytes_and_ends", {"message 1": dict(digest="x")}),
+    ("delivery.right_bytes_and_ends", {"message 1": {"from": "M"}}),
+    ("delivery.at_most_once", {"twice": dict(like="message 1", t=303, session=5)}),
+    ("delivery.unbroken_prefix", {"message 1": None}),
+    ("delivery.unbroken_prefix", {"message 1": dict(t=3)}),
+    ("delivery.never_handed_over_late", {"message 2": dict(t=63.2)}),
+    ("delivery.never_handed_over_late", {"message 5": dict(t=66.2)}),
+    ("delivery.failing_is_rare", {"outcome 2": UNKNOWN}),
+    ("mailboxes.confirmed_is_kept", {"message 5": None}),
+    ("mailboxes.confirmed_is_kept", {"ack 5": None}),
+    ("mailboxes.key_is_stored_once", {"stored": dict(like="message 3", t=61, id=6, session=4)}),
+    ("mailboxes.repeats_are_marked", {"repeat": SHOWN_AGAIN}),
+    ("mailboxes.repeats_are_marked", {"repeat": SHOWN_AGAIN | dict(again=True, seq=0)}),
+    ("mailboxes.gone_stays_gone", {"repeat": SHOWN_AGAIN | dict(again=True)}),
+    ("mailboxes.gone_stays_gone", {"repeat": SHOWN_AGAIN, "wiped": dict(like="start", t=50, router=2, disk="empty")}),
+    ("mailboxes.in_order_without_gaps", {"message 4": None}),
+    ("mailboxes.in_order_without_gaps", {"message 4": dict(t=6)}),
+    ("linkage.nothing_found", {"relay's heap": dict(found=["1/plain address as hex"])}),
+    ("linkage.search_works", {"host's heap": dict(found=[])}),
+    ("linkage.search_works", {"relay's heap": dict(size=0)}),
+    ("freshness.no_expired_lease", {"lookup": dict(expiries=[600_000, 40_999])}),
+    ("freshness.no_superseded_version", {"lookup": dict(version=1)}),
+    ("freshness.versions_grow", {"published 2": dict(version=1)}),
+    ("freshness.the_dead_vanish", {"dropped": dict(t=5)}),
+    ("freshness.streams_open_on_fresh_records", {"outcome 7": UNKNOWN | dict(reason="peer_restarted")}),
+    ("freshness.wrong_clock_is_told", {"told": dict(clock={"wall_clock_wrong": False})}),
+    ("restart.within_45_s", {"outcome 10": dict(t=346.1)}),
+    ("restart.within_45_s", {"outcome 10": None}),
+    ("restart.quick_when_healthy", {"outcome 10": dict(t=311.1)}),
+    ("admission.nothing_reserved_is_dropped", {"told": dict(counters={"cells_dropped_in_reservation": 1})}),
+    ("admission.overload_is_refused", {"refusals": dict(counters=QUIET)}),
+    ("admission.builds_are_answered", {"refusals": dict(counters={"own_builds_timed_out": 1})}),
+    ("admission.short_of_cpu_refuses", {"refusals": dict(counters={"builds_accepted": 3})}),
+    ("admission.goodput_holds", {"outcome 8": dict(t=120)}),
+    ("admission.waits_recover", {"outcome 9": dict(t=151)}),
+    ("health.no_crash", {"crash": line(9, "crash", router=5, code=3)}),
+    ("health.no_crash", {"told": dict(counters={"internal_errors": 1})}),
+    ("health.connections_are_kept", {"reader leaves": dict(by_app=False)}),
+    ("health.garbage_gets_no_answer", {"garbage": dict(answers=1)}),
+    ("health.the_audit_ran", {"lookup": None}),
+]
+
+
+def complaining(forgery):
+    lines = sample()
+    for name, fields in forgery.items():
+        if fields is None:
+            del lines[name]
+        else:
+            lines[name] = lines.get(fields.get("like", name), {}) | fields
+    results = judge(History(sorted(lines.values(), key=lambda line: line["t"])))
+    return {rule for rule, (_, complaints) in results.items() if complaints}
+
+
+def hidden_forms(secret):
+    """The secret as a program might keep it, encoded here without the search's help."""
+    texts = [secret.hex(), secret.hex().upper(), str(struct.unpack(">4q", secret)), str(struct.unpack("<4q", secret))]
+    for whole in (b"?" * before + secret + b"??" for before in range(5)):
+        texts += [encode(whole).decode() for encode in (base64.b32encode, base64.b64encode, base64.urlsafe_b64encode)]
+        texts.append(base64.b32encode(whole).decode().lower())
+    longs = [struct.pack(order + "q", word) + b"header" for order in "<>" for word in struct.unpack(">4q", secret)]
+    return [secret, secret[::-1], *longs] + [text.encode(code) for text in texts for code in ("ascii", "utf-16-le", "utf-16-be")]
+
+
+def search_problems():
+    draw = random.Random(1).randbytes
+    secret = draw(32)
+    needles = Needles({"secret": secret})
+    if needles.found_in(draw(100_000)):
+        yield "the search finds a secret in random bytes"
+    for place, form in enumerate(hidden_forms(secret)):
+        if not needles.found_in(draw(place) + form + draw(9)):
+            yield f"the search misses {form}"
+
+
+def run():
+    problems = [f"{rule} complains of the sample" for rule in complaining({})]
+    problems += [f"{rule} misses {forgery}" for rule, forgery in FORGERIES if rule not in complaining(forgery)]
+    problems += [f"{rule} has no forgery" for rule in RULES.keys() - dict(FORGERIES).keys()]
+    problems += search_problems()
+    print("\n".join(problems) or f"Self-test: {len(RULES)} rules caught {len(FORGERIES)} forgeries.", flush=True)
+    return not problems

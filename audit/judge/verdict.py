@@ -1,0 +1,56 @@
+"""Applies every rule to a record, and prints the result."""
+
+import collections
+import json
+
+from . import admission, delivery, freshness, health, linkage, mailboxes, restart  # noqa: F401 (each adds its rules)
+from .history import History, percentile
+from .rules import RULES
+
+
+def judge(history):
+    """Returns {rule: (cases examined, complaints)}."""
+    results = {name: list(check(history)) for name, check in RULES.items()}
+    return {name: (len(cases), [case for case in cases if case]) for name, cases in results.items()}
+
+
+def spread(values):
+    return f"{len(values)}, p50 {percentile(values, 0.5):.2f} s, p99 {percentile(values, 0.99):.2f} s, max {max(values):.2f} s"
+
+
+def figures(history):
+    events, count = history.events, collections.Counter
+    yield "faults", dict(count(event.what for event in events["begin"]) + count(f"{event.disk} disk" for event in events["start"]))
+    yield "sent", f"{len(history.messages)}, {sum(message.size for message in history.messages.values()) >> 20} MiB"
+    yield "delivered", len(events["delivered"])
+    yield "failed", dict(count(f"{event.outcome}/{event.reason}" for event in events["failed"]))
+    yield "rejected", dict(count(event.error for event in events["rejected"]))
+    if waits := admission.waits(history, 0, history.end):
+        yield "between undisturbed ends", f"{spread(waits)}, {waits.count(float('inf'))} failed"
+    yield "lookups", f"{len(events['lookup'])} answered, {dict(count(event.error for event in events['lookup_failed']))}"
+    for within, label in ((None, "all restarts"), ("healthy", "healthy restarts"), ("half", "restarts with half dead")):
+        if seconds := [seconds for _, _, seconds in restart.times(history, within)]:
+            yield label, spread(seconds)
+    yield "builds", {name: admission.total(history, f"own_builds_{name}") for name in ("built", "refused", "unreachable", "timed_out")}
+    for event in events["starved"]:
+        yield f"starved router {event.router}", f"kept waiting {event.waiting_share:.0%} of the time"
+    yield "searched", f"{sum(search.size for search in events['search']) >> 20} MiB in {dict(count(search.place for search in events['search']))}"
+    yield "the audit's longest lag", f"{max((lag.t - lag.since for lag in events['lag']), default=0):.2f} s"
+    for event in events["skipped"]:
+        yield "SKIPPED", event.what
+
+
+def report(path):
+    with open(path) as lines:
+        history = History(map(json.loads, lines))
+    for name, value in figures(history):
+        print(f"  {name}: {value}")
+    results = judge(history)
+    for name, (cases, complaints) in results.items():
+        if cases:
+            print(f"{'FAIL' if complaints else 'ok':4} {name}: {len(complaints)} of {cases}")
+        for complaint in complaints[:4]:
+            print(f"       {complaint}")
+    passed = not any(complaints for _, complaints in results.values())
+    print("Every promise held." if passed else f"FAILED. The record is {path}", flush=True)
+    return passed
