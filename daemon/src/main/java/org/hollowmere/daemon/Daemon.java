@@ -20,6 +20,7 @@ import org.hollowmere.daemon.api.ApiServer;
 import org.hollowmere.daemon.api.Services;
 import org.hollowmere.daemon.config.BootstrapFile;
 import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.drop.Drops;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.node.Harness;
 import org.hollowmere.daemon.node.KeystreamRandom;
@@ -58,7 +59,10 @@ public final class Daemon implements AutoCloseable {
         mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20);
         mailboxes.restore();
         Sites sites = Apps.start(settings.apps(), loop, directory, crypto);
-        parts.push(ApiServer.open(new Services(loop, directory, disk, mailboxes, sites, settings.testnet())));
+        var drops = new Drops(directory, (long) settings.mailQuotaMib() << 20);
+        parts.push(ApiServer.open(new Services(loop, directory, disk, mailboxes, sites, drops, settings.testnet())));
+        parts.push(drops);
+        drops.restore();
     }
 
     public static Daemon start(Settings settings) throws Problem {

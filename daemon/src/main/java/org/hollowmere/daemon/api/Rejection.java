@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.api;
 
+import org.hollowmere.client.Refusal;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.mail.Mailboxes;
@@ -32,6 +33,7 @@ final class Rejection extends Exception {
         return switch (failure) {
             case Rejection rejection -> rejection;
             case Refused refused -> of(refused.reason());
+            case Refusal refusal -> new Rejection(refusal.code(), refusal.hint());
             case Mailboxes.InUse _ -> taken();
             case Problem problem -> new Rejection("storage", problem.what() + " " + problem.hint());
             default -> new Rejection("storage", "The router's disk failed (" + failure.getMessage() + "). Is it full?");

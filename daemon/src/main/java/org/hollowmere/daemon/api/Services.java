@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.api;
 
+import org.hollowmere.daemon.drop.Drops;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.node.RouterLoop;
 import org.hollowmere.daemon.node.Worker;
@@ -8,4 +9,10 @@ import org.hollowmere.daemon.store.DataDirectory;
 
 /** What the application socket offers access to. */
 public record Services(
-        RouterLoop loop, DataDirectory directory, Worker disk, Mailboxes mailboxes, Sites sites, boolean testnet) {}
+        RouterLoop loop,
+        DataDirectory directory,
+        Worker disk,
+        Mailboxes mailboxes,
+        Sites sites,
+        Drops drops,
+        boolean testnet) {}

@@ -47,6 +47,7 @@ final class Session {
                 case "close" -> conversations.close(request.label(), tenant(), reply);
                 case "open" -> open(request);
                 case "serve" -> serve(request);
+                case "drop" -> drop(request);
                 case "lookup" ->
                     errands.lookup(request.address("address"), tenant == null ? null : tenant.destination(), reply);
                 case "ping" -> errands.ping(request.address("address"), reply);
@@ -54,7 +55,7 @@ final class Session {
                 case "relay_records" -> relayRecords(reply);
                 default ->
                     throw Rejection.badRequest(
-                            "\"op\" must be open, send, ack, close, serve, lookup, ping, status or relay_records.");
+                            "\"op\" must be open, send, ack, close, serve, drop, lookup, ping, status or relay_records.");
             }
         } catch (Rejection rejection) {
             reply.reject(rejection);
@@ -122,6 +123,18 @@ final class Session {
                         () -> keysOf(service.name()),
                         keys -> offer(attempt, keys, service),
                         failure -> attempt.fail(Rejection.of(failure)));
+    }
+
+    /** The drop is the router's, not this connection's. */
+    private void drop(Request request) throws Rejection {
+        var _ = services.drops()
+                .open(name(request))
+                .whenCompleteAsync(
+                        (address, failure) -> {
+                            if (failure instanceof Exception e) request.reply().reject(Rejection.of(e));
+                            else request.reply().ok("address", address);
+                        },
+                        services.loop());
     }
 
     private static String name(Request request) throws Rejection {

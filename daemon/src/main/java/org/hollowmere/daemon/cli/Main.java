@@ -36,7 +36,8 @@ public final class Main {
             PingCommand.class,
             SendCommand.class,
             ListenCommand.class,
-            ServeCommand.class);
+            ServeCommand.class,
+            DropCommand.class);
 
     private static final String LAB_COMMANDS = """
             In a source checkout:

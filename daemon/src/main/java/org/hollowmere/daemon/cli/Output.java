@@ -17,14 +17,23 @@ final class Output {
         if (System.out.checkError()) throw new Problem("Cannot write to standard output.", "Check where it leads.");
     }
 
+    /** News for programs only. */
+    void event(Map<String, ?> forPrograms) {
+        if (json) System.out.writeBytes(Json.line(forPrograms));
+        System.out.flush();
+    }
+
+    boolean isJson() {
+        return json;
+    }
+
     void progress(String text) {
         if (!json) System.err.println(text);
     }
 
     /** Tells programs of a failure; throwing the result tells people. */
     Problem failure(Map<String, ?> forPrograms, Problem problem) {
-        if (json) System.out.writeBytes(Json.line(forPrograms));
-        System.out.flush();
+        event(forPrograms);
         return problem;
     }
 }
