@@ -4,11 +4,13 @@ import java.util.HashMap;
 import java.util.Map;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -17,6 +19,8 @@ import org.hollowmere.daemon.node.Reactor;
 
 /** A destination whose streams carry bytes or datagrams. */
 public final class Host {
+    private static final long ANY_VERSION = -1;
+
     public interface Listener {
         default void onReady() {}
 
@@ -52,6 +56,19 @@ public final class Host {
     /** Nothing is sent until the stream is spliced, so that the first bytes can ride with the opening. */
     public ByteStream connect(Address peer, Ports ports) throws Refused {
         return admit(destination.connect(peer), ports, true);
+    }
+
+    /** Shares the lookup of a call that has just been made. If it fails, so does the call, which says why. */
+    public void whenFound(Address peer, Runnable found) {
+        destination.resolve(peer, ANY_VERSION, new Resolver.Answer() {
+            @Override
+            public void onFound(LeaseSet leaseSet) {
+                found.run();
+            }
+
+            @Override
+            public void onFailed(Reason reason) {}
+        });
     }
 
     /** Drops the datagram if the way to that peer is backed up. */

@@ -36,9 +36,11 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
     }
 
     /** Makes a call, with whatever the client has already written in its first message. */
-    public static void call(LocalSocket socket, ByteStream stream, @Nullable Replies replies, Reactor reactor) {
-        new Splice(socket, stream, replies, reactor).onProgress();
+    public static Splice call(LocalSocket socket, ByteStream stream, @Nullable Replies replies, Reactor reactor) {
+        var splice = new Splice(socket, stream, replies, reactor);
+        splice.onProgress();
         stream.call();
+        return splice;
     }
 
     /** Accepts a call. */
@@ -46,6 +48,18 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
         var splice = new Splice(socket, call, null, reactor);
         call.accept();
         splice.onProgress();
+    }
+
+    public boolean hasClientSpoken() {
+        return clientSpoke;
+    }
+
+    /** Says "connected" without waiting any longer for the peer to accept. A refusal will then be a reset. */
+    public void replyNow() {
+        if (owed == null || done) return;
+        socket.send(owed.connected());
+        owed = null;
+        if (!clientSpoke) pause.after(PAUSE_AFTER_REPLY_MILLIS);
     }
 
     @Override
@@ -99,11 +113,7 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
 
     private void pumpToSocket() throws IOException {
         if (!stream.isAccepted()) return;
-        if (owed != null) {
-            socket.send(owed.connected());
-            owed = null;
-            if (!clientSpoke) pause.after(PAUSE_AFTER_REPLY_MILLIS);
-        }
+        replyNow();
         if (pause.isSet()) return;
         stream.drainTo(socket::write);
         socket.watchOutput(stream.hasUnread());

@@ -70,7 +70,9 @@ final class StreamCommands {
     private void call(Host host, Address peer, Ports ports, boolean silent) {
         var replies = silent ? null : new Splice.Replies(Connection.line(OK), StreamCommands::status);
         try {
-            Splice.call(socket, host.connect(peer, ports), replies, bridge.ports.reactor());
+            Splice splice = Splice.call(socket, host.connect(peer, ports), replies, bridge.ports.reactor());
+            // A client that writes before it is told has chosen speed, and may hold its next bytes until it is told.
+            if (!silent && splice.hasClientSpoken()) host.whenFound(peer, splice::replyNow);
         } catch (Refused refused) {
             fail(SamError.of(refused.reason()), silent);
         }

@@ -12,6 +12,8 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.OpeningKey;
 import org.hollowmere.core.netdb.Alias;
 import org.hollowmere.core.netdb.Aliases;
 import org.hollowmere.core.netdb.Lookups;
@@ -159,7 +161,11 @@ public final class FakeNetwork implements Opener {
 
         @Override
         public void resolve(Address wanted, long newerThan, Resolver.Answer answer) {
-            throw new UnsupportedOperationException("byte streams leave lookups to the streams below them");
+            tell(() -> {
+                var openingKey = new OpeningKey(new byte[0], new byte[0]);
+                if (places.containsKey(wanted)) answer.onFound(new LeaseSet(1, 1, openingKey, List.of()));
+                else answer.onFailed(Reason.NOT_FOUND);
+            });
         }
     }
 

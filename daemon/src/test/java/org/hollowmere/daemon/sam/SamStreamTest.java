@@ -37,6 +37,17 @@ class SamStreamTest {
     }
 
     @Test
+    void aClientThatWritesEarlyIsToldAsSoonAsThePeerIsFoundAndARefusalIsThenAReset() throws IOException {
+        String nobody = field(sam.hello().ask("DEST GENERATE"), "PUB");
+        assertThat(result("STREAM CONNECT ID=alice DESTINATION=" + nobody + "\nearly"))
+                .isEqualTo("CANT_REACH_PEER");
+
+        App caller = sam.hello();
+        assertThat(caller.ask(connect(bob) + "\nearly")).isEqualTo(OK);
+        assertThat(caller.ending()).isEqualTo(App.Ending.RESET);
+    }
+
+    @Test
     void aNameThatTheClientComputedCanBeCalledAndLookedUp() throws Exception {
         byte[] blob =
                 Base64.getDecoder().decode(bob.destination().replace('-', '+').replace('~', '/'));
