@@ -1,23 +1,45 @@
 package org.hollowmere.daemon.bytes;
 
-/** What all the byte streams of one router may use together. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one destination's byte streams may use together. The router has a limit too, but several times as high, so that
+ * a stranger who exhausts one destination neither harms another nor learns that the two are neighbours.
+ */
 final class Allowance {
     static final int MAX_STREAMS = 4096;
-    static final int MAX_WIDENING = 16 << 20;
-    static final int MAX_HELD_IN_FIRST_WINDOWS = 8 << 20;
+    static final int MAX_WIDENING = 8 << 20;
+    static final int MAX_HELD_IN_FIRST_WINDOWS = 4 << 20;
+    static final int ROUTER_SHARES = 4;
 
+    private final @Nullable Allowance whole;
+    private final int shares;
     private int streams;
     private int widening;
     private int heldInFirstWindows;
 
+    private Allowance(@Nullable Allowance whole, int shares) {
+        this.whole = whole;
+        this.shares = shares;
+    }
+
+    static Allowance forRouter() {
+        return new Allowance(null, ROUTER_SHARES);
+    }
+
+    Allowance forDestination() {
+        return new Allowance(this, 1);
+    }
+
     boolean admitStream() {
-        if (streams == MAX_STREAMS) return false;
+        if (streams == shares * MAX_STREAMS || (whole != null && !whole.admitStream())) return false;
         streams++;
         return true;
     }
 
     void releaseStream() {
         streams--;
+        if (whole != null) whole.releaseStream();
     }
 
     /**
@@ -26,7 +48,8 @@ final class Allowance {
      * next.
      */
     int widen(int had, int wanted) {
-        int granted = Math.min(wanted, Math.max(had, (MAX_WIDENING - widening + had) / 4));
+        int granted = Math.min(wanted, Math.max(had, (shares * MAX_WIDENING - widening + had) / 4));
+        if (whole != null) granted = whole.widen(had, granted);
         widening += granted - had;
         return granted;
     }
@@ -34,9 +57,10 @@ final class Allowance {
     /** First windows are overbooked, because a stream whose reader keeps up holds nothing. */
     void hold(int change) {
         heldInFirstWindows += change;
+        if (whole != null) whole.hold(change);
     }
 
     boolean isOverbooked() {
-        return heldInFirstWindows > MAX_HELD_IN_FIRST_WINDOWS;
+        return heldInFirstWindows > shares * MAX_HELD_IN_FIRST_WINDOWS || (whole != null && whole.isOverbooked());
     }
 }

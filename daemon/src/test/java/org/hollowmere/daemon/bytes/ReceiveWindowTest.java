@@ -13,7 +13,8 @@ class ReceiveWindowTest {
     @AutoClose
     private final TestReactor reactor = new TestReactor();
 
-    private final Allowance allowance = new Allowance();
+    private final Allowance router = Allowance.forRouter();
+    private final Allowance allowance = router.forDestination();
 
     @Test
     void allWindowsTogetherStayWithinTheAllowanceAndGiveItBack() throws Exception {
@@ -27,6 +28,20 @@ class ReceiveWindowTest {
 
         windows.forEach(ReceiveWindow::discard);
         assertThat(widen(new ReceiveWindow(allowance, reactor))).isEqualTo(ReceiveWindow.WIDEST);
+    }
+
+    @Test
+    void oneDestinationCannotNarrowAnothersWindowsButManyReachTheRoutersLimit() throws Exception {
+        long widening = 0;
+        for (int destination = 0; destination < 20; destination++) {
+            Allowance own = router.forDestination();
+            for (int i = 0; i < 20; i++) {
+                int window = widen(new ReceiveWindow(own, reactor));
+                if (destination == 1 && i == 0) assertThat(window).isEqualTo(ReceiveWindow.WIDEST);
+                widening += window - ReceiveWindow.FIRST;
+            }
+        }
+        assertThat(widening).isLessThanOrEqualTo((long) Allowance.ROUTER_SHARES * Allowance.MAX_WIDENING);
     }
 
     @Test
