@@ -108,6 +108,7 @@ public final class Daemon implements AutoCloseable {
     @Override
     public void close() {
         try {
+            loop.execute(loop.destinations()::closeAll);
             loop.execute(loop.router()::drain);
             loop.execute(upkeep::savePeers);
             loop.execute(() -> loop.after(DRAIN.toMillis(), loop::stop));

@@ -43,7 +43,7 @@ public final class Advice {
 
     private static String whyNotReady(RouterStatus status) {
         if (status.knownRelays() <= 1 || status.links() == 0) {
-            return "No router from the bootstrap file or the saved peers answers; still trying. Check that they are"
+            return "No router from the bootstrap file or the saved peers has answered yet; still trying. Check that they are"
                     + " running and that UDP is not blocked, or get fresh cards.";
         }
         if (!status.clockSure())

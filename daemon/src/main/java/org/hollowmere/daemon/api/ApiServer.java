@@ -60,12 +60,11 @@ public final class ApiServer implements Closeable {
         Path nursery = socket.resolveSibling(".api");
         Path draft = nursery.resolve("s");
         Files.deleteIfExists(draft);
-        Files.deleteIfExists(nursery);
-        PrivateFiles.createDirectories(nursery);
+        PrivateFiles.createDirectories(nursery); // It stays, so that a later start needs no room on the disk.
+        Files.setPosixFilePermissions(nursery, PosixFilePermissions.fromString("rwx------"));
         SocketPath.use(draft, address -> listener.bind(address, MAX_CONNECTIONS));
         Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-------"));
         Files.move(draft, socket, StandardCopyOption.ATOMIC_MOVE);
-        Files.delete(nursery);
     }
 
     private void accept(SelectionKey key) {

@@ -15,6 +15,7 @@ import org.sqlite.SQLiteErrorCode;
 
 /** Makes and opens a mailbox's database, and tells damage from other trouble. */
 final class MailFile {
+    private static final String NEEDS_ROOM = "Check that the disk has room.";
     private static final long VERSION = 1;
     private static final String[] SCHEMA = {
         // AUTOINCREMENT, because a reader's place is an id, and a reused one would be behind it.
@@ -42,12 +43,15 @@ final class MailFile {
         try {
             if (Files.notExists(file)) create(file);
             if (Files.size(file) == 0) throw damage("it is empty");
+            // A key found here confirms a letter without a new write, so all that can be found must be durable.
+            PrivateFiles.settle(file);
+            if (Files.exists(logOf(file))) PrivateFiles.settle(logOf(file));
             check(file);
             Connection database = connect(file, "");
             execute(database, SETTINGS);
             return database;
         } catch (IOException e) {
-            throw Problem.cannot("use the mail in " + file, e, "Check that the disk has room.");
+            throw Problem.cannot("use the mail in " + file, e, NEEDS_ROOM);
         } catch (SQLException e) {
             throw explain(e, file);
         }
@@ -63,11 +67,14 @@ final class MailFile {
                         || e.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code);
     }
 
+    /** Whether trying again later is safe and may help. A damaged file is left for its owner to deal with. */
+    static boolean mayPass(Problem problem) {
+        return problem.hint().equals(NEEDS_ROOM);
+    }
+
     static Problem explain(Exception failure, Path file) {
         if (!isDamage(failure)) {
-            return new Problem(
-                    "Cannot use the mail in " + file + ": " + failure.getMessage() + ".",
-                    "Check that the disk has room.");
+            return new Problem("Cannot use the mail in " + file + ": " + failure.getMessage() + ".", NEEDS_ROOM);
         }
         return new Problem(
                 "The mail in " + file + " is damaged: " + failure.getMessage() + ".",
@@ -90,7 +97,7 @@ final class MailFile {
     }
 
     private static void create(Path file) throws IOException, SQLException {
-        if (Files.exists(file.resolveSibling(file.getFileName() + "-wal"))) throw damage("only its -wal file is left");
+        if (Files.exists(logOf(file))) throw damage("only its -wal file is left");
         Path draft = PrivateFiles.newDraft(file);
         try (Connection database = connect(draft, "")) {
             execute(database, "PRAGMA journal_mode = OFF", "PRAGMA synchronous = OFF");
@@ -107,6 +114,10 @@ final class MailFile {
             }
             if (!ask(database, "PRAGMA quick_check(1)").equals("ok")) throw damage("it fails SQLite's check");
         }
+    }
+
+    private static Path logOf(Path file) {
+        return file.resolveSibling(file.getFileName() + "-wal");
     }
 
     private static Connection connect(Path file, String options) throws SQLException {

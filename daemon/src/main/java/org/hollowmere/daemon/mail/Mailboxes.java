@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /** A router's mailboxes, by name. They share one thread for the disk; all else is on the router's. */
 public final class Mailboxes {
     private static final Logger LOG = LoggerFactory.getLogger("mail");
+    private static final long RETRY_MILLIS = 10_000;
     private static final long WARN_EVERY_MILLIS = 60_000;
 
     /** The name is online as a plain destination. */
@@ -47,12 +48,7 @@ public final class Mailboxes {
 
     /** Brings back the mailboxes on disk. One that cannot come back is reported, and keeps no other from it. */
     public void restore() throws Problem {
-        for (String name : directory.mailboxNames()) {
-            open(
-                    name,
-                    _ -> {},
-                    failure -> report(name, new Problem("The mailbox " + name + " is offline.", describe(failure))));
-        }
+        directory.mailboxNames().forEach(this::restore);
     }
 
     /** Makes the mailbox if need be. A failure is a {@link Problem}, {@link Refused} or {@link InUse}. */
@@ -77,6 +73,14 @@ public final class Mailboxes {
     public void close(Duration patience) throws InterruptedException {
         online.values().forEach(mailbox -> discard(mailbox.store()));
         if (!clerk.finish(patience)) LOG.warn("Not waiting any longer for the mail's disk");
+    }
+
+    private void restore(String name) {
+        open(name, _ -> {}, failure -> {
+            report(name, new Problem("The mailbox " + name + " is offline.", describe(failure)));
+            if (!(failure instanceof Problem problem) || MailFile.mayPass(problem))
+                loop.after(RETRY_MILLIS, () -> restore(name));
+        });
     }
 
     /** The keys come first, so that a name that is in use is not turned into a mailbox behind its user's back. */
@@ -131,8 +135,7 @@ public final class Mailboxes {
     }
 
     private void report(String name, Problem problem) {
-        problems.put(name, problem);
-        LOG.error("{}", describe(problem));
+        if (problems.put(name, problem) == null) LOG.error("{}", describe(problem));
     }
 
     private void discard(MailStore store) {

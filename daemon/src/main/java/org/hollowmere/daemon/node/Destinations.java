@@ -1,7 +1,10 @@
 package org.hollowmere.daemon.node;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -25,7 +28,7 @@ public final class Destinations implements Opener {
     private static final String PING_KEY = "ping";
 
     private final Router router;
-    private final Set<Seed> online = new HashSet<>();
+    private final Map<Seed, Destination> online = new HashMap<>();
 
     Destinations(Router router) {
         this.router = router;
@@ -38,7 +41,7 @@ public final class Destinations implements Opener {
 
     @Override
     public boolean isOpen(Seed keys) {
-        return online.contains(keys);
+        return online.containsKey(keys);
     }
 
     /** Refuses with NO_CAPACITY past the ceiling on tunnels, and also if the keys are {@link #isOpen open}. */
@@ -46,6 +49,11 @@ public final class Destinations implements Opener {
     public Destination open(Seed keys, boolean publish, Destination.Listener owner) throws Refused {
         if (isOpen(keys)) throw new Refused(Reason.NO_CAPACITY);
         return new Hosted(keys, publish, owner);
+    }
+
+    /** Peers hear at once that their streams have ended, and need not wait out their minute. */
+    public void closeAll() {
+        List.copyOf(online.values()).forEach(Destination::close);
     }
 
     private final class Hosted implements Destination, Destination.Listener {
@@ -60,7 +68,7 @@ public final class Destinations implements Opener {
             this.keys = keys;
             this.owner = owner;
             destination = router.open(keys, publish, this);
-            online.add(keys);
+            online.put(keys, this);
         }
 
         @Override

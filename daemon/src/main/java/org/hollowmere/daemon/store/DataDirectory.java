@@ -129,6 +129,7 @@ public record DataDirectory(Path root) {
     private static Seed key(Path file, Envelope envelope) throws Problem {
         try {
             if (Files.notExists(file)) createKey(file, envelope, Seed.generate(new SecureRandom()));
+            PrivateFiles.settle(file);
             byte[] seed = envelope.unwrap(Files.readAllBytes(file));
             if (seed.length != Seed.SIZE) throw new Malformed("it has the wrong length");
             return new Seed(seed);

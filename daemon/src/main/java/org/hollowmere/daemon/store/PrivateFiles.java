@@ -68,6 +68,12 @@ public final class PrivateFiles {
         }
     }
 
+    /** What a killed process wrote can be read at once, but may not be on the disk yet. This makes sure of it. */
+    public static void settle(Path file) throws IOException {
+        sync(file);
+        sync(parentOf(file));
+    }
+
     private static void sync(Path path) throws IOException {
         try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
