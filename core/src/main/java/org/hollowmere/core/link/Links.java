@@ -94,6 +94,11 @@ public final class Links {
         return station.uplink().backlogMillis();
     }
 
+    /** Whether many links have been queueing for the uplink for a while; one bulk transfer does not do that. */
+    public boolean isCrowded() {
+        return station.uplink().isCrowded();
+    }
+
     public int count() {
         return table.size();
     }

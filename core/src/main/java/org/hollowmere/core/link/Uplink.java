@@ -13,6 +13,8 @@ import org.hollowmere.core.wire.Endpoint;
  */
 final class Uplink {
     private static final int USED_PERCENT = 95;
+    private static final int CROWD = 6;
+    private static final long CROWDED_AFTER_MILLIS = 2_000;
     private static final int IPV4_HEADERS = 28;
     private static final int IPV6_HEADERS = 48;
 
@@ -42,6 +44,8 @@ final class Uplink {
     private final Timer timer;
     private final long origin;
     private boolean flushDue;
+    private boolean behind;
+    private long caughtUpAt;
     private long busyUntilNanos;
     private long promptBacklog;
 
@@ -81,6 +85,10 @@ final class Uplink {
         return (leadNanos() + (long) (promptBacklog * nanosPerByte)) / 1_000_000;
     }
 
+    boolean isCrowded() {
+        return behind && prompt.size() + spare.size() >= CROWD && timers.now() - caughtUpAt >= CROWDED_AFTER_MILLIS;
+    }
+
     boolean hasRoom(Lane lane) {
         return leadNanos() <= lane.leadNanos;
     }
@@ -111,7 +119,12 @@ final class Uplink {
 
     private boolean serveOne() {
         Lane lane = !control.isEmpty() ? Lane.CONTROL : !prompt.isEmpty() ? Lane.PROMPT : Lane.SPARE;
-        if (queue(lane).isEmpty()) return false;
+        if (queue(lane).isEmpty()) {
+            behind = false;
+            return false;
+        }
+        if (!behind) caughtUpAt = timers.now();
+        behind = true;
         if (!hasRoom(lane)) { // Sleeps until half the lead is used up, so that one wake-up sends several packets.
             timer.noLaterThan(timers.now() + Math.ceilDiv(leadNanos() - lane.leadNanos / 2, 1_000_000));
             return false;

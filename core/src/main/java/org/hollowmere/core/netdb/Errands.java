@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.tunnel.Tunnel;
@@ -32,6 +33,7 @@ public final class Errands {
 
     private final Essentials essentials;
     private final Tunnels tunnels;
+    private final Allowance retries;
     private final Expiring<Long, Awaited> awaited;
     /** Converting a key costs more than all the rest of a renewal, and renewals go to the same few floodfills. */
     private final Expiring<RouterId, byte[]> homeKeys;
@@ -39,6 +41,7 @@ public final class Errands {
     public Errands(Essentials essentials, Tunnels tunnels) {
         this.essentials = essentials;
         this.tunnels = tunnels;
+        retries = new Allowance(essentials.timers(), 4, 100);
         awaited = new Expiring<>(essentials.timers(), 15_000, 4096);
         homeKeys = new Expiring<>(essentials.timers(), 600_000, 8);
     }
@@ -66,6 +69,15 @@ public final class Errands {
         Tunnel.Outbound out = pick(tunnels.outbound(), turn, floodfills);
         Tunnel.Inbound in = pick(tunnels.inbound(), turn + turn / 2, floodfills);
         return out == null || in == null ? null : new Way(out, in);
+    }
+
+    boolean isCrowded() {
+        return tunnels.isCrowded();
+    }
+
+    /** A budget for asking again, so that floodfills that are slow to answer are not asked all the more. */
+    boolean mayRetry() {
+        return retries.take();
     }
 
     ReturnAddress awaitReply(Way way, Consumer<Reply> listener) {

@@ -29,6 +29,7 @@ final class Floodfill {
     private static final int FARTHEST_HOME = 48;
 
     private static final int MOST_QUEUED = 256;
+    private static final long MOST_BACKLOG_MILLIS = 1_000;
 
     private final Essentials essentials;
     private final byte[] secret;
@@ -75,7 +76,7 @@ final class Floodfill {
         long name = in.i64();
         byte[] envelope = reassembly.add(name, in);
         if (envelope == null) return;
-        if (!work.take()) {
+        if (!mayWork()) {
             bounce(link, name, Bounce.BUSY);
             return;
         }
@@ -100,7 +101,7 @@ final class Floodfill {
     }
 
     void onFetch(Link front, WireReader in) throws Malformed {
-        if (!(Request.read(in) instanceof Request.Lookup lookup) || !work.take()) return;
+        if (!(Request.read(in) instanceof Request.Lookup lookup) || !mayWork()) return;
         countLookup();
         LeaseRecord record = answer(lookup, shelf.fresh(lookup.key()));
         if (record != null && table.at(table.place(front.endpoint())) != null) hotKeys.onFetch(front, record);
@@ -165,8 +166,14 @@ final class Floodfill {
     private @Nullable LeaseRecord answer(Request.Lookup lookup, @Nullable LeaseRecord held) {
         LeaseRecord record = instruments.answer(lookup.key(), held);
         if (record != null) reply(lookup.replyTo(), new Reply.Found(record));
+        else if (held == null && shelf.hasHad(lookup.key())) reply(lookup.replyTo(), Reply.Word.LAPSED);
         else reply(lookup.replyTo(), essentials.now() >= adultAt ? Reply.Word.NOT_FOUND : Reply.Word.UNSURE);
         return record;
+    }
+
+    /** An answer that would stand in a long queue is better not made: its asker will have moved on. */
+    private boolean mayWork() {
+        return links.backlogMillis() < MOST_BACKLOG_MILLIS && work.take();
     }
 
     private void countLookup() {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class Lookups {
     public enum Failure {
         NOT_FOUND,
+        /** Not found, but it was there a moment ago. */
+        LAPSED,
         TIMEOUT,
         /** No tunnels, an unsure clock, or too many lookups at once. */
         NOT_READY

@@ -28,7 +28,9 @@ sealed interface Reply {
         /** The floodfill is too young to know, has no room, or does not know the home. */
         UNSURE,
         /** It holds a higher version. */
-        SUPERSEDED
+        SUPERSEDED,
+        /** The record was there less than a minute ago, so its owner may only be between tunnels. */
+        LAPSED
     }
 
     static Reply read(WireReader in) throws Malformed {

@@ -1,12 +1,8 @@
 package org.hollowmere.core.netdb;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
 
@@ -14,17 +10,17 @@ import org.hollowmere.core.tunnel.Essentials;
 final class Search {
     private static final long GIVE_UP_MILLIS = 9_000;
     private static final int AT_ONCE = 2;
-    private static final int MOST_ASKS = 32;
-    private static final int FARTHEST = 24;
     /** For the three links between the tunnels, and a resend on one of them. */
     private static final long SLACK_MILLIS = 450;
+
+    private static final long CROWDED_SLACK_MILLIS = 3_000;
     /** In a smaller network even the hottest key's homes carry less than four times their share. */
     private static final int FRONTS_FROM = 48;
     /** A key's fronts are the quarter of the floodfills whose places start with its first two bits. */
     private static final int FRONT_BITS = 2;
 
     private static final int ROUNDS_THROUGH_FRONTS = 2;
-    private static final long SMALL_NETWORK_VERDICT_MILLIS = 3_000;
+    private static final long WAIT_FOR_THE_SILENT_MILLIS = 3_000;
 
     enum Use {
         ENOUGH,
@@ -46,12 +42,10 @@ final class Search {
     private final Errands errands;
     private final BlindedKey key;
     private final Listener listener;
-    private final List<RouterCard> homes;
-    private final Set<RouterId> saidNotFound = new HashSet<>();
+    private final Canvass canvass;
     private final List<Errands.Way> unanswered = new ArrayList<>(AT_ONCE);
     private final Timer timer;
     private final long startedAt;
-    private int nextHome;
     private int asks;
     private int rounds;
     private boolean over;
@@ -64,28 +58,15 @@ final class Search {
         this.listener = listener;
         this.startedAt = essentials.now();
         this.timer = essentials.timers().timer(this::round);
-        homes = table.closest(key.revealPrefix(), FARTHEST);
-        Collections.shuffle(homes.subList(0, Math.min(Publication.REPLICAS, homes.size())), essentials.random());
+        this.canvass = new Canvass(table, key, essentials.random());
     }
 
     void round() {
         long age = essentials.now() - startedAt;
-        boolean askedEveryone = nextHome >= homes.size() && age >= SMALL_NETWORK_VERDICT_MILLIS;
-        if (askedEveryone && 2 * saidNotFound.size() > homes.size()) {
-            fail(Lookups.Failure.NOT_FOUND);
-        } else if (age >= GIVE_UP_MILLIS) {
-            fail(asks == 0 ? Lookups.Failure.NOT_READY : Lookups.Failure.TIMEOUT);
-        } else if (!listener.settle()) {
-            if (rounds > 1) unanswered.forEach(Errands.Way::suspect);
-            unanswered.clear();
-            long patience = 0;
-            for (int i = 0; i < AT_ONCE + Math.min(rounds / 2, 2); i++)
-                patience = Math.max(patience, ask(rounds < ROUNDS_THROUGH_FRONTS));
-            if (patience > 0) rounds++;
-            timer.after(patience + SLACK_MILLIS);
-        } else {
-            stop();
-        }
+        if (listener.settle()) stop();
+        else if (age >= WAIT_FOR_THE_SILENT_MILLIS && canvass.isDeniedByAllWhoAnswer()) fail(canvass.denial());
+        else if (age >= GIVE_UP_MILLIS) fail(asks == 0 ? Lookups.Failure.NOT_READY : Lookups.Failure.TIMEOUT);
+        else askAgain();
     }
 
     void stop() {
@@ -93,24 +74,32 @@ final class Search {
         timer.cancel();
     }
 
-    /** Says how long the reply should take, or 0 if nobody could be asked. */
-    private long ask(boolean throughFront) {
-        for (int tried = 0; tried < homes.size() && asks < MOST_ASKS; tried++) {
-            RouterCard home = homes.get((nextHome + tried) % homes.size());
-            RouterCard front = throughFront && table.size() >= FRONTS_FROM
-                    ? Objects.requireNonNullElse(
-                            table.anyNear(key.revealPrefix(), FRONT_BITS, essentials.random()), home)
-                    : home;
-            Errands.Way way = saidNotFound.contains(home.id()) ? null : errands.way(asks, front, home);
-            if (way == null) continue;
-            nextHome += tried + 1;
-            asks++;
-            unanswered.add(way);
-            ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(way, home, reply));
-            errands.send(way, front, new Request.Lookup(key, table.place(home), replyTo));
-            return Math.max(1, way.expectedMillis());
+    private void askAgain() {
+        if (rounds > 1) unanswered.forEach(Errands.Way::suspect);
+        unanswered.clear();
+        boolean crowded = errands.isCrowded();
+        int count = crowded ? 1 : AT_ONCE + Math.min(rounds / 2, 2);
+        long patience = 0;
+        for (int i = 0; i < count && (rounds == 0 || errands.mayRetry()); i++) {
+            patience = Math.max(patience, ask(rounds < ROUNDS_THROUGH_FRONTS && !crowded, true));
         }
-        return 0;
+        if (patience > 0) rounds++;
+        timer.after(patience + (crowded ? CROWDED_SLACK_MILLIS : SLACK_MILLIS));
+    }
+
+    /** Says how long the reply should take, or 0 if nobody could be asked. */
+    private long ask(boolean throughFront, boolean mayRepeat) {
+        RouterCard home = canvass.next(card -> errands.way(asks, card) != null, mayRepeat);
+        if (home == null) return 0;
+        RouterCard front = throughFront && table.size() >= FRONTS_FROM
+                ? table.anyNear(key.revealPrefix(), FRONT_BITS, essentials.random())
+                : null;
+        if (front == null || errands.way(asks, front, home) == null) front = home;
+        Errands.Way way = Objects.requireNonNull(errands.way(asks++, front, home));
+        unanswered.add(way);
+        ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(way, home, reply));
+        errands.send(way, front, new Request.Lookup(key, table.place(home), replyTo));
+        return Math.max(1, way.expectedMillis());
     }
 
     private void onReply(Errands.Way way, RouterCard home, Reply reply) {
@@ -118,23 +107,15 @@ final class Search {
         unanswered.remove(way);
         if (reply instanceof Reply.Found(LeaseRecord record)
                 && record.proof().key().equals(key)) {
-            switch (listener.onRecord(record, !unanswered.isEmpty())) {
-                case ENOUGH -> stop();
-                case USELESS -> askInstead();
-                case WAIT_FOR_NEWER -> {}
-            }
-        } else if (reply == Reply.Word.NOT_FOUND
-                && saidNotFound.add(home.id())
-                && saidNotFound.size() >= Publication.REPLICAS) {
-            fail(Lookups.Failure.NOT_FOUND);
-        } else {
-            askInstead();
+            Use use = listener.onRecord(record, !unanswered.isEmpty());
+            if (use == Use.ENOUGH) stop();
+            if (use != Use.USELESS) return;
+        } else if (reply == Reply.Word.NOT_FOUND || reply == Reply.Word.LAPSED) {
+            canvass.onDenied(home, reply == Reply.Word.LAPSED);
         }
-    }
-
-    /** At once, but only the first time round: floodfills that are all unsure must not be asked in a tight loop. */
-    private void askInstead() {
-        if (nextHome < homes.size() && saidNotFound.size() + unanswered.size() < Publication.REPLICAS) ask(false);
+        if (canvass.isDeniedByAllNearest()) fail(canvass.denial());
+        // Only someone new: floodfills that are all unsure must not be asked in a tight loop.
+        else if (canvass.denials() + unanswered.size() < Publication.REPLICAS && errands.mayRetry()) ask(false, false);
     }
 
     private void fail(Lookups.Failure failure) {

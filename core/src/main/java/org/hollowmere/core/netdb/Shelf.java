@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lease records, each kept only while its owner renews it. A full shelf keeps those it has and turns new ones away. */
 final class Shelf {
-    private static final long KEEP_MILLIS = 30_000;
+    /** Well past its freshness, to tell a record that has lapsed from one that never was. */
+    private static final long KEEP_MILLIS = 60_000;
 
     private final Essentials essentials;
     private final Expiring<BlindedKey, LeaseRecord> records;
@@ -23,6 +24,10 @@ final class Shelf {
     LeaseRecord fresh(BlindedKey key) {
         LeaseRecord record = records.get(key);
         return record != null && isFresh(record.proof()) ? record : null;
+    }
+
+    boolean hasHad(BlindedKey key) {
+        return records.has(key);
     }
 
     /** Null if there is nothing that this proof could renew. */

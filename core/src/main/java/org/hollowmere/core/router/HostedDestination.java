@@ -109,12 +109,12 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
 
             @Override
             public void onFailed(Lookups.Failure failure) {
-                answer.onFailed(
-                        switch (failure) {
-                            case NOT_FOUND -> Reason.NOT_FOUND;
-                            case TIMEOUT -> Reason.TIMEOUT;
-                            case NOT_READY -> Reason.NOT_READY;
-                        });
+                switch (failure) {
+                    case NOT_FOUND -> answer.onFailed(Reason.NOT_FOUND);
+                    case LAPSED -> answer.onLapsed();
+                    case TIMEOUT -> answer.onFailed(Reason.TIMEOUT);
+                    case NOT_READY -> answer.onFailed(Reason.NOT_READY);
+                }
             }
         });
     }

@@ -138,6 +138,11 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     }
 
     @Override
+    public void onLapsed() {
+        onFailed(Reason.NOT_READY);
+    }
+
+    @Override
     public boolean onGarlic(int counter, WireReader in) {
         if (courier == null) return false;
         try {
@@ -157,7 +162,9 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     }
 
     boolean destinationHasRoom() {
-        return outbox.destinationHasMemory() && !host.dispatcher().isOverloaded();
+        return outbox.destinationHasMemory()
+                && !host.dispatcher().isOverloaded()
+                && around.tunnels().canAfford(false);
     }
 
     /** Tells the listener of room, if it was refused some and there now is. */

@@ -68,7 +68,7 @@ final class Dispatcher {
 
     /** Whether the network has lately pushed back. Nothing is sent twice then. */
     boolean isCongested() {
-        return around.now() < congestedUntil;
+        return around.now() < congestedUntil || around.tunnels().isCrowded();
     }
 
     /** Whether even small messages have lately had a long wait for our own tunnels. */

@@ -225,7 +225,7 @@ final class Circuit {
                 if (hop + 1 < Onion.HOPS)
                     circuits.reputation().shun(hops.get(hop + 1).id(), SHUN_UNREACHABLE_MILLIS);
                 tunnel.onLost();
-            } else if (notice.kind() == Notice.Kind.LEAVING || hop + 1 == Onion.HOPS) {
+            } else if (notice.isForAnyHop() || hop + 1 == Onion.HOPS) {
                 tunnel.onNotice(notice);
             }
             return;

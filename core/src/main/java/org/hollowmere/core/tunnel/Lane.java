@@ -17,6 +17,7 @@ final class Lane {
 
     private static final long INBOUND_LINGER_MILLIS = 100_000;
     private static final long LAST_CALL_MILLIS = 10_000;
+    private static final long OVERDUE_MILLIS = 1_400;
     private static final int MOST_AT_ONCE = 6;
 
     private final TunnelPool pool;
@@ -96,9 +97,9 @@ final class Lane {
 
     private void maintain() {
         followDemand();
-        while (building.size() < buildsWanted()) {
+        while (building.size() < buildsWanted() + overdueBuilds()) {
             if (essentials.now() < notBefore) {
-                next.at(notBefore);
+                next.noLaterThan(notBefore);
                 return;
             }
             if (!build()) notBefore = essentials.now() + essentials.jitter(NO_PATH_RETRY_MILLIS);
@@ -140,6 +141,17 @@ final class Lane {
     private int buildsWanted() {
         int extra = serving.isEmpty() ? failuresInARow : 0;
         return Math.min(missing() + extra, Math.max(MOST_AT_ONCE, wanted));
+    }
+
+    /** A build that is late has most likely met a dead hop. If a tunnel is missing now, that is not worth waiting to hear. */
+    private int overdueBuilds() {
+        if (serving.size() >= wanted || pool.isCrowded()) return 0;
+        int overdue = 0;
+        for (Circuit circuit : building.keySet()) {
+            if (essentials.now() - circuit.startedAt >= OVERDUE_MILLIS) overdue++;
+            else next.noLaterThan(circuit.startedAt + OVERDUE_MILLIS);
+        }
+        return Math.min(overdue, missing());
     }
 
     /** A smaller tunnel is better than none. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Bytes;
 
@@ -14,13 +15,16 @@ import org.hollowmere.core.wire.Bytes;
  * A lost loop blames both, so a tunnel is condemned when it keeps failing while a partner is seen to work.
  */
 final class LoopTests {
-    private static final long PATIENCE_MILLIS = 2_000;
+    private static final long PATIENCE_MILLIS = 1_200;
+    /** In a crowded network a late loop means nothing, and a replacement would be no quicker. */
+    private static final long CROWDED_PATIENCE_MILLIS = 20_000;
+
     private static final long FIRST_REST_MILLIS = 4_000;
     /** When a tunnel keeps passing, the trouble is elsewhere, perhaps overload, and tests would only add to it. */
     private static final long LONGEST_REST_MILLIS = 32_000;
 
     private static final int STRIKES_IF_PARTNER_WORKS = 2;
-    private static final int STRIKES_REGARDLESS = 5;
+    private static final int STRIKES_REGARDLESS = 4;
 
     /** One tunnel's record. */
     static final class Standing {
@@ -36,9 +40,11 @@ final class LoopTests {
     private final Essentials essentials;
     private final Lane outbound;
     private final Lane inbound;
+    private final BooleanSupplier crowded;
     private final Map<Long, Loop> loops = new LinkedHashMap<>();
 
-    LoopTests(Essentials essentials, Lane outbound, Lane inbound) {
+    LoopTests(Essentials essentials, Lane outbound, Lane inbound, BooleanSupplier crowded) {
+        this.crowded = crowded;
         this.essentials = essentials;
         this.outbound = outbound;
         this.inbound = inbound;
@@ -87,7 +93,9 @@ final class LoopTests {
         // As long as an acknowledgement, so that a hop cannot let tests through and drop the rest.
         byte[] parcel = Bytes.random(essentials.random(), 128);
         long name = Bytes.i64(parcel, 0);
-        long patience = (PATIENCE_MILLIS << Math.min(suspect.standing.strikes, 2))
+        long patience = (crowded.getAsBoolean()
+                        ? CROWDED_PATIENCE_MILLIS
+                        : PATIENCE_MILLIS << Math.min(suspect.standing.strikes, 1))
                 + suspect.roundTripMillis()
                 + partner.roundTripMillis();
         Timer timeout = essentials.timers().after(patience, () -> onLost(name));
@@ -107,8 +115,10 @@ final class LoopTests {
         }
         if (loop.partner.isInService() && standing.strikes++ == 0) standing.firstStrikeAt = loop.sentAt;
         boolean partnerWorks = loop.partner.standing.passedAt >= standing.firstStrikeAt;
-        if (standing.strikes >= (partnerWorks ? STRIKES_IF_PARTNER_WORKS : STRIKES_REGARDLESS)) {
-            if (suspect.isInService() && partnerWorks) suspect.circuit.blame();
+        // One that has never carried anything gets no benefit of the doubt: a restart is waiting for it.
+        boolean guilty = partnerWorks || standing.passedAt == Long.MIN_VALUE;
+        if (standing.strikes >= (guilty ? STRIKES_IF_PARTNER_WORKS : STRIKES_REGARDLESS)) {
+            if (suspect.isInService() && guilty) suspect.circuit.blame();
             suspect.onLost();
             return;
         }

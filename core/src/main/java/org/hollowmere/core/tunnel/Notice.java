@@ -17,7 +17,9 @@ record Notice(Kind kind, long target) {
         BROKEN,
         /** This hop is about to shut down. */
         LEAVING,
-        ECHO
+        ECHO,
+        /** This hop has had more to send than its line can carry for a while. */
+        CROWDED
     }
 
     Notice(Kind kind) {
@@ -30,6 +32,10 @@ record Notice(Kind kind, long target) {
 
     static Notice read(WireReader in) throws Malformed {
         return new Notice(in.oneOf(Kind.values()), in.i64());
+    }
+
+    boolean isForAnyHop() {
+        return kind == Kind.LEAVING || kind == Kind.CROWDED;
     }
 
     Bounce bounce() {

@@ -62,6 +62,7 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
     public final void onNotice(Notice notice) {
         switch (notice.kind()) {
             case ECHO -> onEcho();
+            case CROWDED -> pool.onCrowded(this);
             case LEAVING -> pool.replaceNow(this);
             default -> pool.onBounce(notice.target(), notice.bounce());
         }

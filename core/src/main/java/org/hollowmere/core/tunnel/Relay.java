@@ -18,7 +18,10 @@ import org.hollowmere.core.wire.WireReader;
 
 /** Other people's tunnels through this router: it finds the hop that each frame is for. */
 public final class Relay {
+    private static final long CROWDED_NOTICE_EVERY_MILLIS = 8_000;
+
     private final Essentials essentials;
+    private final Links links;
     private final Internet internet;
     private final Courier courier;
     private final RelayInstruments instruments;
@@ -29,6 +32,7 @@ public final class Relay {
     private final LongObjectHashMap<MiddleHop> byFarId = new LongObjectHashMap<>();
     private final LongObjectHashMap<GatewayHop> byLeaseId = new LongObjectHashMap<>();
     private final byte[] scratchFrame = new byte[CellSender.FRAME];
+    private long nextCrowdedNoticeAt = Long.MIN_VALUE;
     private long forwarded;
     private long droppedInReservation;
     private long droppedOverReservation;
@@ -43,6 +47,7 @@ public final class Relay {
             RelayInstruments instruments) {
         this.essentials = essentials;
         this.internet = internet;
+        this.links = links;
         this.courier = courier;
         this.instruments = instruments;
         admission = new Admission(essentials.timers(), upKbit, links::backlogMillis);
@@ -142,6 +147,7 @@ public final class Relay {
 
     void forward(RelayInstruments.Onward onward, byte[] buffer, int offset, int length) {
         forwarded++;
+        if (essentials.now() >= nextCrowdedNoticeAt && links.isCrowded()) tellCrowded();
         instruments.forward(onward, buffer, offset, length);
     }
 
@@ -158,6 +164,11 @@ public final class Relay {
 
     Timers timers() {
         return essentials.timers();
+    }
+
+    private void tellCrowded() {
+        nextCrowdedNoticeAt = essentials.now() + CROWDED_NOTICE_EVERY_MILLIS;
+        for (Hop hop : hops) hop.tell(new Notice(Notice.Kind.CROWDED));
     }
 
     private long neighbour(Link link) {

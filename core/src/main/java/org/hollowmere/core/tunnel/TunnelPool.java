@@ -25,6 +25,7 @@ public final class TunnelPool implements Tunnels {
     private final Lane outboundLane;
     private final Lane inboundLane;
     private final LoopTests tests;
+    private final Thrift thrift;
     private final Allowance makingWay;
     private final Expiring<RouterId, Boolean> avoided;
     private List<Tunnel.Outbound> outbound = List.of();
@@ -41,7 +42,8 @@ public final class TunnelPool implements Tunnels {
         this.listener = listener;
         outboundLane = new Lane(this, circuits, observer, false);
         inboundLane = new Lane(this, circuits, observer, true);
-        tests = new LoopTests(circuits.essentials(), outboundLane, inboundLane);
+        tests = new LoopTests(circuits.essentials(), outboundLane, inboundLane, this::isCrowded);
+        thrift = new Thrift(timers);
         makingWay = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
         avoided = new Expiring<>(timers, 30_000, 8);
     }
@@ -64,6 +66,16 @@ public final class TunnelPool implements Tunnels {
             for (OwnTunnel tunnel : inUse) tunnel.circuit.hopsLike(router).forEach(hop -> avoided.put(hop.id(), true));
             if (inUse.stream().noneMatch(OwnTunnel::isDue) && makingWay.take()) lane.replace(inUse.getFirst());
         }
+    }
+
+    @Override
+    public boolean isCrowded() {
+        return thrift.isOn();
+    }
+
+    @Override
+    public boolean canAfford(boolean newStream) {
+        return thrift.allows(newStream);
     }
 
     /** Tunnels to keep ready in each direction, beyond those in use. */
@@ -154,6 +166,14 @@ public final class TunnelPool implements Tunnels {
 
     void onCell(OwnTunnel tunnel) {
         laneOf(tunnel).onCell();
+        if (!tunnel.circuit.inbound) thrift.onCellSent();
+    }
+
+    void onCrowded(OwnTunnel tunnel) {
+        if (!tunnel.isInService()) return;
+        double reserved = 0;
+        for (OwnTunnel out : outboundLane.inUse()) reserved += out.circuit.rateClass.cellsPerSecond;
+        thrift.onCrowded(tunnel.number, Math.max(reserved, Demand.LEAST_TUNNELS * RateClass.CHAT.cellsPerSecond));
     }
 
     void onSent(OwnTunnel tunnel, Contact to) {

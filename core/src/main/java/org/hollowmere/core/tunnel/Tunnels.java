@@ -12,6 +12,12 @@ public interface Tunnels {
     /** Says that {@code router} is a hop of every tunnel in some direction and must be sent to; one will be replaced. */
     void makeWayFor(Contact router);
 
+    /** Whether relays all round say that their lines are full. Nothing should be sent twice then. */
+    boolean isCrowded();
+
+    /** False while the network is crowded and we have used our share: another message, or a new stream, must wait. */
+    boolean canAfford(boolean newStream);
+
     interface Listener {
         void onParcel(byte[] parcel);
 

@@ -45,7 +45,7 @@ public record Name(Id id) {
             public void onFailed(Lookups.Failure failure) {
                 failed.accept(
                         switch (failure) {
-                            case NOT_FOUND -> Reason.NOT_FOUND;
+                            case NOT_FOUND, LAPSED -> Reason.NOT_FOUND;
                             case TIMEOUT -> Reason.TIMEOUT;
                             case NOT_READY -> Reason.NOT_READY;
                         });

@@ -1,0 +1,69 @@
+package org.hollowmere.core.netdb;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The floodfills nearest a key during one lookup: whom to ask next, and when their "not found" can be believed. */
+final class Canvass {
+    private static final int FARTHEST = 24;
+    private static final int NEAREST = Publication.REPLICAS;
+
+    private final List<RouterCard> homes;
+    private final int[] timesAsked;
+    private final BitSet denied = new BitSet();
+    private boolean lapsed;
+
+    Canvass(FloodfillTable table, BlindedKey key, RandomGenerator random) {
+        homes = table.closest(key.revealPrefix(), FARTHEST);
+        timesAsked = new int[homes.size()];
+        Collections.shuffle(homes.subList(0, Math.min(NEAREST, homes.size())), random);
+    }
+
+    /** The nearest four, and then in turn those again and the next ones out: silence may be a tunnel's fault. */
+    @Nullable
+    RouterCard next(Predicate<RouterCard> reachable, boolean mayRepeat) {
+        int best = -1;
+        for (int rank = 0; rank < homes.size(); rank++) {
+            if (denied.get(rank) || (timesAsked[rank] > 0 && !mayRepeat)) continue;
+            if ((best < 0 || turn(rank) < turn(best)) && reachable.test(homes.get(rank))) best = rank;
+        }
+        if (best < 0) return null;
+        timesAsked[best]++;
+        return homes.get(best);
+    }
+
+    void onDenied(RouterCard home, boolean hadItLately) {
+        denied.set(homes.indexOf(home));
+        lapsed |= hadItLately;
+    }
+
+    int denials() {
+        return denied.cardinality();
+    }
+
+    boolean isDeniedByAllNearest() {
+        return denied.nextClearBit(0) >= Math.min(NEAREST, homes.size());
+    }
+
+    /** Those further out deny every record, so half of the nearest must too, and the others must have had two chances. */
+    boolean isDeniedByAllWhoAnswer() {
+        int nearest = Math.min(NEAREST, homes.size());
+        for (int rank = 0; rank < nearest; rank++) {
+            if (!denied.get(rank) && timesAsked[rank] < 2) return false;
+        }
+        return 2 * denied.get(0, nearest).cardinality() >= nearest
+                && denials() >= Math.min(NEAREST, homes.size() / 2 + 1);
+    }
+
+    Lookups.Failure denial() {
+        return lapsed ? Lookups.Failure.LAPSED : Lookups.Failure.NOT_FOUND;
+    }
+
+    private int turn(int rank) {
+        return rank + NEAREST * timesAsked[rank];
+    }
+}
