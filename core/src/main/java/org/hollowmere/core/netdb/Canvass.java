@@ -15,6 +15,7 @@ final class Canvass {
     private final List<RouterCard> homes;
     private final int[] timesAsked;
     private final BitSet denied = new BitSet();
+    private int frontsAsked;
     private boolean lapsed;
 
     Canvass(FloodfillTable table, BlindedKey key, RandomGenerator random) {
@@ -25,15 +26,21 @@ final class Canvass {
 
     /** The nearest four, and then in turn those again and the next ones out: silence may be a tunnel's fault. */
     @Nullable
-    RouterCard next(Predicate<RouterCard> reachable, boolean mayRepeat) {
+    RouterCard next(Predicate<RouterCard> reachable, boolean throughFront, boolean mayRepeat) {
+        if (throughFront && !homes.isEmpty()) {
+            RouterCard home = homes.get(frontsAsked++ % Math.min(NEAREST, homes.size()));
+            if (reachable.test(home)) return home;
+        }
         int best = -1;
         for (int rank = 0; rank < homes.size(); rank++) {
             if (denied.get(rank) || (timesAsked[rank] > 0 && !mayRepeat)) continue;
             if ((best < 0 || turn(rank) < turn(best)) && reachable.test(homes.get(rank))) best = rank;
         }
-        if (best < 0) return null;
-        timesAsked[best]++;
-        return homes.get(best);
+        return best < 0 ? null : homes.get(best);
+    }
+
+    void onAsked(RouterCard home) {
+        timesAsked[homes.indexOf(home)]++;
     }
 
     void onDenied(RouterCard home, boolean hadItLately) {

@@ -1,5 +1,7 @@
 package org.hollowmere.core.netdb;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -81,7 +83,7 @@ final class Search {
         int count = crowded ? 1 : AT_ONCE + Math.min(rounds / 2, 2);
         long patience = 0;
         for (int i = 0; i < count && (rounds == 0 || errands.mayRetry()); i++) {
-            patience = Math.max(patience, ask(rounds < ROUNDS_THROUGH_FRONTS && !crowded, true));
+            patience = Math.max(patience, ask(rounds < ROUNDS_THROUGH_FRONTS && table.size() >= FRONTS_FROM, true));
         }
         if (patience > 0) rounds++;
         timer.after(patience + (crowded ? CROWDED_SLACK_MILLIS : SLACK_MILLIS));
@@ -89,20 +91,23 @@ final class Search {
 
     /** Says how long the reply should take, or 0 if nobody could be asked. */
     private long ask(boolean throughFront, boolean mayRepeat) {
-        RouterCard home = canvass.next(card -> errands.way(asks, card) != null, mayRepeat);
+        RouterCard home = canvass.next(card -> errands.way(asks, card) != null, throughFront, mayRepeat);
         if (home == null) return 0;
-        RouterCard front = throughFront && table.size() >= FRONTS_FROM
+        RouterCard front = throughFront
                 ? table.anyNear(key.revealPrefix(), FRONT_BITS, essentials.random())
                 : null;
         if (front == null || errands.way(asks, front, home) == null) front = home;
         Errands.Way way = Objects.requireNonNull(errands.way(asks++, front, home));
+        boolean direct = front.equals(home);
+        if (direct) canvass.onAsked(home);
         unanswered.add(way);
-        ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(way, home, reply));
+        ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(way, direct ? home : null, reply));
         errands.send(way, front, new Request.Lookup(key, table.place(home), replyTo));
         return Math.max(1, way.expectedMillis());
     }
 
-    private void onReply(Errands.Way way, RouterCard home, Reply reply) {
+    /** {@code home} is null if a front was asked: its "not found" may not be the home's, so it does not count. */
+    private void onReply(Errands.Way way, @Nullable RouterCard home, Reply reply) {
         if (over) return;
         unanswered.remove(way);
         if (reply instanceof Reply.Found(LeaseRecord record)
@@ -110,12 +115,18 @@ final class Search {
             Use use = listener.onRecord(record, !unanswered.isEmpty());
             if (use == Use.ENOUGH) stop();
             if (use != Use.USELESS) return;
-        } else if (reply == Reply.Word.NOT_FOUND || reply == Reply.Word.LAPSED) {
+        } else if (home != null && (reply == Reply.Word.NOT_FOUND || reply == Reply.Word.LAPSED)) {
             canvass.onDenied(home, reply == Reply.Word.LAPSED);
         }
         if (canvass.isDeniedByAllNearest()) fail(canvass.denial());
-        // Only someone new: floodfills that are all unsure must not be asked in a tight loop.
-        else if (canvass.denials() + unanswered.size() < Publication.REPLICAS && errands.mayRetry()) ask(false, false);
+        else if (home != null || unanswered.isEmpty()) askOthersAtOnce();
+    }
+
+    /** Only those not yet asked: floodfills that are all unsure must not be asked in a tight loop. */
+    private void askOthersAtOnce() {
+        while (canvass.denials() + unanswered.size() < Publication.REPLICAS && errands.mayRetry()) {
+            if (ask(false, false) == 0) return;
+        }
     }
 
     private void fail(Lookups.Failure failure) {

@@ -15,17 +15,18 @@ final class Thrift {
     private static final int TUNNELS_TO_BEGIN = 3;
 
     private static final int TUNNELS_TO_CONTINUE = 2;
-    private static final double DOUBLES_EVERY_MILLIS = 8_000;
+    private static final double DOUBLES_EVERY_MILLIS = 12_000;
     private static final long LASTS_MILLIS = 20_000;
     /** Credit and debt, in seconds of the reservation. */
     private static final double MOST_SAVED = 12;
 
-    private static final double MOST_OWED = 6;
-    private static final double NEEDED_TO_OPEN = 6;
+    private static final double MOST_OWED = 16;
+    private static final double NEEDED_TO_OPEN = 8;
 
     private final Timers timers;
     private final Map<Integer, Long> noticedAt = new HashMap<>(4);
-    private long crowdedAt = Long.MIN_VALUE;
+    private long crowdedAt;
+    private long onUntil = Long.MIN_VALUE;
     private double reservedPerMilli;
     private double cells;
     private long cellsAt;
@@ -35,7 +36,7 @@ final class Thrift {
     }
 
     boolean isOn() {
-        return timers.now() < crowdedAt + LASTS_MILLIS;
+        return timers.now() < onUntil;
     }
 
     void onCrowded(int tunnel, double reservedCellsPerSecond) {
@@ -46,16 +47,20 @@ final class Thrift {
         cells = isOn() ? balance() : 0;
         cellsAt = now;
         crowdedAt = now;
+        onUntil = now + LASTS_MILLIS;
         reservedPerMilli = reservedCellsPerSecond / 1000;
     }
 
     void onCellSent() {
-        if (isOn()) cells = Math.max(balance() - 1, -seconds(4 * MOST_OWED));
+        if (isOn()) cells = Math.max(balance() - 1, -seconds(2 * MOST_OWED));
     }
 
     /** Conversations under way come before new ones, which cost a lookup and an opening as well. */
     boolean allows(boolean newStream) {
-        return !isOn() || balance() >= seconds(newStream ? NEEDED_TO_OPEN : -MOST_OWED);
+        if (!isOn() || balance() >= seconds(newStream ? NEEDED_TO_OPEN : -MOST_OWED)) return true;
+        // While there is more demand than allowance, letting go would only bring the crowd back at once.
+        onUntil = Math.max(onUntil, timers.now() + LASTS_MILLIS / 2);
+        return false;
     }
 
     private double balance() {
