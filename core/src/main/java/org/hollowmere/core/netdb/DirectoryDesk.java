@@ -21,6 +21,8 @@ final class DirectoryDesk {
     /** A relay that misses a registration drops out, and its other registrars still list it. */
     private static final long REGISTRATION_MILLIS = 50_000;
 
+    private static final long SETTLING_MILLIS = 6_000;
+    private static final int FEW_FLOODFILLS = 10;
     private static final int VISITORS_PER_PROBE = 2;
     private static final int MOST_QUEUED = 700;
 
@@ -36,6 +38,7 @@ final class DirectoryDesk {
     private final Expiring<Endpoint, Link> recentAskers;
     private final Allowance cardsServed;
     private final Allowance probes;
+    private long firstRegistrationAt = Timers.NEVER / 2;
 
     DirectoryDesk(
             Essentials essentials,
@@ -80,7 +83,7 @@ final class DirectoryDesk {
                 || !asker.isFloodfill()
                 || table.size() < 32
                 || essentials.random().nextInt(4) == 0;
-        List<RouterCard> listed = withRelays ? essentials.sample(relays.values(), Sync.MOST_RELAYS) : List.of();
+        List<RouterCard> listed = withRelays && hasHeardFromAll() ? essentials.sample(relays.values(), Sync.MOST_RELAYS) : List.of();
         cardsServed.spend(1 + cards + listed.size());
         Calls.answer(link, callId, new Sync.Answer(directory.isCaughtUp(), buckets, listed).toBytes());
     }
@@ -91,6 +94,7 @@ final class DirectoryDesk {
         long place = table.place(link.endpoint());
         if (!table.isAmongClosest(presence.id(), place, RelaySample.REGISTRARS + 1)) return;
         RouterCard card = readOwnCard(link, bytes);
+        firstRegistrationAt = Math.min(firstRegistrationAt, essentials.now());
         if (card != null && (relays.has(place) || !relays.isFull())) relays.put(place, card);
     }
 
@@ -100,6 +104,11 @@ final class DirectoryDesk {
 
     List<RouterCard> registered() {
         return relays.values();
+    }
+
+    /** When a network starts, the quickest relays register first, and guards drawn then would be chosen by latency. */
+    private boolean hasHeardFromAll() {
+        return table.size() < FEW_FLOODFILLS || essentials.now() - firstRegistrationAt >= SETTLING_MILLIS;
     }
 
     /** Null unless it came from the address that it names. */
