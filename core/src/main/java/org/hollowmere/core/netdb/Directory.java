@@ -3,9 +3,7 @@ package org.hollowmere.core.netdb;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timer;
@@ -36,6 +34,7 @@ final class Directory {
     private final FloodfillTable table;
     private final RelaySample relays;
     private final Obituaries obituaries;
+    private final Hearsay hearsay;
     private final Presence presence;
     private final Sync.CardReader cardReader;
     private final List<Contact> introducers;
@@ -61,6 +60,7 @@ final class Directory {
         this.table = table;
         this.relays = relays;
         this.obituaries = new Obituaries(essentials.timers(), calls, table);
+        this.hearsay = new Hearsay(essentials, calls, table, obituaries, presence, cardReader);
         this.presence = presence;
         this.cardReader = cardReader;
         this.introducers = new ArrayList<>(introducers);
@@ -78,7 +78,7 @@ final class Directory {
     List<Contact> peers(int count) {
         var peers = new LinkedHashMap<RouterId, Contact>();
         if (isCaughtUp() || introducers.size() < count) {
-            for (RouterCard card : anyFloodfills(count + 1)) peers.put(card.id(), card.contact());
+            for (RouterCard card : table.any(count + 1, essentials)) peers.put(card.id(), card.contact());
         }
         if (peers.size() <= count && isCaughtUp()) {
             for (RelayList.Entry relay : essentials.sample(relays.all(), count))
@@ -101,8 +101,7 @@ final class Directory {
 
     /** A floodfill's card, from itself. */
     void onAnnounced(RouterCard card) {
-        obituaries.onAlive(card.id());
-        learn(card);
+        hearsay.onAnnounced(card);
     }
 
     private void round() {
@@ -144,19 +143,12 @@ final class Directory {
 
     private List<Contact> syncPeers(int count) {
         var peers = new ArrayList<Contact>();
-        for (RouterCard card : anyFloodfills(count + 1)) {
+        for (RouterCard card : table.any(count + 1, essentials)) {
             if (peers.size() < count && !card.id().equals(presence.id())) peers.add(card.contact());
         }
         if (peers.size() < count || count > 1) peers.addAll(essentials.sample(introducers, 1));
         if (count > 1) essentials.sample(obituaries.longDead(), 1).forEach(card -> peers.add(card.contact()));
         return peers;
-    }
-
-    private List<RouterCard> anyFloodfills(int count) {
-        if (table.size() <= 4 * count) return essentials.sample(table.successors(0, table.size()), count);
-        var cards = new LinkedHashSet<RouterCard>();
-        while (cards.size() < count) cards.add(Objects.requireNonNull(table.anyNear(0, 0, essentials.random())));
-        return List.copyOf(cards);
     }
 
     private void watchOthers() {
@@ -174,7 +166,7 @@ final class Directory {
         int[] digests = new int[buckets];
         for (int i = 0; i < buckets; i++) digests[i] = table.digest((firstBucket + i) % FloodfillTable.BUCKETS);
         boolean probe = mayProbe && presence.wantsProbe();
-        var question = new Sync.Question(firstBucket, digests, probe, presence.cardToShow(probe));
+        var question = new Sync.Question(firstBucket, digests, true, probe, presence.cardToShow(probe));
         calls.call(peer.withoutEarlyKey(), NetDbFrame.SYNC, question.toBytes(), new Calls.Caller() {
             @Override
             public void onAnswer(WireReader in) throws Malformed {
@@ -194,40 +186,24 @@ final class Directory {
         lastAnswered = peer;
         unanswered = 0;
         obituaries.onAlive(peer.id());
-        int sizeBefore = table.size();
-        var suspects = new ArrayList<RouterCard>();
-        answer.buckets().forEach((bucket, cards) -> {
-            if (!question.covers(bucket)) return;
-            for (RouterCard card : cards) {
-                if (FloodfillTable.bucket(table.place(card)) == bucket && !obituaries.justDied(card)) learn(card);
-            }
-            for (RouterCard known : table.inBucket(bucket)) {
-                if (cards.stream().noneMatch(card -> card.id().equals(known.id()))
-                        && !known.id().equals(presence.id())) suspects.add(known);
-            }
-        });
-        if (answer.caughtUp()) obituaries.check(essentials.sample(suspects, suspects.size()));
         relays.put(peer.id(), answer.relays());
-        if (!isCaughtUp()) {
-            if (answer.caughtUp() || essentials.now() - startedAt > COLD_START_MILLIS)
-                unfilled.clear(question.firstBucket() * SLICES / FloodfillTable.BUCKETS);
-        } else if (table.size() - sizeBefore > Math.max(1, sizeBefore / 20)) {
+        if (isCaughtUp()) {
+            hearsay.weigh(peer.id(), question, answer, this::onWeighed);
+            return;
+        }
+        hearsay.believe(question, answer);
+        relays.reconsider();
+        if (answer.caughtUp() || essentials.now() - startedAt > COLD_START_MILLIS)
+            unfilled.clear(question.firstBucket() * SLICES / FloodfillTable.BUCKETS);
+        onProgress.run();
+    }
+
+    private void onWeighed(int behindBy) {
+        if (behindBy > Math.max(1, table.size() / 20)) {
             // Much was new, so there is probably more.
             interval = FIRST_INTERVAL_MILLIS;
             next.noLaterThan(essentials.now() + essentials.jitter(interval));
         }
         onProgress.run();
-    }
-
-    private void learn(RouterCard card) {
-        if (!card.isFloodfill() || !presence.canUse(card)) return;
-        RouterCard incumbent = table.at(table.place(card));
-        if (incumbent == null || (incumbent.id().equals(card.id()) && card.issuedAt() > incumbent.issuedAt())) {
-            table.put(card);
-        } else if (!incumbent.id().equals(card.id())) {
-            // Two in one subnet. So that all tables agree, the place is the lower identity's while that one lives.
-            if (card.id().compareTo(incumbent.id()) < 0) obituaries.admitIfAlive(card);
-            if (!incumbent.id().equals(presence.id())) obituaries.check(List.of(incumbent));
-        }
     }
 }

@@ -83,7 +83,7 @@ final class DirectoryDesk {
                 || !asker.isFloodfill()
                 || table.size() < 32
                 || essentials.random().nextInt(4) == 0;
-        List<RouterCard> listed = withRelays && hasHeardFromAll() ? essentials.sample(relays.values(), Sync.MOST_RELAYS) : List.of();
+        List<RouterCard> listed = withRelays && question.wantsRelays() && hasHeardFromAll() ? essentials.sample(relays.values(), Sync.MOST_RELAYS) : List.of();
         cardsServed.spend(1 + cards + listed.size());
         Calls.answer(link, callId, new Sync.Answer(directory.isCaughtUp(), buckets, listed).toBytes());
     }

@@ -11,6 +11,7 @@ import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.Bounce;
 import org.hollowmere.core.tunnel.Courier;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.RelayList;
 import org.hollowmere.core.tunnel.TunnelFrame;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -37,6 +38,7 @@ final class Floodfill {
     private final Courier courier;
     private final FloodfillTable table;
     private final FloodfillInstruments instruments;
+    private final Supplier<List<RouterCard>> registered;
     private final Shelf shelf;
     private final Shelf copies;
     private final AliasShelf aliases;
@@ -53,12 +55,14 @@ final class Floodfill {
             Links links,
             Courier courier,
             FloodfillTable table,
+            Supplier<List<RouterCard>> registered,
             FloodfillInstruments instruments) {
         this.essentials = essentials;
         this.secret = essentials.crypto().agreementSecretOf(identity.reveal());
         this.links = links;
         this.courier = courier;
         this.table = table;
+        this.registered = registered;
         this.instruments = instruments;
         shelf = new Shelf(essentials, MOST_RECORDS);
         copies = new Shelf(essentials, MOST_COPIES);
@@ -91,6 +95,7 @@ final class Floodfill {
                         renewed == null ? Reply.Word.NOT_FOUND : store(renewed, () -> new Request.Renew(proof, null)));
             }
             case Request.Lookup lookup -> onLookup(lookup);
+            case Request.FindRelays(ReturnAddress replyTo) -> reply(replyTo, someRelays());
             case Request.StoreAlias(AliasSlot slot, AliasSlot.Entry entry, ReturnAddress replyTo) -> {
                 boolean ours = table.isAmongClosest(links.id(), slot.revealPrefix(), FARTHEST_HOME);
                 reply(replyTo, ours && aliases.put(slot, entry) ? Reply.Word.STORED : Reply.Word.UNSURE);
@@ -113,7 +118,7 @@ final class Floodfill {
         LeaseRecord copy = switch (Request.read(new WireReader(request))) {
             case Request.Store store -> store.record();
             case Request.Renew renew -> copies.renewedBy(renew.proof());
-            case Request.Lookup _, Request.StoreAlias _, Request.FindAlias _ -> throw new Malformed("not a record");
+            default -> throw new Malformed("not a record");
         };
         if (copy != null) copies.put(copy);
     }
@@ -174,6 +179,14 @@ final class Floodfill {
     /** An answer that would stand in a long queue is better not made: its asker will have moved on. */
     private boolean mayWork() {
         return links.backlogMillis() < MOST_BACKLOG_MILLIS && work.take();
+    }
+
+    private Reply someRelays() {
+        List<RelayList.Entry> relays = registered.get().stream()
+                .filter(card -> !card.isFloodfill())
+                .map(RouterCard::asRelay)
+                .toList();
+        return Reply.Relays.of(essentials.sample(relays, Reply.Relays.MOST));
     }
 
     private void countLookup() {

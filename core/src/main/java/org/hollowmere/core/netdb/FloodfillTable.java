@@ -2,9 +2,11 @@ package org.hollowmere.core.netdb;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +121,14 @@ public final class FloodfillTable {
         int from = bucketStart(firstBucket);
         int to = bucketStart(firstBucket + width);
         return from == to ? null : cards[random.nextInt(from, to)];
+    }
+
+    /** Up to {@code count} different ones, at random. */
+    List<RouterCard> any(int count, Essentials essentials) {
+        if (size <= 4 * count) return essentials.sample(successors(0, size), count);
+        var found = new LinkedHashSet<RouterCard>();
+        while (found.size() < count) found.add(cards[essentials.random().nextInt(size)]);
+        return List.copyOf(found);
     }
 
     private void descend(long key, int bit, int from, int to, int count, List<RouterCard> found) {

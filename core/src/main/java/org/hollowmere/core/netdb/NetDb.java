@@ -26,6 +26,7 @@ public final class NetDb {
     /** What the operator has chosen to offer the network. */
     public record Offer(Endpoint endpoint, Internet internet, boolean floodfill, int upKbit) {}
 
+    private final Essentials essentials;
     private final NetworkClock clock;
     private final ReachabilityTest reachability;
     private final Calls calls;
@@ -48,6 +49,7 @@ public final class NetDb {
             List<Contact> introducers,
             FloodfillInstruments instruments,
             Runnable onTimeSure) {
+        this.essentials = essentials;
         this.clock = clock;
         this.reachability = reachability;
         Sync.CardReader cardReader = bytes -> instruments.readCard(bytes, essentials.crypto());
@@ -64,7 +66,9 @@ public final class NetDb {
             onTimeSure.run();
         });
         desk = new DirectoryDesk(essentials, table, directory, presence, calls, cardReader, offer.upKbit());
-        floodfill = offer.floodfill() ? new Floodfill(essentials, identity, links, courier, table, instruments) : null;
+        floodfill = offer.floodfill()
+                ? new Floodfill(essentials, identity, links, courier, table, desk::registered, instruments)
+                : null;
     }
 
     /** Takes a frame of type {@link TunnelFrame#POST} or above. */
@@ -106,6 +110,10 @@ public final class NetDb {
     /** No relay is offered before the router has caught up, so no tunnel, lookup or publication precedes that. */
     public RelayList relays() {
         return () -> directory.isCaughtUp() ? relays.candidates() : List.of();
+    }
+
+    public Scout scoutFor(Errands errands) {
+        return new Scout(essentials, table, errands, presence::canUse);
     }
 
     public FloodfillTable floodfills() {

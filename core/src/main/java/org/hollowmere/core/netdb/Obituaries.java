@@ -9,8 +9,8 @@ import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.time.Timers;
 
 /**
- * Takes dead floodfills out of the table. Another floodfill's word only raises a suspicion; nothing goes until it has
- * failed to answer our own ping.
+ * Takes dead floodfills out of the table. One floodfill's word only raises a suspicion, which our own
+ * ping settles.
  */
 final class Obituaries {
     private static final int FIRST_AT_ONCE = 4;
@@ -49,7 +49,7 @@ final class Obituaries {
         longDead.remove(id);
     }
 
-    /** For a card that would take another's place, which needs more than hearsay. */
+    /** For a card that needs more than hearsay. */
     void admitIfAlive(RouterCard card) {
         if (justDied(card) || checking.size() >= MOST_AT_ONCE || !checking.add(card.id())) return;
         Pong.ask(calls, card.contact(), pong -> {
@@ -57,6 +57,12 @@ final class Obituaries {
             if (pong != null && pong.floodfill()) table.put(card);
             else justDead.put(card.id(), card);
         });
+    }
+
+    void bury(RouterCard card) {
+        table.remove(card);
+        justDead.put(card.id(), card);
+        longDead.put(card.id(), card);
     }
 
     void check(List<RouterCard> suspects) {
@@ -89,9 +95,7 @@ final class Obituaries {
                 alive.put(card.id(), true);
                 falseAlarms++;
             } else {
-                table.remove(card);
-                justDead.put(card.id(), card);
-                longDead.put(card.id(), card);
+                bury(card);
                 next();
                 next();
             }

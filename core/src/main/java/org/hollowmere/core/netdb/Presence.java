@@ -60,9 +60,9 @@ final class Presence {
     }
 
     /** Not ourselves, and only if we can dial it: a socket that is bound to one address speaks only that family. */
-    boolean canUse(RouterCard other) {
+    boolean canUse(Contact other) {
         Endpoint own = offer.endpoint();
-        Endpoint endpoint = other.contact().endpoint();
+        Endpoint endpoint = other.endpoint();
         return !other.id().equals(id())
                 && offer.internet().mayDial(endpoint)
                 && (own.isIpv4() == endpoint.isIpv4() || (own.isWildcard() && !own.isIpv4()));

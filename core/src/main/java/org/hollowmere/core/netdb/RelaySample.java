@@ -3,12 +3,13 @@ package org.hollowmere.core.netdb;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.RelayList;
 
 /**
- * The few hundred relays that a router draws hops from. It is made of the lists of the floodfills last asked, so it
+ * The few hundred relays that a router draws guards and first tunnels from. It is made of the lists of the floodfills last asked, so it
  * turns over every few minutes, and no one floodfill shapes it.
  */
 final class RelaySample implements RelayList {
@@ -26,17 +27,26 @@ final class RelaySample implements RelayList {
 
     private final Timers timers;
     private final FloodfillTable floodfills;
-    private final Predicate<RouterCard> usable;
+    private final Predicate<Contact> usable;
     private final LinkedHashMap<RouterId, List<RouterCard>> lists = new LinkedHashMap<>();
     private List<Entry> candidates = List.of();
     private long settleAt = Timers.NEVER;
     private boolean changed;
     private boolean wide;
 
-    RelaySample(Timers timers, FloodfillTable floodfills, Predicate<RouterCard> usable) {
+    RelaySample(Timers timers, FloodfillTable floodfills, Predicate<Contact> usable) {
         this.timers = timers;
         this.floodfills = floodfills;
         this.usable = usable;
+    }
+
+    static boolean mayList(FloodfillTable table, RouterId floodfill, long place) {
+        return table.isAmongClosest(floodfill, place, 2 * REGISTRARS);
+    }
+
+    /** The table of floodfills has changed, and with it who may list whom. */
+    void reconsider() {
+        changed = true;
     }
 
     void put(RouterId floodfill, List<RouterCard> relays) {
@@ -45,10 +55,7 @@ final class RelaySample implements RelayList {
         if (lists.size() == MOST_LISTS) lists.pollFirstEntry();
         lists.put(
                 floodfill,
-                relays.stream()
-                        .filter(usable)
-                        .filter(relay -> floodfills.isAmongClosest(floodfill, floodfills.place(relay), 2 * REGISTRARS))
-                        .toList());
+                relays.stream().filter(relay -> usable.test(relay.contact())).toList());
         settleAt = Math.min(settleAt, timers.now() + PATIENCE_MILLIS);
         changed = true;
     }
@@ -72,9 +79,13 @@ final class RelaySample implements RelayList {
     private void merge() {
         changed = false;
         var byPlace = new LinkedHashMap<Long, RouterCard>();
-        for (List<RouterCard> list : lists.values()) {
-            for (RouterCard relay : list) byPlace.put(floodfills.place(relay), relay);
-        }
+        // Judged now and not when it came: the first list arrives before the table that can show it to be false.
+        lists.forEach((floodfill, list) -> {
+            for (RouterCard relay : list) {
+                long place = floodfills.place(relay);
+                if (mayList(floodfills, floodfill, place)) byPlace.put(place, relay);
+            }
+        });
         boolean enough =
                 byPlace.values().stream().filter(relay -> !relay.isFloodfill()).count() >= ENOUGH;
         wide = enough && lists.size() >= Math.min(ENOUGH_LISTS, floodfills.size());

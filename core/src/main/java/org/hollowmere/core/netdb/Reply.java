@@ -2,6 +2,8 @@ package org.hollowmere.core.netdb;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.tunnel.RelayList;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -18,6 +20,31 @@ sealed interface Reply {
             var entries = new ArrayList<AliasSlot.Entry>(count);
             while (entries.size() < count) entries.add(new AliasSlot.Entry(in.bytes(Id.SIZE)));
             return new AliasEntries(entries);
+        }
+    }
+
+    /** Some of the relays that have registered with it, unsigned: a floodfill could sign any that it invented. */
+    record Relays(byte[] bytes) implements Reply {
+        /** As many as fit one parcel, with IPv4 addresses. */
+        static final int MOST = 21;
+
+        static Relays of(List<RelayList.Entry> relays) {
+            var out = new WireWriter();
+            for (RelayList.Entry relay : relays)
+                relay.contact().withoutEarlyKey().write(out).u32(relay.upKbit());
+            return new Relays(out.toBytes());
+        }
+
+        /** None, if the list is malformed or too long. */
+        List<RelayList.Entry> entries() {
+            var entries = new ArrayList<RelayList.Entry>(MOST);
+            try {
+                for (var in = new WireReader(bytes); in.remaining() > 0; )
+                    entries.add(new RelayList.Entry(Contact.read(in), (int) Math.min(in.u32(), Integer.MAX_VALUE)));
+            } catch (Malformed _) {
+                return List.of();
+            }
+            return entries.size() > MOST ? List.of() : entries;
         }
     }
 
@@ -39,6 +66,7 @@ sealed interface Reply {
                     case 0 -> in.oneOf(Word.values());
                     case 1 -> new Found(LeaseRecord.read(in));
                     case 2 -> AliasEntries.read(in);
+                    case 3 -> new Relays(in.rest());
                     default -> throw new Malformed("unknown reply");
                 });
     }
@@ -46,6 +74,7 @@ sealed interface Reply {
     default WireWriter write(WireWriter out) {
         return switch (this) {
             case Found(LeaseRecord record) -> record.write(out.u8(1));
+            case Relays(byte[] bytes) -> out.u8(3).bytes(bytes);
             case Word word -> out.u8(0).u8(word.ordinal());
             case AliasEntries(List<AliasSlot.Entry> entries) -> {
                 out.u8(2).u8(entries.size());

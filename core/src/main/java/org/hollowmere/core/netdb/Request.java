@@ -22,6 +22,11 @@ sealed interface Request {
 
     record FindAlias(AliasSlot slot, ReturnAddress replyTo) implements Request {}
 
+    record FindRelays(ReturnAddress replyTo) implements Request {
+        /** Padded, as a lookup is. */
+        private static final int SIZE = 300;
+    }
+
     static Request read(WireReader in) throws Malformed {
         return switch (in.u8()) {
             case 1 -> in.end(new Store(LeaseRecord.read(in), in.flag() ? ReturnAddress.read(in) : null));
@@ -36,6 +41,10 @@ sealed interface Request {
                         new AliasSlot.Entry(in.bytes(Id.SIZE)),
                         ReturnAddress.read(in)));
             case 5 -> in.end(new FindAlias(new AliasSlot(in.bytes(Id.SIZE)), ReturnAddress.read(in)));
+            case 6 -> {
+                if (in.remaining() != FindRelays.SIZE - 1) throw new Malformed("a request for relays is padded");
+                yield new FindRelays(ReturnAddress.read(in));
+            }
             default -> throw new Malformed("unknown request");
         };
     }
@@ -51,6 +60,7 @@ sealed interface Request {
                 replyTo.write(out.u8(4).bytes(slot.reveal()).bytes(entry.reveal()));
             case FindAlias(AliasSlot slot, ReturnAddress replyTo) ->
                 replyTo.write(out.u8(5).bytes(slot.reveal()));
+            case FindRelays(ReturnAddress replyTo) -> replyTo.write(out.u8(6)).zeros(FindRelays.SIZE - out.length());
         }
         return out.toBytes();
     }

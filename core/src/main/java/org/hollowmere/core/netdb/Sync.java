@@ -21,18 +21,22 @@ final class Sync {
      * @param digests of the buckets from {@code firstBucket} on, round the end
      * @param card the asker's, if it is a floodfill or wants a probe
      */
-    record Question(int firstBucket, int[] digests, boolean wantsProbe, byte[] card) {
+    record Question(int firstBucket, int[] digests, boolean wantsRelays, boolean wantsProbe, byte[] card) {
         static Question read(WireReader in) throws Malformed {
             int firstBucket = in.u8();
             int[] digests = new int[in.u8() + 1];
             for (int i = 0; i < digests.length; i++) digests[i] = in.u16();
-            return in.end(new Question(firstBucket, digests, in.flag(), in.blob()));
+            return in.end(new Question(firstBucket, digests, in.flag(), in.flag(), in.blob()));
         }
 
         byte[] toBytes() {
             var out = new WireWriter().u8(firstBucket).u8(digests.length - 1);
             for (int digest : digests) out.u16(digest);
-            return out.flag(wantsProbe).blob(card).toBytes();
+            return out.flag(wantsRelays).flag(wantsProbe).blob(card).toBytes();
+        }
+
+        Question forWitness() {
+            return new Question(firstBucket, digests, false, false, new byte[0]);
         }
 
         int bucket(int index) {

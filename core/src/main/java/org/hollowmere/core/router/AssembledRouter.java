@@ -120,8 +120,8 @@ final class AssembledRouter implements Router, LinkListener {
         Address address = keys.address(setup.crypto());
         if (destinations.containsKey(address) || tunnelHeadroom() < TunnelPool.LEAST_TUNNELS)
             throw new Refused(Reason.NO_CAPACITY);
-        var host =
-                new HostedDestination.Host(essentials, circuits, netDb.floodfills(), this::tunnelHeadroom, closed -> {
+        var host = new HostedDestination.Host(
+                essentials, circuits, netDb.floodfills(), netDb::scoutFor, this::tunnelHeadroom, closed -> {
                     destinations.remove(closed.address());
                     shareOutSpares();
                 });

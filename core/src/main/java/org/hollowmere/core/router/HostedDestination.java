@@ -1,6 +1,7 @@
 package org.hollowmere.core.router;
 
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -12,6 +13,7 @@ import org.hollowmere.core.netdb.FloodfillTable;
 import org.hollowmere.core.netdb.Lookups;
 import org.hollowmere.core.netdb.OwnAliases;
 import org.hollowmere.core.netdb.Publisher;
+import org.hollowmere.core.netdb.Scout;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
@@ -30,6 +32,7 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
             Essentials essentials,
             Circuits circuits,
             FloodfillTable floodfills,
+            Function<Errands, Scout> scouts,
             LongSupplier tunnelHeadroom,
             Consumer<HostedDestination> onClosed) {}
 
@@ -38,6 +41,7 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
     private final Destination.Listener listener;
     private final TunnelPool pool;
     private final Errands errands;
+    private final Scout scout;
     private final Lookups lookups;
     private final OwnAliases aliases;
     private final OpeningKeys openingKeys;
@@ -60,6 +64,8 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
         long incarnation = essentials.random().nextLong();
         pool = new TunnelPool(host.circuits, host.tunnelHeadroom, observer, this);
         errands = new Errands(essentials, pool);
+        scout = host.scouts.apply(errands);
+        pool.drawFrom(scout);
         lookups = new Lookups(essentials, host.floodfills, errands, observer);
         aliases = new OwnAliases(essentials, host.floodfills, errands, address);
         // A new opening key goes out with the next renewal; the old one stays good far longer than that.
@@ -140,6 +146,7 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
         closed = true;
         if (publisher != null) publisher.close();
         aliases.close();
+        scout.close();
         streams.close();
         openingKeys.close();
         host.onClosed.accept(this);

@@ -65,6 +65,7 @@ public final class Circuits {
                 guard,
                 false,
                 RateClass.CHAT,
+                List.of(),
                 Set.of(),
                 (circuit, _) -> essentials.timers().after(Hop.LIFETIME_MILLIS, circuit::close));
     }
@@ -77,12 +78,20 @@ public final class Circuits {
 
     /** Null if no path can be drawn just now. */
     @Nullable
-    Circuit build(Guard guard, boolean inbound, RateClass rateClass, Set<RouterId> inUse, Circuit.Builder builder) {
-        List<Contact> hops = essentials.time().isSure() ? chooser.pathFrom(guard.contact(), rateClass, inUse) : null;
+    Circuit build(
+            Guard guard,
+            boolean inbound,
+            RateClass rateClass,
+            List<RelayList.Entry> own,
+            Set<RouterId> inUse,
+            Circuit.Builder builder) {
+        List<Contact> hops =
+                essentials.time().isSure() ? chooser.pathFrom(guard.contact(), rateClass, own, inUse) : null;
         Link link = hops == null ? null : guard.link();
         if (hops == null || link == null) return null;
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, (built, result) -> {
             results.merge(result, 1L, Long::sum);
+            guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT);
             builder.onBuildEnded(built, result);
         });
         try {

@@ -11,7 +11,12 @@ final class Guard {
     private static final long FIRST_RETRY_MILLIS = 4_000;
     private static final long LONGEST_RETRY_MILLIS = 600_000;
     /** Tunnels in a row that were built through it but carried nothing, before it is the suspect. */
-    private static final int MOST_STRIKES = 3;
+    private static final int MOST_STRIKES = 8;
+
+    private static final double FAILURES_HALVE_IN_MILLIS = 1_200_000;
+    private static final double MOST_FAILURES = 16;
+    /** So a guard stands still if one build in three fails. */
+    private static final double FORGIVEN_PER_SUCCESS = 0.5;
 
     final RelayList.Entry relay;
     private final Essentials essentials;
@@ -22,11 +27,14 @@ final class Guard {
     private long downSince;
     private long restingUntil = Long.MIN_VALUE;
     private int strikes;
+    private double failures;
+    private long failuresAt;
 
     Guard(RelayList.Entry relay, Essentials essentials, Links links) {
         this.relay = relay;
         this.essentials = essentials;
         this.links = links;
+        this.failuresAt = essentials.now();
         this.retry = essentials.timers().timer(this::probe);
     }
 
@@ -62,6 +70,20 @@ final class Guard {
         restingUntil = Math.max(restingUntil, essentials.now() + millis);
     }
 
+    /** Recent builds and tunnels through it that failed, whoever was to blame, less what successes have made up. */
+    double failures() {
+        return failures * StrictMath.pow(0.5, (essentials.now() - failuresAt) / FAILURES_HALVE_IN_MILLIS);
+    }
+
+    void onBuildEnded(boolean built) {
+        addFailures(built ? -FORGIVEN_PER_SUCCESS : 1);
+    }
+
+    /** As bad as if its build had failed. */
+    void onTunnelCutShort() {
+        addFailures(1 + FORGIVEN_PER_SUCCESS);
+    }
+
     void onTunnelWorked() {
         strikes = 0;
     }
@@ -83,6 +105,11 @@ final class Guard {
 
     void forget() {
         retry.cancel();
+    }
+
+    private void addFailures(double count) {
+        failures = Math.clamp(failures() + count, 0, MOST_FAILURES);
+        failuresAt = essentials.now();
     }
 
     private void probe() {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
@@ -24,6 +23,12 @@ final class Guards {
     /** Once the sample is full, one guard may be exchanged in this time, and only one that has been down as long. */
     private static final long EXCHANGE_EVERY_MILLIS = 600_000;
 
+    /**
+     * A hostile guard can fail every path whose far end is not its friend, so one that fails more than the others is
+     * passed over. It keeps its place, or hostile middle hops could walk us down the sample.
+     */
+    private static final double MOST_EXCESS_FAILURES = 2.5;
+
     private final Essentials essentials;
     private final Links links;
     private final PathChooser chooser;
@@ -41,7 +46,9 @@ final class Guards {
     @Nullable
     Guard choose(RateClass rateClass, int tunnels, ToDoubleFunction<Contact> load) {
         List<Guard> inUse = inUse(rateClass, Math.clamp(tunnels, IN_USE, MOST_IN_USE));
+        double[] failures = inUse.stream().mapToDouble(Guard::failures).sorted().toArray();
         return essentials.sample(inUse, inUse.size()).stream()
+                .filter(guard -> guard.failures() <= failures[(failures.length - 1) / 2] + MOST_EXCESS_FAILURES)
                 .min(Comparator.comparingDouble(guard -> load.applyAsDouble(guard.contact())))
                 .orElse(null);
     }
@@ -84,7 +91,7 @@ final class Guards {
             return false;
         }
         RelayList.Entry relay =
-                chooser.draw(rateClass, sample.stream().map(Guard::contact).toList(), Set.of());
+                chooser.drawGuard(rateClass, sample.stream().map(Guard::contact).toList());
         if (relay == null) return false;
         if (longestDown != null) {
             longestDown.forget();

@@ -19,6 +19,7 @@ final class Lane {
     private static final long LAST_CALL_MILLIS = 10_000;
     private static final long OVERDUE_MILLIS = 1_400;
     private static final int MOST_AT_ONCE = 6;
+    private static final int STRANDED_AFTER = 6;
 
     private final TunnelPool pool;
     private final Circuits circuits;
@@ -166,7 +167,8 @@ final class Lane {
             Guard guard = circuits.guards().choose(rateClass, wanted, relay -> pool.loadOn(relay, this));
             if (guard == null) continue;
             if (!budget.has()) return false;
-            Circuit circuit = circuits.build(guard, inbound, rateClass, pool.relaysInUse(), this::onBuildEnded);
+            Circuit circuit =
+                    circuits.build(guard, inbound, rateClass, ownRelays(), pool.relaysInUse(), this::onBuildEnded);
             if (circuit == null) continue;
             budget.take();
             int number = pool.nextNumber();
@@ -175,6 +177,11 @@ final class Lane {
             return true;
         }
         return false;
+    }
+
+    /** They are refreshed through tunnels, so a lane that cannot get one with them falls back on the router's. */
+    private List<RelayList.Entry> ownRelays() {
+        return serving.isEmpty() && failuresInARow >= STRANDED_AFTER ? List.of() : pool.ownRelays();
     }
 
     private void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {

@@ -26,21 +26,25 @@ final class PathChooser {
 
     /**
      * The guard and two more, no two from one subnet. Relays in {@code inUse} are taken only if the network is too small
-     * to do without them.
+     * to do without them. They come from the destination's {@code own} relays, if it has any.
      */
     @Nullable
-    List<Contact> pathFrom(Contact guard, RateClass rateClass, Set<RouterId> inUse) {
+    List<Contact> pathFrom(Contact guard, RateClass rateClass, List<RelayList.Entry> own, Set<RouterId> inUse) {
         var path = new ArrayList<>(List.of(guard));
         while (path.size() < Onion.HOPS) {
-            RelayList.Entry next = draw(rateClass, path, inUse);
+            RelayList.Entry next = draw(own.isEmpty() ? relays.candidates() : own, rateClass, path, inUse);
             if (next == null) return null;
             path.add(next.contact());
         }
         return path;
     }
 
-    RelayList.@Nullable Entry draw(RateClass rateClass, List<Contact> apartFrom, Set<RouterId> inUse) {
-        List<RelayList.Entry> candidates = relays.candidates();
+    RelayList.@Nullable Entry drawGuard(RateClass rateClass, List<Contact> apartFrom) {
+        return draw(relays.candidates(), rateClass, apartFrom, Set.of());
+    }
+
+    private RelayList.@Nullable Entry draw(
+            List<RelayList.Entry> candidates, RateClass rateClass, List<Contact> apartFrom, Set<RouterId> inUse) {
         if (candidates.isEmpty()) return null;
         long cap = capacityCap(candidates);
         RelayList.Entry chosen = null;
@@ -56,12 +60,12 @@ final class PathChooser {
         return chosen;
     }
 
-    /** Twice the median, so that lying about capacity gains an ordinary relay no more than that. */
+    /** Twice the lower quartile. Lying gains an ordinary relay no more than that, and liars could move a median. */
     private static long capacityCap(List<RelayList.Entry> candidates) {
         int[] claims = new int[candidates.size()];
         for (int i = 0; i < claims.length; i++) claims[i] = candidates.get(i).upKbit();
         Arrays.sort(claims);
-        return Math.max(1, 2L * claims[(claims.length - 1) / 2]);
+        return Math.max(1, 2L * claims[(claims.length - 1) / 4]);
     }
 
     boolean mayBeOneOperator(Contact one, Contact other) {

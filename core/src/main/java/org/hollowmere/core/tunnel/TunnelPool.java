@@ -30,6 +30,7 @@ public final class TunnelPool implements Tunnels {
     private final Expiring<RouterId, Boolean> avoided;
     private List<Tunnel.Outbound> outbound = List.of();
     private List<Tunnel.Inbound> inbound = List.of();
+    private RelayList relays = List::of;
     private int numbers;
     private boolean changeDue;
     private boolean closed;
@@ -78,6 +79,11 @@ public final class TunnelPool implements Tunnels {
         return thrift.allows(newStream);
     }
 
+    /** Hops come from {@code own} whenever it has any, and until then from the router's sample. */
+    public void drawFrom(RelayList own) {
+        relays = own;
+    }
+
     /** Tunnels to keep ready in each direction, beyond those in use. */
     public void keepSpares(int count) {
         outboundLane.keepSpares(count);
@@ -100,6 +106,10 @@ public final class TunnelPool implements Tunnels {
         outboundLane.close();
         inboundLane.close();
         relist();
+    }
+
+    List<RelayList.Entry> ownRelays() {
+        return relays.candidates();
     }
 
     int nextNumber() {
@@ -157,10 +167,12 @@ public final class TunnelPool implements Tunnels {
     }
 
     void replaceNow(OwnTunnel tunnel) {
+        if (tunnel.isInService() && !tunnel.isDue()) tunnel.circuit.guard.onTunnelCutShort();
         laneOf(tunnel).replace(tunnel);
     }
 
     void onLost(OwnTunnel tunnel) {
+        if (tunnel.isInService() && !tunnel.isDue()) tunnel.circuit.guard.onTunnelCutShort();
         laneOf(tunnel).onLost(tunnel);
     }
 

@@ -1,0 +1,179 @@
+package org.hollowmere.core.netdb;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+
+/**
+ * Decides what another router's word may change in the table of floodfills. A liar could crowd an address's homes with
+ * cards that nobody answers to, or give each asker a card of its own and see which one a destination then uses. So a
+ * floodfill pings what is news to it, and any other router changes only what three floodfills agree on.
+ */
+final class Hearsay {
+    private static final int WITNESSES = 2;
+    /** When so many are dead, the table is in worse trouble than one liar can cause, and fewer witnesses will do. */
+    private static final int MOST_ABSENT = 5;
+    /** A network that starts all at once could not ping every card from every floodfill. */
+    private static final long FLOODFILL_TRUSTS_FOR_MILLIS = 60_000;
+
+    /** How one answer differs from our table. */
+    private record Difference(List<RouterCard> added, List<RouterCard> missing) {
+        int size() {
+            return added.size() + missing.size();
+        }
+
+        Difference sharedWith(Difference other) {
+            return new Difference(
+                    added.stream().filter(Set.copyOf(other.added)::contains).toList(),
+                    missing.stream().filter(Set.copyOf(other.missing)::contains).toList());
+        }
+    }
+
+    private final Essentials essentials;
+    private final Calls calls;
+    private final FloodfillTable table;
+    private final Obituaries obituaries;
+    private final Presence presence;
+    private final Sync.CardReader cardReader;
+    private final long startedAt;
+
+    Hearsay(
+            Essentials essentials,
+            Calls calls,
+            FloodfillTable table,
+            Obituaries obituaries,
+            Presence presence,
+            Sync.CardReader cardReader) {
+        this.essentials = essentials;
+        this.calls = calls;
+        this.table = table;
+        this.obituaries = obituaries;
+        this.presence = presence;
+        this.cardReader = cardReader;
+        this.startedAt = essentials.now();
+    }
+
+    /** A floodfill's card, from its own address. Anyone can dial us, so it counts only if there is nobody to ask. */
+    void onAnnounced(RouterCard card) {
+        obituaries.onAlive(card.id());
+        if ((presence.isFloodfill() || table.size() <= WITNESSES) && isWanted(card)) learn(card, true);
+    }
+
+    /** For a router that is still catching up, and has nothing else to go by. */
+    void believe(Sync.Question question, Sync.Answer answer) {
+        apply(compare(question, answer), true);
+    }
+
+    /** {@code whenDone} hears, perhaps later, by how many cards the table was behind. */
+    void weigh(RouterId informant, Sync.Question question, Sync.Answer answer, IntConsumer whenDone) {
+        Difference difference = compare(question, answer);
+        if (presence.isFloodfill() || difference.size() == 0) {
+            apply(difference, essentials.now() - startedAt < FLOODFILL_TRUSTS_FOR_MILLIS);
+            whenDone.accept(difference.added.size());
+        } else {
+            new Hearing(informant, question, difference, whenDone).callWitnesses();
+        }
+    }
+
+    private Difference compare(Sync.Question question, Sync.Answer answer) {
+        var difference = new Difference(new ArrayList<>(), new ArrayList<>());
+        answer.buckets().forEach((bucket, cards) -> {
+            if (!question.covers(bucket)) return;
+            for (RouterCard card : cards) {
+                long place = table.place(card);
+                if (FloodfillTable.bucket(place) == bucket && !card.equals(table.at(place)) && isWanted(card))
+                    difference.added.add(card);
+            }
+            for (RouterCard known : table.inBucket(bucket)) {
+                if (answer.caughtUp()
+                        && cards.stream().noneMatch(card -> card.id().equals(known.id()))
+                        && !known.id().equals(presence.id())) difference.missing.add(known);
+            }
+        });
+        return difference;
+    }
+
+    private boolean isWanted(RouterCard card) {
+        return card.isFloodfill() && presence.canUse(card.contact()) && !obituaries.justDied(card);
+    }
+
+    private void apply(Difference difference, boolean trusted) {
+        for (RouterCard card : difference.added) learn(card, trusted);
+        obituaries.check(essentials.sample(difference.missing, difference.missing.size()));
+    }
+
+    private void learn(RouterCard card, boolean trusted) {
+        RouterCard incumbent = table.at(table.place(card));
+        if (incumbent == null) {
+            if (trusted) table.put(card);
+            else obituaries.admitIfAlive(card);
+        } else if (incumbent.id().equals(card.id())) {
+            if (card.issuedAt() > incumbent.issuedAt()) table.put(card);
+        } else {
+            // Two in one subnet. So that all tables agree, the place is the lower identity's while that one lives.
+            if (card.id().compareTo(incumbent.id()) < 0) obituaries.admitIfAlive(card);
+            if (!incumbent.id().equals(presence.id())) obituaries.check(List.of(incumbent));
+        }
+    }
+
+    /** Puts the same question to other floodfills, drawn at random, and keeps what they all say. */
+    private final class Hearing implements Calls.Caller {
+        private final Sync.Question question;
+        private final IntConsumer whenDone;
+        private final Set<RouterId> asked = new HashSet<>();
+        private Difference agreed;
+        private int behindBy;
+        private int awaited;
+        private int heard;
+        private int absent;
+
+        Hearing(RouterId informant, Sync.Question question, Difference claimed, IntConsumer whenDone) {
+            this.question = question.forWitness();
+            this.whenDone = whenDone;
+            this.agreed = claimed;
+            this.behindBy = claimed.size();
+            asked.add(informant);
+        }
+
+        void callWitnesses() {
+            for (RouterCard witness : table.any(2 + WITNESSES + MOST_ABSENT, essentials)) {
+                if (heard + awaited == WITNESSES || absent >= MOST_ABSENT || !asked.add(witness.id())) continue;
+                awaited++;
+                calls.call(witness.contact().withoutEarlyKey(), NetDbFrame.SYNC, question.toBytes(), this);
+            }
+            if (awaited == 0) conclude();
+        }
+
+        @Override
+        public void onAnswer(WireReader in) throws Malformed {
+            Difference seen = compare(question, Sync.Answer.read(in, cardReader));
+            agreed = agreed.sharedWith(seen);
+            behindBy = Math.min(behindBy, seen.size());
+            heard++;
+            if (--awaited == 0) conclude();
+        }
+
+        @Override
+        public void onFailure() {
+            awaited--;
+            absent++;
+            callWitnesses();
+        }
+
+        private void conclude() {
+            if (heard < WITNESSES) {
+                apply(agreed, true);
+            } else {
+                agreed.missing.forEach(obituaries::bury);
+                agreed.added.forEach(table::put);
+            }
+            whenDone.accept(behindBy);
+        }
+    }
+}
