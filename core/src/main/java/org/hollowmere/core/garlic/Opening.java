@@ -16,10 +16,13 @@ import org.hollowmere.core.wire.WireWriter;
 record Opening(int keyId, byte[] body) {
     private static final int VERSION = 1;
     private static final int KEY_ID_BITS = 24;
-    private static final int SIZE = Crypto.KEY + Crypto.KEM_CIPHERTEXT + Id.SIZE + Crypto.TAG + Long.BYTES + Crypto.TAG;
+    private static final int STAMP_AT =
+            Crypto.KEY + Crypto.KEM_CIPHERTEXT + Id.SIZE + Crypto.TAG + Long.BYTES + Crypto.TAG;
+    private static final int SIZE = STAMP_AT + Long.BYTES;
     private static final int WRAPPING = Envelope.HEADER + Envelope.NONCE;
     private static final int FIRST_PART = Tunnel.Outbound.MAX_PARCEL - WRAPPING;
     private static final byte[] LABEL = Bytes.ascii("hollowmere 1 opening");
+    private static final byte[] STAMP_LABEL = Bytes.ascii("hollowmere 1 stamp");
 
     /** One start of one destination. */
     record Party(Address address, long incarnation) {}
@@ -46,11 +49,11 @@ record Opening(int keyId, byte[] body) {
         out.bytes(chain.seal(sender.address().reveal()));
         chain.mix(crypto.agree(senderSecret, key.agreementPublic()));
         out.bytes(chain.seal(Bytes.of(sender.incarnation())));
-        return new Made(new Opening(keyId(key), out.toBytes()), chain.state);
+        return new Made(new Opening(keyId(key), out.i64(0).toBytes()), chain.state);
     }
 
     Accepted accept(Crypto crypto, Party target, OpeningKeys.Secret secret) throws Malformed {
-        var in = new WireReader(body);
+        var in = new WireReader(body, 0, STAMP_AT);
         byte[] ephemeralPublic = in.bytes(Crypto.KEY);
         byte[] ciphertext = in.bytes(Crypto.KEM_CIPHERTEXT);
         var chain = new Chain(crypto, target, secret.key, ephemeralPublic, ciphertext);
@@ -60,6 +63,19 @@ record Opening(int keyId, byte[] body) {
         chain.mix(crypto.agree(secret.agreement, crypto.agreementPublicOf(address)));
         long incarnation = Bytes.i64(chain.open(in.rest()), 0);
         return new Accepted(new Party(new Address(address), incarnation), chain.state);
+    }
+
+    /** What the stamp's work is done on, so that it pays for this opening and no other. */
+    byte[] challenge(Crypto crypto, long tag) {
+        return crypto.hash(STAMP_LABEL, Bytes.of(tag), Bytes.of(keyId), Arrays.copyOf(body, STAMP_AT));
+    }
+
+    long stamp() {
+        return Bytes.i64(body, STAMP_AT);
+    }
+
+    void restamp(long stamp) {
+        Bytes.putI64(body, STAMP_AT, stamp);
     }
 
     /** Both parcels, masked afresh. */

@@ -49,7 +49,7 @@ public final class OpeningKeys {
             agreement = Bytes.random(random, Crypto.KEY);
             byte[] seed = Bytes.random(random, Crypto.KEM_SEED);
             kem = crypto.kemKey(seed);
-            key = new OpeningKey(crypto.agreementPublic(agreement), kem.publicKey());
+            key = new OpeningKey(crypto.agreementPublic(agreement), kem.publicKey(), 0);
             id = Opening.keyId(key);
         }
     }
@@ -85,6 +85,12 @@ public final class OpeningKeys {
         return null;
     }
 
+    void ask(int effort) {
+        if (effort == current.effort()) return;
+        current = current.asking(effort);
+        onRotated.run();
+    }
+
     void remember(Secret secret, long tag) {
         secret.accepted.add(tag);
         if (secret.eraseAt == Timers.NEVER && secret.accepted.size() == ROTATE_AT_OPENINGS) rotation.after(0);
@@ -97,7 +103,7 @@ public final class OpeningKeys {
         }
         secrets.getLast().eraseAt = timers.now() + GRACE_MILLIS;
         erasure.at(secrets.getFirst().eraseAt);
-        current = addKey();
+        current = addKey().asking(current.effort());
         onRotated.run();
     }
 

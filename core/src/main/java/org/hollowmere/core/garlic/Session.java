@@ -104,6 +104,15 @@ public final class Session {
         return parcel;
     }
 
+    @Nullable
+    Opening unansweredOpening() {
+        return opening;
+    }
+
+    long sendTag() {
+        return sendTag;
+    }
+
     long receiveTag() {
         return receiveTag;
     }

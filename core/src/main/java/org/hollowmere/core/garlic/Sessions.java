@@ -9,6 +9,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.Opening.Party;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.Tunnel;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
@@ -22,6 +23,11 @@ public final class Sessions {
     /** Whoever takes the sessions that peers open, and bounds their number. */
     public interface Acceptor {
         boolean hasRoom();
+
+        /** Whether so little room is left that openings must pay for it. */
+        default boolean isCrowded() {
+            return false;
+        }
 
         Reader accept(Session session, Address peer, long incarnation);
     }
@@ -37,6 +43,8 @@ public final class Sessions {
     private final OpeningKeys openingKeys;
     private final Acceptor acceptor;
     private final WaitingRoom waiting;
+    private final Toll toll;
+    private final Stamps stamps;
     private final Map<Long, Entry> byTag = new HashMap<>();
 
     public Sessions(
@@ -56,6 +64,8 @@ public final class Sessions {
         this.openingKeys = openingKeys;
         this.acceptor = acceptor;
         this.waiting = new WaitingRoom(timers);
+        this.toll = new Toll(timers, openingKeys);
+        this.stamps = new Stamps(crypto, timers);
     }
 
     /** A new session with the incarnation that a lease set names. */
@@ -66,12 +76,19 @@ public final class Sessions {
         if (byTag.putIfAbsent(session.receiveTag(), new Entry(session, reader)) != null) {
             throw new Malformed("the tag is in use");
         }
+        pay(session, leaseSet);
         return session;
+    }
+
+    /** Does the work that a lease set asks, if the session's opening is still unanswered. */
+    public void pay(Session session, LeaseSet leaseSet) {
+        stamps.pay(session, leaseSet.openingKey().effort());
     }
 
     /** Erases a session's keys. */
     public void forget(Session session) {
         byTag.remove(session.receiveTag());
+        stamps.forget(session);
         session.erase();
     }
 
@@ -114,7 +131,7 @@ public final class Sessions {
         if (secret == null) return;
         envelope.flipBody(parcel);
         Opening opening = waiting.addPart(tag, index, parcel);
-        if (opening == null) return;
+        if (opening == null || !passesToll(opening, tag, secret)) return;
         Opening.Accepted accepted = opening.accept(crypto, self, secret);
         Party peer = accepted.sender();
         var session = new Session(crypto, timers, envelopeFor(peer), accepted.secret(), null);
@@ -123,6 +140,17 @@ public final class Sessions {
         openingKeys.remember(secret, tag);
         byTag.put(tag, new Entry(session, acceptor.accept(session, peer.address(), peer.incarnation())));
         for (byte[] early : waiting.remove(tag)) onGarlic(tag, early);
+    }
+
+    private boolean passesToll(Opening opening, long tag, OpeningKeys.Secret secret) {
+        if (!toll.isDue()) return toll.admits(0, acceptor.isCrowded());
+        byte[] challenge = opening.challenge(crypto, tag);
+        // Work is spent even on an opening that turns out to be forged, or one stamp would pay for any number.
+        long receipt = Bytes.i64(challenge, 0);
+        if (openingKeys.forNewOpening(opening.keyId(), receipt) == null) return false;
+        if (!toll.admits(Stamps.work(crypto, challenge, opening.stamp()), acceptor.isCrowded())) return false;
+        openingKeys.remember(secret, receipt);
+        return true;
     }
 
     private Envelope envelopeFor(Party peer) {

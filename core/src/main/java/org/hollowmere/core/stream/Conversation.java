@@ -124,6 +124,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
             open(found);
         } else if (found.incarnation() == incarnation) {
             version = Math.max(version, found.version());
+            host.sessions().pay(courier.session(), found);
             courier.onLookedUp(found.leases());
         } else if (version == NO_VERSION ? around.now() - began > STALE_LOOKUP_MILLIS : found.version() > version) {
             end(Reason.PEER_RESTARTED, NOT_KNOWN, false);

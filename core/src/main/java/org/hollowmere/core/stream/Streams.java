@@ -111,6 +111,11 @@ public final class Streams implements Tunnels.Listener {
         }
 
         @Override
+        public boolean isCrowded() {
+            return count() >= Roster.MAX_OPEN - Roster.MAX_OPEN / 16;
+        }
+
+        @Override
         public Sessions.Reader accept(Session session, Address peer, long incarnation) {
             Conversation stream = add(peer);
             stream.adopt(session, incarnation);

@@ -1,0 +1,71 @@
+package org.hollowmere.core.garlic;
+
+import org.hollowmere.core.time.Allowance;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
+
+/**
+ * The work that a destination asks of each opening. It is none until openings come faster than any honest crowd sends
+ * them, or have nearly filled its streams. Then it rises until a flood costs more than its sender can pay.
+ */
+final class Toll {
+    private static final int PER_SECOND = 2_000;
+    /** An opening that leads to nothing is forgotten in a minute, so this many cannot fill the last few thousand places. */
+    private static final int PER_SECOND_WHEN_CROWDED = 50;
+
+    private static final int LEAST_EFFORT = 10;
+    /** Long enough for a new effort to be published, and read. */
+    private static final long REVIEW_MILLIS = 10_000;
+
+    private static final int UNPAID_IN_A_QUIET_PERIOD = 500;
+
+    private final OpeningKeys keys;
+    private final Allowance usual;
+    private final Allowance whenCrowded;
+    private final Timer review;
+    private boolean crowded;
+    private boolean overrun;
+    private int unpaid;
+
+    Toll(Timers timers, OpeningKeys keys) {
+        this.keys = keys;
+        usual = new Allowance(timers, PER_SECOND, 2 * PER_SECOND);
+        whenCrowded = new Allowance(timers, PER_SECOND_WHEN_CROWDED, 4 * PER_SECOND_WHEN_CROWDED);
+        review = timers.timer(this::review);
+    }
+
+    boolean isDue() {
+        return effort() > 0;
+    }
+
+    /** Whether to spend the cryptography on an opening whose stamp shows this much {@code work}. */
+    boolean admits(int work, boolean isCrowded) {
+        crowded |= isCrowded;
+        if (work < effort()) {
+            unpaid++;
+            return false;
+        }
+        if ((isCrowded ? whenCrowded : usual).take()) return true;
+        if (isDue()) overrun = true;
+        else ask(LEAST_EFFORT);
+        return false;
+    }
+
+    private void review() {
+        if (overrun) ask(Math.min(effort() + 2, OpeningKey.MOST_EFFORT));
+        else if (crowded || unpaid > UNPAID_IN_A_QUIET_PERIOD) ask(Math.max(effort() - 1, LEAST_EFFORT));
+        else ask(effort() - 2 < LEAST_EFFORT ? 0 : effort() - 2);
+    }
+
+    private void ask(int effort) {
+        keys.ask(effort);
+        crowded = false;
+        overrun = false;
+        unpaid = 0;
+        if (effort > 0) review.after(REVIEW_MILLIS);
+    }
+
+    private int effort() {
+        return keys.current().effort();
+    }
+}
