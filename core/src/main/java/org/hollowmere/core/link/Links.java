@@ -65,12 +65,17 @@ public final class Links {
      * dialled, a key is bad, or there is no room.
      */
     public @Nullable Link dial(Contact to) {
-        var neighbour = new Neighbour(to.id(), to.endpoint());
-        Session link = table.sharedWith(neighbour);
-        if (link != null && !link.isExpired()) return link;
-        link = open(to);
-        if (link != null) table.share(neighbour, link);
+        Link live = dialled(to);
+        if (live != null) return live;
+        Session link = open(to);
+        if (link != null) table.share(new Neighbour(to.id(), to.endpoint()), link);
         return link;
+    }
+
+    /** What {@link #dial} would return, if it has no need to dial. */
+    public @Nullable Link dialled(Contact to) {
+        Session link = table.sharedWith(new Neighbour(to.id(), to.endpoint()));
+        return link == null || link.isExpired() ? null : link;
     }
 
     /** Always a new link, which {@link #dial} never returns. */

@@ -63,7 +63,7 @@ final class AssembledRouter implements Router, LinkListener {
                 config.upKbit(),
                 this::send,
                 this);
-        var courier = new Courier(timers, links);
+        var courier = new Courier(timers, config.internet(), links);
         relay = new Relay(
                 essentials, config.internet(), setup.identity(), config.upKbit(), links, courier, setup.instruments());
         var introducers = new LinkedHashSet<>(saved.peers());
