@@ -83,7 +83,8 @@ final class DirectoryDesk {
                 || !asker.isFloodfill()
                 || table.size() < 32
                 || essentials.random().nextInt(4) == 0;
-        List<RouterCard> listed = withRelays && question.wantsRelays() && hasHeardFromAll() ? essentials.sample(relays.values(), Sync.MOST_RELAYS) : List.of();
+        List<RouterCard> listed =
+                withRelays && question.wantsRelays() ? essentials.sample(listed(), Sync.MOST_RELAYS) : List.of();
         cardsServed.spend(1 + cards + listed.size());
         Calls.answer(link, callId, new Sync.Answer(directory.isCaughtUp(), buckets, listed).toBytes());
     }
@@ -100,6 +101,10 @@ final class DirectoryDesk {
 
     void onProbe(Link link, Contact subject) {
         if (link.dialled() != null && probes.take()) Pong.ask(calls, subject.withoutEarlyKey(), _ -> {});
+    }
+
+    List<RouterCard> listed() {
+        return hasHeardFromAll() ? relays.values() : List.of();
     }
 
     List<RouterCard> registered() {

@@ -67,7 +67,7 @@ public final class NetDb {
         });
         desk = new DirectoryDesk(essentials, table, directory, presence, calls, cardReader, offer.upKbit());
         floodfill = offer.floodfill()
-                ? new Floodfill(essentials, identity, links, courier, table, desk::registered, instruments)
+                ? new Floodfill(essentials, identity, links, courier, table, desk::listed, instruments)
                 : null;
     }
 

@@ -1,12 +1,11 @@
 package org.hollowmere.core.netdb;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
+import org.jspecify.annotations.Nullable;
 
 /** One lookup: it asks two floodfills at once, and walks outward from the key past those that are silent or say no. */
 final class Search {
@@ -93,9 +92,7 @@ final class Search {
     private long ask(boolean throughFront, boolean mayRepeat) {
         RouterCard home = canvass.next(card -> errands.way(asks, card) != null, throughFront, mayRepeat);
         if (home == null) return 0;
-        RouterCard front = throughFront
-                ? table.anyNear(key.revealPrefix(), FRONT_BITS, essentials.random())
-                : null;
+        RouterCard front = throughFront ? table.anyNear(key.revealPrefix(), FRONT_BITS, essentials.random()) : null;
         if (front == null || errands.way(asks, front, home) == null) front = home;
         Errands.Way way = Objects.requireNonNull(errands.way(asks++, front, home));
         boolean direct = front.equals(home);
