@@ -1,7 +1,5 @@
 package org.hollowmere.core.link;
 
-import org.hollowmere.core.wire.Trial;
-
 /**
  * When a link should probe, say that it is still there, or give up. Death is judged by probes that really went out and
  * not by the clock, so a router that was itself frozen or congested does not blame its neighbours.
@@ -13,8 +11,8 @@ final class Liveness {
     /** For a neighbour that we hear, but that does not hear us. */
     private static final int PROBES_WITHOUT_ACK = 48;
 
-    private static final int DIALLED_KEEPALIVE_MILLIS = Trial.NO_KEEPALIVES ? 15_000 : 2_000;
-    private static final int DIALLER_PATIENCE_MILLIS = Trial.NO_KEEPALIVES ? 20_000 : 2_400;
+    private static final int DIALLED_KEEPALIVE_MILLIS = 2_000;
+    private static final int DIALLER_PATIENCE_MILLIS = 2_400;
     private static final int DIALLER_KEEPALIVE_MILLIS = 15_000; // Well within a NAT's memory.
     private static final int LONG_PATIENCE_MILLIS = 20_000;
 

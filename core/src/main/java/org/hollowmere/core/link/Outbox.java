@@ -5,7 +5,6 @@ import org.hollowmere.core.link.Link.Departure;
 import org.hollowmere.core.link.Link.Priority;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.core.wire.Trial;
 import org.jspecify.annotations.Nullable;
 
 /** A link's frames from {@link Link#send} until they are acknowledged: waiting, in flight, and waiting again if lost. */
@@ -155,21 +154,12 @@ final class Outbox {
         if (oldest == null) return 0;
         futile |= oldest.attempts >= MAX_ATTEMPTS;
         inFlight.remove(null, oldest);
-        int type = oldest.bytes[0];
-        if (Trial.NO_LINK_REPAIR && oldest.attempts > 0 && (type == 4 || type == 9 || type == 11 || type == 12)) {
-            // Only a cell's header goes again, so that its credit is not lost with it.
-            if (type != 4) oldest.bytes[0] = 0;
-            oldest.length = 9;
-        }
         waiting(oldest.priority).addUrgent(oldest);
         return oldest.cost();
     }
 
     void resendAll() {
-        for (Frame frame = inFlight.first(); frame != null; frame = inFlight.first()) {
-            inFlight.remove(null, frame);
-            waiting(frame.priority).addUrgent(frame);
-        }
+        while (inFlight.first() != null) resendOldest();
     }
 
     void discard(long now) {

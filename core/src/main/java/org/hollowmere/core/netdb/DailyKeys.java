@@ -11,7 +11,6 @@ import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.tunnel.Lease;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.Trial;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
@@ -44,8 +43,7 @@ record DailyKeys(byte[] blindingFactor, byte[] recordKey) {
     }
 
     LeaseSet decrypt(Crypto crypto, LeaseRecord record) throws Malformed {
-        byte[] bytes = java.util.Arrays.copyOfRange(
-                record.ciphertext(), Trial.HASH_CHAIN ? HashChain.HEADER : 0, record.ciphertext().length);
+        byte[] bytes = record.ciphertext().clone();
         int length = bytes.length - SALT - Crypto.TAG;
         if (length < 0 || !crypto.open(crypto.hmac(recordKey, Arrays.copyOf(bytes, SALT)), 0, bytes, SALT, 0, length)) {
             throw new Malformed("not this address's record");

@@ -5,7 +5,6 @@ import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.Trial;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
@@ -22,11 +21,7 @@ public record Proof(BlindedKey key, long version, long madeAt, byte[] signature)
     }
 
     static Proof read(WireReader in) throws Malformed {
-        return new Proof(
-                new BlindedKey(in.bytes(Id.SIZE)),
-                in.i64(),
-                in.i64(),
-                in.bytes(Trial.HASH_CHAIN ? Crypto.KEY : Crypto.SIGNATURE));
+        return new Proof(new BlindedKey(in.bytes(Id.SIZE)), in.i64(), in.i64(), in.bytes(Crypto.SIGNATURE));
     }
 
     WireWriter write(WireWriter out) {
@@ -34,7 +29,6 @@ public record Proof(BlindedKey key, long version, long madeAt, byte[] signature)
     }
 
     boolean covers(byte[] ciphertext, Crypto crypto) {
-        if (Trial.HASH_CHAIN) return HashChain.covers(this, ciphertext, crypto);
         return crypto.verify(key.reveal(), statement(version, madeAt, ciphertext, crypto), signature);
     }
 

@@ -10,7 +10,6 @@ import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Bounce;
 import org.hollowmere.core.tunnel.Essentials;
-import org.hollowmere.core.wire.Trial;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * dropped but joined by the next one out, so a false alarm costs a replica and never a home.
  */
 final class Publication {
-    static final int REPLICAS = Trial.SIXTEEN_REPLICAS ? 16 : 4;
-    private static final int MOST_HOMES = REPLICAS + 10;
+    static final int REPLICAS = 4;
+    private static final int MOST_HOMES = 14;
     private static final int ACKS_NEEDED = 2;
     private static final long SLACK_MILLIS = 1_800;
 
@@ -54,7 +53,6 @@ final class Publication {
     private final Crypto.Signer signer;
     private List<Home> homes = List.of();
     private @Nullable LeaseRecord record;
-    private @Nullable HashChain chain;
     private int turn;
 
     Publication(
@@ -82,14 +80,8 @@ final class Publication {
                 : keys.encrypt(essentials, newest);
         // Rounded down, which is safe, so that it shows nothing of how our clock differs from others.
         long now = essentials.time().now() / 1000 * 1000;
-        if (Trial.HASH_CHAIN) {
-            if (chain == null || chain.ciphertext != ciphertext)
-                chain = new HashChain(essentials, signer, newest.version(), now, ciphertext);
-            record = new LeaseRecord(chain.prove(signer, newest.version(), now), chain.ciphertext);
-        } else {
-            record = new LeaseRecord(
-                    Proof.make(signer, newest.version(), now, ciphertext, essentials.crypto()), ciphertext);
-        }
+        record =
+                new LeaseRecord(Proof.make(signer, newest.version(), now, ciphertext, essentials.crypto()), ciphertext);
         chooseHomes(record.proof().key());
         turn++;
         // One acknowledgement a round tests the tunnels; a home that is dead or empty shows by a bounce.

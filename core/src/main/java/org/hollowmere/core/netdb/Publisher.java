@@ -15,7 +15,6 @@ import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.tunnel.Lease;
 import org.hollowmere.core.tunnel.Tunnel;
 import org.hollowmere.core.tunnel.Tunnels;
-import org.hollowmere.core.wire.Trial;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a destination's lease set changes, numbers its versions, and keeps the newest one renewed. */
@@ -91,8 +90,7 @@ public final class Publisher implements Publication.Listener {
         long stillGood = published.stream().filter(leases::contains).count();
         boolean outgrown = leases.size() > Math.max(2, published.size());
         if (stillGood == 0 || outgrown || !renewal.isSet()) renewWithin(URGENT_WITHIN_MILLIS);
-        else if (Trial.WITHDRAW_AT_ONCE && stillGood < published.size()) renewWithin(4);
-        else if (leases.size() < published.size() && !Trial.WITHDRAW_AT_RENEWAL) renewWithin(WITHDRAW_WITHIN_MILLIS);
+        else if (leases.size() < published.size()) renewWithin(WITHDRAW_WITHIN_MILLIS);
     }
 
     public void onBounce(long target, Bounce bounce) {
@@ -183,18 +181,6 @@ public final class Publisher implements Publication.Listener {
     }
 
     private List<Lease> leases() {
-        if (!Trial.STANDING_LEASES || current == null || current.leases().size() < 2) return inService();
-        long soon = essentials.time().now() + 40_000;
-        var standing = new java.util.ArrayList<>(current.leases().stream()
-                .filter(lease -> lease.expiresAt() > soon)
-                .toList());
-        for (Lease lease : inService()) {
-            if (standing.size() < inService().size() && !standing.contains(lease)) standing.add(lease);
-        }
-        return List.copyOf(standing);
-    }
-
-    private List<Lease> inService() {
         return subject.tunnels.inbound().stream()
                 .map(Tunnel.Inbound::lease)
                 .limit(LeaseSet.MAX_LEASES)

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
-import org.hollowmere.core.wire.Trial;
 import org.jspecify.annotations.Nullable;
 
 /** One lookup: it asks two floodfills at once, and walks outward from the key past those that are silent or say no. */
@@ -17,9 +16,9 @@ final class Search {
 
     private static final long CROWDED_SLACK_MILLIS = 3_000;
     /** In a smaller network even the hottest key's homes carry less than four times their share. */
-    private static final int FRONTS_FROM = Trial.FOUR_REPLICAS || Trial.SIXTEEN_REPLICAS ? Integer.MAX_VALUE : 48;
+    private static final int FRONTS_FROM = 48;
     /** A key's fronts are the quarter of the floodfills whose places start with its first two bits. */
-    private static final int FRONT_BITS = Trial.FRONTS_ANYWHERE ? 0 : 2;
+    private static final int FRONT_BITS = 2;
 
     private static final int ROUNDS_THROUGH_FRONTS = 2;
     private static final long WAIT_FOR_THE_SILENT_MILLIS = 3_000;

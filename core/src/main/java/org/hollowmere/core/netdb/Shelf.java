@@ -4,7 +4,6 @@ import java.util.List;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.Trial;
 import org.jspecify.annotations.Nullable;
 
 /** Lease records, each kept only while its owner renews it. A full shelf keeps those it has and turns new ones away. */
@@ -44,11 +43,7 @@ final class Shelf {
         Proof proof = record.proof();
         LeaseRecord held = records.get(proof.key());
         if (!isFresh(proof) || (held == null && records.isFull())) return Reply.Word.UNSURE;
-        boolean chained = Trial.HASH_CHAIN
-                && held != null
-                && held.ciphertext() == record.ciphertext()
-                && HashChain.follows(proof, held.proof().madeAt(), held.proof().signature(), essentials.crypto());
-        if (!chained && !record.isAuthentic(essentials.crypto())) throw new Malformed("forged record");
+        if (!record.isAuthentic(essentials.crypto())) throw new Malformed("forged record");
         if (held == null || proof.isNewerThan(held.proof())) records.put(proof.key(), record);
         else if (proof.version() < held.proof().version()) return Reply.Word.SUPERSEDED;
         return Reply.Word.STORED;

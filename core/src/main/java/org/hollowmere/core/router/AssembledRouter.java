@@ -1,7 +1,6 @@
 package org.hollowmere.core.router;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,7 +27,6 @@ import org.hollowmere.core.tunnel.TunnelFrame;
 import org.hollowmere.core.tunnel.TunnelPool;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.Trial;
 import org.hollowmere.core.wire.WireReader;
 
 /** Puts the layers together, and hands each frame to the one that it is for. */
@@ -105,10 +103,6 @@ final class AssembledRouter implements Router, LinkListener {
 
     @Override
     public void onFrame(Link link, byte[] buffer, int offset, int length) throws Malformed {
-        if (Trial.NO_LINK_REPAIR && length == 9 && buffer[offset] == 4) {
-            onFrame(link, Arrays.copyOf(Arrays.copyOfRange(buffer, offset, offset + 9), 1141), 0, 1141);
-            return;
-        }
         if (length == 0) throw new Malformed("empty frame");
         if (buffer[offset] >= TunnelFrame.POST) netDb.onFrame(link, new WireReader(buffer, offset, length));
         else if (!circuits.onFrame(link, buffer, offset, length)) relay.onFrame(link, buffer, offset, length);

@@ -1,14 +1,12 @@
 package org.hollowmere.core.stream;
 
-import org.hollowmere.core.wire.Trial;
-
 /**
  * When a message goes on two routes at once, rather than on a second after a delay. The receiver answers as it was
  * asked, so this is the whole policy: raise the second limit to copy always, or zero both never to.
  */
 final class Copies {
-    private static final int MAX_PIECES_AT_FIRST_CONTACT = Trial.NO_COPIES ? 0 : 5;
-    private static final int MAX_PIECES_LATER = Trial.ALWAYS_COPY ? 5 : 0;
+    private static final int MAX_PIECES_AT_FIRST_CONTACT = 5;
+    private static final int MAX_PIECES_LATER = 0;
 
     private Copies() {}
 

@@ -9,7 +9,6 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.Trial;
 import org.hollowmere.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +126,7 @@ final class Circuit {
     void onFrame(int type, byte[] buffer, int at, int length) throws Malformed {
         if (timeout.isSet()) {
             if (type == TunnelFrame.ANSWER) onAnswer(new WireReader(buffer, at, length).bytes(BuildAnswer.SIZE));
-            else if (type == TunnelFrame.DECLINE && !Trial.SILENT_BUILDS) onRefused(0, SHUN_DECLINED_MILLIS);
+            else if (type == TunnelFrame.DECLINE) onRefused(0, SHUN_DECLINED_MILLIS);
         } else if (user != null) {
             if (type == TunnelFrame.CELL && length == HopCipher.CELL) user.onCell(buffer, at);
             else if (type == TunnelFrame.CREDIT) user.onCredit(new WireReader(buffer, at, length));
@@ -182,7 +181,6 @@ final class Circuit {
     }
 
     private void onNotAccepted(int hop, BuildAnswer answer) throws Malformed {
-        if (Trial.SILENT_BUILDS) return;
         if (answer instanceof BuildAnswer.Refused(Refusal why, int retryAfterSeconds)) {
             onRefused(hop, 1000L * Math.min(retryAfterSeconds, why == Refusal.STALE ? 1 : LONGEST_RETRY_SECONDS));
             return;
@@ -206,7 +204,7 @@ final class Circuit {
     }
 
     private void onSilence() {
-        if (!Trial.SILENT_BUILDS) blame();
+        blame();
         fail(TunnelObserver.BuildResult.TIMED_OUT);
     }
 

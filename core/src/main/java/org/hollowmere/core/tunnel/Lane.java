@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Set;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timer;
-import org.hollowmere.core.wire.Trial;
 
 /** A destination's tunnels in one direction: it keeps enough of them, and replaces each before it expires. */
 final class Lane {
@@ -70,7 +69,7 @@ final class Lane {
     }
 
     void keepSpares(int count) {
-        spares = Trial.SPARE_TUNNELS ? Math.max(1, count) : count;
+        spares = count;
         next.noLaterThan(essentials.now());
     }
 
@@ -141,14 +140,13 @@ final class Lane {
 
     /** With no tunnel at all, each failure adds a parallel try: in a half-dead network most paths have a dead hop. */
     private int buildsWanted() {
-        int extra = serving.isEmpty() && !Trial.SERIAL_BUILDS ? failuresInARow : 0;
-        if (Trial.SILENT_BUILDS) extra = serving.size() < wanted ? 3 * missing() : 0;
+        int extra = serving.isEmpty() ? failuresInARow : 0;
         return Math.min(missing() + extra, Math.max(MOST_AT_ONCE, wanted));
     }
 
     /** A build that is late has most likely met a dead hop. If a tunnel is missing now, that is not worth waiting to hear. */
     private int overdueBuilds() {
-        if (serving.size() >= wanted || pool.isCrowded() || Trial.SILENT_BUILDS || Trial.SERIAL_BUILDS) return 0;
+        if (serving.size() >= wanted || pool.isCrowded()) return 0;
         int overdue = 0;
         for (Circuit circuit : building.keySet()) {
             if (essentials.now() - circuit.startedAt >= OVERDUE_MILLIS) overdue++;
@@ -168,7 +166,7 @@ final class Lane {
             RateClass rateClass = RateClass.ALL[size];
             Guard guard = circuits.guards().choose(rateClass, wanted, relay -> pool.loadOn(relay, this));
             if (guard == null) continue;
-            if (!budget.has() && !Trial.SILENT_BUILDS) return false;
+            if (!budget.has()) return false;
             Circuit circuit =
                     circuits.build(guard, inbound, rateClass, ownRelays(), pool.relaysInUse(), this::onBuildEnded);
             if (circuit == null) continue;
@@ -203,7 +201,6 @@ final class Lane {
 
     /** A dead hop has cost its time already, and says nothing about load. A refusal does, so those who have a tunnel yield. */
     private long pauseAfter(TunnelObserver.BuildResult result) {
-        if (Trial.SILENT_BUILDS) return 0;
         if (result != TunnelObserver.BuildResult.REFUSED) return serving.isEmpty() || failuresInARow < 5 ? 0 : 1_000;
         return Math.min(100L << Math.min(failuresInARow, 10), serving.isEmpty() ? 3_000 : 20_000);
     }

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.core.wire.Trial;
 
 /**
  * Finds tunnels whose hops are alive but carry nothing, by sending a parcel out through one and back in through another.
@@ -22,7 +21,7 @@ final class LoopTests {
 
     private static final long FIRST_REST_MILLIS = 4_000;
     /** When a tunnel keeps passing, the trouble is elsewhere, perhaps overload, and tests would only add to it. */
-    private static final long LONGEST_REST_MILLIS = Trial.LOOPS ? 1_000 : 32_000;
+    private static final long LONGEST_REST_MILLIS = 32_000;
 
     private static final int STRIKES_IF_PARTNER_WORKS = 2;
     private static final int STRIKES_REGARDLESS = 4;

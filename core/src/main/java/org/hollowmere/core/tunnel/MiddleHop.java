@@ -7,7 +7,6 @@ import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.Trial;
 import org.hollowmere.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
@@ -81,10 +80,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
             return;
         }
         byte[] frame = relay.scratchFrame();
-        if (Trial.NO_LINK_REPAIR && org.hollowmere.core.wire.Bytes.i64(buffer, at + 500) == 0) {
-            window.onDeparted();
-            return;
-        } else if (terms.inbound()) {
+        if (terms.inbound()) {
             terms.cipher().passInward(buffer, at, HopCipher.CELL, frame, TunnelFrame.HEADER);
         } else if (terms.cipher().peel(buffer, at)) {
             terms.cipher().passOutward(buffer, at, frame, TunnelFrame.HEADER);

@@ -4,7 +4,6 @@ import java.util.Objects;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.time.Timers;
-import org.hollowmere.core.wire.Trial;
 
 /** What a router's own builds have lately shown about relays. It can lower a relay's chances, and never raise them. */
 final class Reputation {
@@ -25,7 +24,7 @@ final class Reputation {
 
     double weight(RouterId relay) {
         Standing standing = standings.get(relay);
-        if (standing == null || Trial.SILENT_BUILDS) return 1;
+        if (standing == null) return 1;
         return timers.now() < standing.shunnedUntil ? SHUNNED : standing.weight;
     }
 

@@ -11,7 +11,6 @@ import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.time.Timers;
-import org.hollowmere.core.wire.Trial;
 
 /** One destination's tunnels. No other destination ever uses them. */
 public final class TunnelPool implements Tunnels {
@@ -46,7 +45,6 @@ public final class TunnelPool implements Tunnels {
         inboundLane = new Lane(this, circuits, observer, true);
         tests = new LoopTests(circuits.essentials(), outboundLane, inboundLane, this::isCrowded);
         thrift = new Thrift(timers);
-        if (Trial.LOOPS) timers.after(circuits.essentials().jitter(3_000), this::loopAll);
         makingWay = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
         avoided = new Expiring<>(timers, 30_000, 8);
     }
@@ -112,13 +110,6 @@ public final class TunnelPool implements Tunnels {
 
     List<RelayList.Entry> ownRelays() {
         return relays.candidates();
-    }
-
-    private void loopAll() {
-        if (closed) return;
-        for (OwnTunnel tunnel : List.copyOf(inboundLane.serving())) tests.suspect(tunnel);
-        for (OwnTunnel tunnel : List.copyOf(outboundLane.serving())) tests.suspect(tunnel);
-        timers.after(3_000, this::loopAll);
     }
 
     int nextNumber() {
