@@ -149,5 +149,5 @@ class Session:
     def _ack(self, stream, seq):
         if not self.connection.closed.is_set():
             self._note("ack", stream=stream, seq=seq)
-            on_reply = lambda reply: self._note("acked", stream=stream, seq=seq, ok=reply["ok"])
-            self.connection.ask("ack", on_reply, stream=stream, seq=seq)
+            place = dict(stream=stream, seq=seq)
+            self.connection.ask("ack", lambda reply: self._note("acked", ok=reply["ok"], **place), **place)

@@ -16,7 +16,9 @@ class Connection(asyncio.Protocol):
         """None if nothing listens. The callbacks run as each line is read, so the record keeps the socket's order."""
         try:
             path = str(router.data / "api.sock")
-            _, made = await asyncio.get_running_loop().create_unix_connection(lambda: Connection(on_event, on_close), path)
+            _, made = await asyncio.get_running_loop().create_unix_connection(
+                lambda: Connection(on_event, on_close), path
+            )
             return made
         except OSError:
             return None
@@ -65,7 +67,7 @@ class Connection(asyncio.Protocol):
             if not future.done():
                 future.set_result(reply)
 
-        if self.closed.is_set():
+        if self._transport.is_closing():
             answer(CLOSED)
         else:
             number = next(self._ids)

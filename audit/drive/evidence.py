@@ -83,14 +83,20 @@ async def dump_and_search(world, every_heap):
         world.record.skip("metrics: this router has no --console")
     places = [(router, "heap", _file(router, "heap")) for router in dumped]
     for router in world.routers:
-        places += [(router, kind, _file(router, kind)) for kind in ["log", "relay_records"] + ["metrics"] * world.has_console]
+        places += [
+            (router, kind, _file(router, kind)) for kind in ["log", "relay_records"] + ["metrics"] * world.has_console
+        ]
         if router is control or not router.hosts:
             places += [(router, "disk", path) for path in router.data.rglob("*") if path.is_file()]
     secrets, loop = tuple(_secrets(world).items()), asyncio.get_running_loop()
     with ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as pool:
-        for (router, place, path), search in [(at, loop.run_in_executor(pool, _search, secrets, at[2])) for at in places]:
+        for (router, place, path), search in [
+            (at, loop.run_in_executor(pool, _search, secrets, at[2])) for at in places
+        ]:
             size, found = await search
             is_control = router is control and place in ("heap", "disk")
-            world.record.add("search", router=router.index, place=place, file=path.name, size=size, found=found, control=is_control)
+            world.record.add(
+                "search", router=router.index, place=place, file=path.name, size=size, found=found, control=is_control
+            )
             if place == "heap" and (is_control or not found):
                 path.unlink(missing_ok=True)

@@ -41,7 +41,9 @@ async def cut(world, routers, seconds, **how):
 
 def jump_a_clock(world):
     if movable := [router for router in world.routers if router.clock_file.exists()]:
-        world.random.choice(movable).set_clock(world.random.choice([0, 0, 5, -5, 40, -40, 3600, -3600, 90_000, -90_000]))
+        world.random.choice(movable).set_clock(
+            world.random.choice([0, 0, 5, -5, 40, -40, 3600, -3600, 90_000, -90_000])
+        )
 
 
 async def garbage(world, router, packets=4000):
@@ -83,7 +85,9 @@ async def starve(world, router, niceness, seconds):
     """Pins a relay to one core, at a low priority, beside a busy loop, and measures how long it waits to run."""
     core = {world.random.choice(sorted(os.sched_getaffinity(0)))}
     threads = Path(f"/proc/{router.process.pid}/task")
-    hog = subprocess.Popen([sys.executable, "-c", f"import time\nend = time.time() + {seconds}\nwhile time.time() < end: pass"])
+    hog = subprocess.Popen(
+        [sys.executable, "-c", f"import time\nend = time.time() + {seconds}\nwhile time.time() < end: pass"]
+    )
     try:
         os.sched_setaffinity(hog.pid, core)
         for thread in threads.iterdir():
@@ -121,12 +125,17 @@ async def any_fault(world, longest):
         return jump_a_clock(world)
     if kind == "garbage":
         return await garbage(world, random.choice(world.routers))
-    if len(choices) <= len(world.having(role)) / 2 or sum(router.busy for router in world.routers) >= len(world.routers) // 3:
+    if (
+        len(choices) <= len(world.having(role)) / 2
+        or sum(router.busy for router in world.routers) >= len(world.routers) // 3
+    ):
         return
     victims = random.sample(idle, 3) if kind == "split" else [random.choice(choices)]
     with claiming(victims):
         if kind == "restart":
-            await restart(world, victims[0], random.choice([0, seconds]), random.choice(["kept", "kept", "old", "empty"]))
+            await restart(
+                world, victims[0], random.choice([0, seconds]), random.choice(["kept", "kept", "old", "empty"])
+            )
         elif kind == "freeze":
             await victims[0].freeze(seconds)
         elif kind == "lose":

@@ -22,7 +22,10 @@ def isolated():
 
 def restart_isolated_if_possible():
     unshare, ip, nft = (shutil.which(tool, path=_PATH) for tool in ("unshare", "ip", "nft"))
-    if not (unshare and ip and nft) or subprocess.run([unshare, "-n", nft, "add table ip t"], capture_output=True).returncode:
+    if (
+        not (unshare and ip and nft)
+        or subprocess.run([unshare, "-n", nft, "add table ip t"], capture_output=True).returncode
+    ):
         return
     environment = {**os.environ, _MARK: _namespace(), "PATH": _PATH}
     script = 'ip link set lo up && exec "$@"'
@@ -38,7 +41,9 @@ def dropping(ports, sent=True, heard=True, percent=100):
     rules = [f"udp sport {group} udp dport != {group} {chance} drop"] * sent
     rules += [f"udp dport {group} udp sport != {group} {chance} drop"] * heard
     chain = "\n".join(["type filter hook input priority 0", *rules])
-    subprocess.run(["nft", "-f", "-"], input=f"table {table} {{\nchain arriving {{\n{chain}\n}}\n}}\n", text=True, check=True)
+    subprocess.run(
+        ["nft", "-f", "-"], input=f"table {table} {{\nchain arriving {{\n{chain}\n}}\n}}\n", text=True, check=True
+    )
     try:
         yield
     finally:

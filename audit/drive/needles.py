@@ -31,7 +31,9 @@ def encodings(secret):
         texts[f"base64+{shift}"] = base64.b64encode(secret[shift : shift + 12]).decode()
         texts[f"base64url+{shift}"] = base64.urlsafe_b64encode(secret[shift : shift + 12]).decode()
     texts["list of bytes"] = ", ".join(map(str, struct.unpack("10b", secret[:10])))
-    for at in range(0, len(secret) - 7, 8):  # Raw bytes are big-endian longs. Each is sought alone, as fields may be apart.
+    for at in range(
+        0, len(secret) - 7, 8
+    ):  # Raw bytes are big-endian longs. Each is sought alone, as fields may be apart.
         word = secret[at : at + 8]
         yield f"raw or big-endian long {at // 8}", word
         yield f"little-endian long {at // 8}", word[::-1]

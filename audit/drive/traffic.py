@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import binascii
+import functools
 import itertools
 import time
 
@@ -82,16 +83,24 @@ class Traffic:
     async def look_up(self, per_second):
         random = self.world.random_for("lookups")
         while not self.world.winding_down:
-            router = random.choice([router for router in self.world.routers if router.hosts])
-            self.world.spawn(self._lookup(router, random.choice(self.world.apps).address))
+            asker, target = (
+                random.choice([app for app in self.world.apps if app.manner != "deaf"]),
+                random.choice(self.world.apps),
+            )
+            if asker.session and random.random() < 0.85:  # With whatever that destination has cached.
+                self.world.spawn(self._lookup(asker.router, asker.session.connection.ask, target.address))
+            else:
+                self.world.spawn(self._lookup(asker.router, functools.partial(ask_once, asker.router), target.address))
             await asyncio.sleep(random.expovariate(per_second))
 
-    async def _lookup(self, router, address):
+    async def _lookup(self, router, ask, address):
         record = self.world.record
         question = dict(router=router.index, address=address, asked=record.now(), asked_ms=time.time() * 1000)
-        reply = await ask_once(router, "lookup", address=address)
+        reply = await ask("lookup", address=address)
         if reply["ok"]:
-            record.add("lookup", **question, version=reply["version"], expiries=[at["expires_at"] for at in reply["leases"]])
+            record.add(
+                "lookup", **question, version=reply["version"], expiries=[at["expires_at"] for at in reply["leases"]]
+            )
         else:
             record.add("lookup_failed", **question, error=reply["error"])
 
@@ -103,7 +112,9 @@ class Traffic:
 
     async def _probe(self, address):
         probes, until = [], self.world.record.now() + 46
-        while self.world.record.now() < until and not any(probe.done() and probe.result() == "delivered" for probe in probes):
+        while self.world.record.now() < until and not any(
+            probe.done() and probe.result() == "delivered" for probe in probes
+        ):
             if steady := [app for app in self._senders() if app.router.role == "steady" and not app.mortal]:
                 probes.append(self.world.spawn(self._single(self.random.choice(steady).session, address, 64, "probe")))
             await asyncio.sleep(0.5)

@@ -101,7 +101,9 @@ class World:
             asked = self.record.now()
             status = await ask_once(router, "status")
             if status["ok"]:
-                wanted = {name: status.get(name) for name in ("ready", "clock", "tunnels", "reserved_share", "counters")}
+                wanted = {
+                    name: status.get(name) for name in ("ready", "clock", "tunnels", "reserved_share", "counters")
+                }
                 self.record.add("status", router=router.index, asked=asked, **wanted)
 
     async def wind_down(self):

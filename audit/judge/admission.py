@@ -23,7 +23,9 @@ def total(history, counter, since=0, until=math.inf):
 
 
 def waits(history, since, until):
-    return [(message.delivered or math.inf) - message.t for message in unexcused(history) if since <= message.t <= until]
+    return [
+        (message.delivered or math.inf) - message.t for message in unexcused(history) if since <= message.t <= until
+    ]
 
 
 def confirmed_rate(history, since, until):
@@ -46,8 +48,8 @@ def overload_is_refused(history):
 @rule
 def builds_are_answered(history):
     """No router is stopped or cut off while relays are overloaded or starved, so every build must get an answer."""
-    starved = {(event.since, event.t) for event in history.events["starved"][:1]}
-    for begin, end in history.spans("overload") + list(starved):
+    starved = [(event.since, event.t) for event in history.events["starved"][:1]]
+    for begin, end in history.spans("overload") + starved:
         unanswered = total(history, "own_builds_timed_out", begin, end)
         yield unanswered and f"{unanswered} builds timed out between {begin:.0f} and {end:.0f} s"
 
@@ -57,8 +59,15 @@ def short_of_cpu_refuses(history):
     """A relay is short of CPU if a thread of it was ready to run, and kept waiting, for most of the time."""
     for event in history.events["starved"]:
         if event.waiting_share > 0.5:
-            took, refused = (growth(history, name, event.since, event.t + 5).get(event.router, 0) for name in ("builds_accepted", "builds_refused"))
-            yield took and not refused and f"router {event.router} waited for a core {event.waiting_share:.0%} of the time, yet accepted {took} builds and refused none"
+            took, refused = (
+                growth(history, name, event.since, event.t + 5).get(event.router, 0)
+                for name in ("builds_accepted", "builds_refused")
+            )
+            yield (
+                took
+                and not refused
+                and f"router {event.router} was kept waiting {event.waiting_share:.0%}, took {took} builds, refused none"
+            )
 
 
 @rule
@@ -67,12 +76,19 @@ def goodput_holds(history):
         before = confirmed_rate(history, begin - 25, begin)
         for since in range(int(begin), int(end) - 14, 15):
             rate = confirmed_rate(history, since, since + 15)
-            yield rate < before and f"{rate:.0f} confirmed a second from {since} s, against {before:.0f} before the surge"
+            yield (
+                rate < before and f"{rate:.0f} confirmed a second from {since} s, against {before:.0f} before the surge"
+            )
 
 
 @rule
 def waits_recover(history):
     """Normal is within twice the earlier p90, and a tenth of a second."""
     for begin, end in history.spans("overload"):
-        before, after = (percentile(waits(history, *span), 0.9) for span in ((begin - 25, begin - 5), (end + 30, end + 50)))
-        yield not after <= 2 * before + 0.1 and f"the p90 wait was {before:.2f} s before, and {after:.2f} s half a minute after"
+        before, after = (
+            percentile(waits(history, *span), 0.9) for span in ((begin - 25, begin - 5), (end + 30, end + 50))
+        )
+        yield (
+            not after <= 2 * before + 0.1
+            and f"the p90 wait was {before:.2f} s before, and {after:.2f} s half a minute after"
+        )

@@ -17,7 +17,9 @@ def send_is_answered(history):
         # A request that is pipelined behind another on its stream may not be looked at until that one is answered.
         place = message.session, message.stream
         due = history.due(message.sender.router, max(message.t, answered_until.get(place, 0)) + DEADLINE_S)
-        answered = message.rejected.t if message.rejected else message.accepted or min(message.sender.until, history.end)
+        answered = (
+            message.rejected.t if message.rejected else message.accepted or min(message.sender.until, history.end)
+        )
         answered_until[place] = answered
         yield answered > due and f"{describe(message)} had no reply for {answered - message.t:.1f} s"
 
@@ -69,7 +71,9 @@ def receipt_means_acknowledged(history):
 def not_delivered_is_certain(history):
     for message in history.messages.values():
         if message.rejected or any(getattr(outcome, "outcome", "") == "not_delivered" for outcome in message.outcomes):
-            yield message.sightings and f"{describe(message)} arrived, despite {message.rejected or message.outcomes[0]}"
+            yield (
+                message.sightings and f"{describe(message)} arrived, despite {message.rejected or message.outcomes[0]}"
+            )
 
 
 @rule
@@ -89,7 +93,10 @@ def right_bytes_and_ends(history):
 def at_most_once(history):
     for message in history.messages.values():
         if message.sightings and not message.sightings[0].reader.mailbox:
-            yield len(message.sightings) > 1 and f"{describe(message)} was handed over at {[seen.t for seen in message.sightings]}"
+            yield (
+                len(message.sightings) > 1
+                and f"{describe(message)} was handed over at {[seen.t for seen in message.sightings]}"
+            )
 
 
 @rule
@@ -114,13 +121,15 @@ def never_handed_over_late(history):
         if seen.reader.mailbox and not _shown_as_it_was_stored(history, seen, deadline):
             continue
         yield seen.t > history.seen_by(deadline) and (
-            f"{describe(message)} was handed to {seen.reader.router}/{seen.reader.name} after {seen.t - message.accepted:.1f} s"
+            f"{describe(message)} was handed to router {seen.reader.router} after {seen.t - message.accepted:.1f} s"
         )
 
 
 def _shown_as_it_was_stored(history, seen, deadline):
     """A mailbox may store a letter in time and show it late, if its reader was away, slow, or frozen in between."""
-    frozen_between = any(seen.message.t < begin < deadline < end for begin, end in history.spans("frozen", seen.reader.router))
+    frozen_between = any(
+        seen.message.t < begin < deadline < end for begin, end in history.spans("frozen", seen.reader.router)
+    )
     return seen.reader.manner == "prompt" and seen.reader.opened < seen.message.t and not frozen_between
 
 
@@ -145,9 +154,13 @@ def failing_is_rare(history):
     failed = [message for message in messages if not message.delivered]
     if messages:
         reasons = collections.Counter(
-            message.rejected.error if message.rejected else message.outcomes[0].reason if message.outcomes else "no outcome"
+            message.rejected.error
+            if message.rejected
+            else message.outcomes[0].reason
+            if message.outcomes
+            else "no outcome"
             for message in failed
         )
         yield len(failed) * 100 > len(messages) and (
-            f"{len(failed)} of {len(messages)} between undisturbed ends failed, {dict(reasons)}; first {describe(failed[0])}"
+            f"{len(failed)} of {len(messages)} unexcused failed, {dict(reasons)}; first {describe(failed[0])}"
         )

@@ -21,7 +21,9 @@ def publications(history):
 def no_expired_lease(history):
     for lookup in history.events["lookup"]:
         # By the true clock. The router cannot have answered before it was asked, or while it was frozen.
-        frozen = [end for begin, end in history.spans("frozen", lookup.router) if begin < lookup.asked < end <= lookup.t]
+        frozen = [
+            end for begin, end in history.spans("frozen", lookup.router) if begin < lookup.asked < end <= lookup.t
+        ]
         earliest_ms = lookup.asked_ms + (max(frozen, default=lookup.asked) - lookup.asked) * 1000
         yield min(lookup.expiries, default=0) <= earliest_ms and f"an expired lease, or none: {lookup}"
 
@@ -40,7 +42,11 @@ def versions_grow(history):
     for events in publications(history).values():
         for before, after in itertools.pairwise(events):
             # A mailbox stays up between connections, so it may tell a new reader of the version that it already has.
-            repeat = after.version == before.version and after.session != before.session and history.sessions[after.session].mailbox
+            repeat = (
+                after.version == before.version
+                and after.session != before.session
+                and history.sessions[after.session].mailbox
+            )
             yield after.version <= before.version and not repeat and f"{after} came after {before}"
 
 
@@ -49,7 +55,11 @@ def the_dead_vanish(history):
     for lookup in history.events["lookup"]:
         holders, since = history.holders[lookup.address], lookup.asked - STALE_S - 1
         router = holders[0].router
-        silent = any(begin < since and end > lookup.t for what in ("down", "frozen") for begin, end in history.spans(what, router))
+        silent = any(
+            begin < since and end > lookup.t
+            for what in ("down", "frozen")
+            for begin, end in history.spans(what, router)
+        )
         gone = not holders[0].mailbox and not any(session.t < lookup.t and session.until > since for session in holders)
         gone = gone and not history.during(["frozen"], router, since, lookup.t)
         yield (silent or gone) and f"{lookup} found {router}/{holders[0].name}, gone for over {STALE_S} s"
@@ -71,9 +81,16 @@ def wrong_clock_is_told(history):
         settings = [event for event in history.events["clock"] if event.router == router]
         for status in history.events["status"]:
             since = status.asked - 30
-            if status.router != router or since < history.events["formed"][0].t or any(since < at.t < status.t for at in settings):
+            if (
+                status.router != router
+                or since < history.events["formed"][0].t
+                or any(since < at.t < status.t for at in settings)
+            ):
                 continue
             off = [at.off_s for at in settings if at.t <= since][-1]
             if (off == 0 or abs(off) >= 3600) and not history.during(OUT_OF_ACTION, router, since, status.t):
                 right = status.ready and status.clock["wall_clock_wrong"] == bool(off)
-                yield not right and f"router {router}, {off} s off, said at {status.t:.0f} s: ready={status.ready}, {status.clock}"
+                yield (
+                    not right
+                    and f"router {router}, {off} s off, at {status.t:.0f} s: ready={status.ready}, {status.clock}"
+                )

@@ -84,7 +84,9 @@ class History:
 
     def acks(self, sighting, kind="ack"):
         """The acks (or, with `acked`, the router's replies to them) that cover a message after it was shown."""
-        return [ack for ack in self._acks[kind, self.place(sighting)] if ack.seq >= sighting.seq and ack.t >= sighting.t]
+        return [
+            ack for ack in self._acks[kind, self.place(sighting)] if ack.seq >= sighting.seq and ack.t >= sighting.t
+        ]
 
     def spans(self, what, router=None):
         return self._spans[what, router]
@@ -108,7 +110,11 @@ class History:
 
     def disks_lost(self, router, since, until=math.inf):
         starts = self.events["start"]
-        return [start for start in starts if start.router == router and start.disk in ("old", "empty") and since <= start.t <= until]
+        return [
+            start
+            for start in starts
+            if start.router == router and start.disk in ("old", "empty") and since <= start.t <= until
+        ]
 
     def mailbox_at(self, address):
         return next((session for session in self.holders.get(address, []) if address and session.mailbox), None)
@@ -116,9 +122,12 @@ class History:
     def online_throughout(self, address, since, until):
         """Whether one connection held the address all that time. Its first counts from the beginning."""
         sessions = [session for session in self.holders.get(address, []) if session.opened < math.inf]
-        return any((session.opened <= since or session is sessions[0]) and session.until >= until for session in sessions)
+        return any(
+            (session.opened <= since or session is sessions[0]) and session.until >= until for session in sessions
+        )
 
 
 def describe(message):
     sender = message.sender
-    return f"message {message.id} ({message.size} B, sent at {message.t:.1f} s by {sender.router}/{sender.name} on {message.stream} #{message.seq})"
+    origin = f"{sender.router}/{sender.name} on {message.stream} #{message.seq}"
+    return f"message {message.id} ({message.size} B, sent at {message.t:.1f} s by {origin})"

@@ -15,7 +15,12 @@ def search_works(history):
     searches = history.events["search"]
     for place, secret in (("heap", "address"), ("heap", "seed"), ("disk", "seed")):
         controls = [search for search in searches if search.control and search.place == place]
-        found = any(label.startswith(f"{search.router}/plain {secret} as") for search in controls for label in search.found)
+        found = any(
+            label.startswith(f"{search.router}/plain {secret} as") for search in controls for label in search.found
+        )
         yield not found and f"the search did not find a destination's {secret} in its own router's {place}"
     for place in sorted({search.place for search in searches}):
-        yield not any(search.size for search in searches if search.place == place and not search.control) and f"no {place} was read"
+        yield (
+            not any(search.size for search in searches if search.place == place and not search.control)
+            and f"no {place} was read"
+        )

@@ -31,7 +31,10 @@ def confirmed_is_kept(history):
         if confirmed and settled(history, mailbox) and not history.disks_lost(mailbox.router, confirmed.t):
             taken = any(history.acks(seen) for letter in copies for seen in letter.sightings)
             excused = any(letter.sightings and history.disks_lost(mailbox.router, letter.t) for letter in copies)
-            yield not (taken or excused) and f"{describe(confirmed)} was confirmed, but was gone before its reader acknowledged it"
+            yield (
+                not (taken or excused)
+                and f"{describe(confirmed)} was confirmed, but was gone before its reader acknowledged it"
+            )
 
 
 @rule
@@ -56,7 +59,10 @@ def repeats_are_marked(history):
             same = (before.stream, before.seq) == (seen.stream, seen.seq) and before.session != seen.session
             restored = history.disks_lost(seen.reader.router, before.t, seen.t)
             marked = getattr(seen, "again", False)
-            yield not (same and (marked or restored)) and f"{describe(letter)} was shown at {before.t} and {seen.t} s, again={marked}"
+            yield (
+                not (same and (marked or restored))
+                and f"{describe(letter)} was shown at {before.t} and {seen.t} s, again={marked}"
+            )
 
 
 @rule
@@ -68,9 +74,15 @@ def gone_stays_gone(history):
             acked = [ack.t for ack in history.acks(before, "acked") if ack.t < seen.t]
             lost = history.disks_lost(router, before.t, seen.t)
             if lost:
-                yield (lost[-1].disk == "empty" or lost[-1].copied_at < letter.t) and f"{describe(letter)} came again after a restore"
+                yield (
+                    lost[-1].disk == "empty" or lost[-1].copied_at < letter.t
+                ) and f"{describe(letter)} came again after a restore"
             else:
-                yield acked and not history.during(["down"], router, acked[0], seen.t) and f"{describe(letter)} came again after its ack"
+                yield (
+                    acked
+                    and not history.during(["down"], router, acked[0], seen.t)
+                    and f"{describe(letter)} came again after its ack"
+                )
 
 
 @rule
@@ -83,9 +95,11 @@ def in_order_without_gaps(history):
             continue
         sent = [letter for letter in stream if not letter.rejected]
         firsts = [letter.sightings[0] for letter in shown]
-        skipped = [letter.seq for letter in sent[: firsts[-1].seq] if not letter.sightings and letter.id not in repeated]
+        skipped = [
+            letter.seq for letter in sent[: firsts[-1].seq] if not letter.sightings and letter.id not in repeated
+        ]
         ordered = all(one.t <= other.t and one.stream == other.stream for one, other in itertools.pairwise(firsts))
         numbered = all(seen.seq < len(sent) and sent[seen.seq] is seen.message for seen in firsts)
         yield (skipped or not ordered or not numbered) and (
-            f"the stream of {describe(shown[0])} arrived as {[seen.seq for seen in sorted(firsts, key=lambda seen: seen.t)]}"
+            f"the stream of {describe(shown[0])} arrived as {[(seen.t, seen.seq) for seen in firsts]}"
         )

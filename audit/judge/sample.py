@@ -8,12 +8,16 @@ def line(t, kind, **fields):
 
 
 def status(t, router, wrong=False, **counters):
-    return line(t, "status", router=router, asked=t, ready=True, clock={"wall_clock_wrong": wrong}, counters=QUIET | counters)
+    return line(
+        t, "status", router=router, asked=t, ready=True, clock={"wall_clock_wrong": wrong}, counters=QUIET | counters
+    )
 
 
 def session(t, number, router, address, mailbox=False):
     return {
-        f"connect {number}": line(t, "connect", session=number, router=router, name=address, manner="prompt", mailbox=mailbox),
+        f"connect {number}": line(
+            t, "connect", session=number, router=router, name=address, manner="prompt", mailbox=mailbox
+        ),
         f"open {number}": line(t, "open", session=number, address=address),
     }
 
@@ -22,7 +26,9 @@ def exchange(t, number, to, reader, stream, seq, purpose="talk", key=None):
     """One message from A, with all that goes with its delivery."""
     ours, theirs = dict(session=1, stream=stream, seq=seq), dict(session=reader, stream=f"in-{stream}", seq=seq)
     return {
-        f"send {number}": line(t, "send", session=1, stream=stream, id=number, to=to, size=9, digest="d", key=key, purpose=purpose),
+        f"send {number}": line(
+            t, "send", session=1, stream=stream, id=number, to=to, size=9, digest="d", key=key, purpose=purpose
+        ),
         f"accepted {number}": line(t + 0.01, "accepted", id=number, seq=seq),
         f"message {number}": line(t + 0.02, "message", **theirs, id=number, digest="d", queued=False, **{"from": "A"}),
         f"ack {number}": line(t + 0.03, "ack", **theirs),
@@ -46,17 +52,32 @@ def sample():
 
     lines["published 1"] = line(1, "published", session=2, version=1)
     lines["published 2"] = line(10, "published", session=2, version=2)
-    lines["lookup"] = line(41, "lookup", router=0, address="B", asked=41, asked_ms=41_000, version=2, expiries=[600_000])
+    lines["lookup"] = line(
+        41, "lookup", router=0, address="B", asked=41, asked_ms=41_000, version=2, expiries=[600_000]
+    )
     lines |= {"clock": line(0, "clock", router=0, off_s=3600), "told": status(40, 0, wrong=True)}
     lines["garbage"] = line(70, "garbage", router=5, packets=10, answers=0)
 
-    lines |= exchange(80, 7, "B", 2, "before", 0) | exchange(105, 8, "B", 2, "during", 0) | exchange(150, 9, "B", 2, "after", 0)
-    lines |= {"surge": line(100, "begin", what="overload", router=None), "calm": line(115, "end", what="overload", router=None)}
+    lines |= (
+        exchange(80, 7, "B", 2, "before", 0)
+        | exchange(105, 8, "B", 2, "during", 0)
+        | exchange(150, 9, "B", 2, "after", 0)
+    )
+    lines |= {
+        "surge": line(100, "begin", what="overload", router=None),
+        "calm": line(115, "end", what="overload", router=None),
+    }
     lines["refusals"] = status(110, 5, builds_accepted=3, builds_refused=2, own_builds_refused=2)
     lines["starved"] = line(115, "starved", router=5, since=100, waiting_share=0.9)
 
-    lines |= {"healthy": line(290, "begin", what="healthy", router=None), "killed": line(300, "begin", what="down", router=1)}
-    lines |= {"dropped": line(300, "disconnect", session=2, by_app=False), "back": line(301, "end", what="down", router=1)}
+    lines |= {
+        "healthy": line(290, "begin", what="healthy", router=None),
+        "killed": line(300, "begin", what="down", router=1),
+    }
+    lines |= {
+        "dropped": line(300, "disconnect", session=2, by_app=False),
+        "back": line(301, "end", what="down", router=1),
+    }
     lines["start"] = line(301, "start", router=1, disk="kept", copied_at=None)
     lines["probing"] = line(301, "probing", router=1, addresses=["B"])
     lines |= session(302, 5, 1, "B") | exchange(303, 10, "B", 5, "probe", 0, "probe")

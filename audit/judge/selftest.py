@@ -87,7 +87,9 @@ def hidden_forms(secret):
         texts += [encode(whole).decode() for encode in (base64.b32encode, base64.b64encode, base64.urlsafe_b64encode)]
         texts.append(base64.b32encode(whole).decode().lower())
     longs = [struct.pack(order + "q", word) + b"header" for order in "<>" for word in struct.unpack(">4q", secret)]
-    return [secret, secret[::-1], *longs] + [text.encode(code) for text in texts for code in ("ascii", "utf-16-le", "utf-16-be")]
+    return [secret, secret[::-1], *longs] + [
+        text.encode(code) for text in texts for code in ("ascii", "utf-16-le", "utf-16-be")
+    ]
 
 
 def search_problems():

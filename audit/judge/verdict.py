@@ -15,26 +15,42 @@ def judge(history):
 
 
 def spread(values):
-    return f"{len(values)}, p50 {percentile(values, 0.5):.2f} s, p99 {percentile(values, 0.99):.2f} s, max {max(values):.2f} s"
+    p50, p99 = percentile(values, 0.5), percentile(values, 0.99)
+    return f"{len(values)}, p50 {p50:.2f} s, p99 {p99:.2f} s, max {max(values):.2f} s"
 
 
 def figures(history):
-    events, count = history.events, collections.Counter
-    yield "faults", dict(count(event.what for event in events["begin"]) + count(f"{event.disk} disk" for event in events["start"]))
+    events, searches, count = history.events, history.events["search"], collections.Counter
+    yield (
+        "faults",
+        dict(count(event.what for event in events["begin"]) + count(f"{event.disk} disk" for event in events["start"])),
+    )
     yield "sent", f"{len(history.messages)}, {sum(message.size for message in history.messages.values()) >> 20} MiB"
     yield "delivered", len(events["delivered"])
     yield "failed", dict(count(f"{event.outcome}/{event.reason}" for event in events["failed"]))
     yield "rejected", dict(count(event.error for event in events["rejected"]))
     if waits := admission.waits(history, 0, history.end):
         yield "between undisturbed ends", f"{spread(waits)}, {waits.count(float('inf'))} failed"
-    yield "lookups", f"{len(events['lookup'])} answered, {dict(count(event.error for event in events['lookup_failed']))}"
+    yield (
+        "lookups",
+        f"{len(events['lookup'])} answered, {dict(count(event.error for event in events['lookup_failed']))}",
+    )
     for within, label in ((None, "all restarts"), ("healthy", "healthy restarts"), ("half", "restarts with half dead")):
         if seconds := [seconds for _, _, seconds in restart.times(history, within)]:
             yield label, spread(seconds)
-    yield "builds", {name: admission.total(history, f"own_builds_{name}") for name in ("built", "refused", "unreachable", "timed_out")}
+    yield (
+        "builds",
+        {
+            name: admission.total(history, f"own_builds_{name}")
+            for name in ("built", "refused", "unreachable", "timed_out")
+        },
+    )
     for event in events["starved"]:
         yield f"starved router {event.router}", f"kept waiting {event.waiting_share:.0%} of the time"
-    yield "searched", f"{sum(search.size for search in events['search']) >> 20} MiB in {dict(count(search.place for search in events['search']))}"
+    yield (
+        "searched",
+        f"{sum(search.size for search in searches) >> 20} MiB in {dict(count(at.place for at in searches))}",
+    )
     yield "the audit's longest lag", f"{max((lag.t - lag.since for lag in events['lag']), default=0):.2f} s"
     for event in events["skipped"]:
         yield "SKIPPED", event.what
