@@ -30,6 +30,12 @@ final class MailStore implements AutoCloseable {
     private static final int MOST_BYTES_PER_READ = 1 << 20;
     private static final int MOST_LETTERS_PER_READ = 2048;
 
+    private static final int GENTLE_BYTES = 256 << 10;
+    /** Stopping at the first letter that matches keeps a later stream's, if an application has reused a label. */
+    private static final String ACKNOWLEDGED = """
+            FROM letters WHERE stream = ?1 AND seq <= ?2 AND id <= ?3
+            AND id <= coalesce((SELECT min(id) FROM letters WHERE stream = ?1 AND seq = ?2), ?3)""";
+
     record Arrival(Letter letter, byte[] key, Deadline deadline) {}
 
     record Ack(String stream, long seq) {}
@@ -50,13 +56,13 @@ final class MailStore implements AutoCloseable {
 
     private final Path file;
     private final Connection database;
-    private final long quotaBytes;
+    private final Room space;
     private long sweptAt;
 
     MailStore(Path file, long quotaBytes) throws Problem {
         this.file = file;
-        this.quotaBytes = quotaBytes;
         database = MailFile.open(file);
+        space = new Room(database, file, quotaBytes);
     }
 
     Path file() {
@@ -77,7 +83,8 @@ final class MailStore implements AutoCloseable {
         long newestBefore = newestId();
         var verdicts = new ArrayList<Verdict>(arrivals.size());
         var newKeys = new ArrayList<byte[]>();
-        transaction(() -> insert(arrivals, wallClock, verdicts, newKeys));
+        long room = space.bytes();
+        transaction(() -> insert(arrivals, room, wallClock, verdicts, newKeys));
 
         for (int i = 0; i < arrivals.size(); i++) {
             if (verdicts.get(i) == Verdict.SAFE && arrivals.get(i).deadline.hasPassed()) {
@@ -106,16 +113,17 @@ final class MailStore implements AutoCloseable {
 
     /** Letters after {@code shownUpTo} stay whatever is said: the reader cannot have them. */
     void remove(List<Ack> acks, long shownUpTo) throws SQLException {
-        // Stopping at the first letter that matches keeps a later stream's, if an application has reused a label.
-        String command = """
-                DELETE FROM letters WHERE stream = ?1 AND seq <= ?2 AND id <= ?3
-                AND id <= coalesce((SELECT min(id) FROM letters WHERE stream = ?1 AND seq = ?2), ?3)""";
-        transaction(() -> {
-            try (PreparedStatement delete = database.prepareStatement(command)) {
-                for (Ack ack : acks)
-                    bind(delete, ack.stream, ack.seq, shownUpTo).executeUpdate();
-            }
-        });
+        try {
+            transaction(() -> {
+                try (PreparedStatement delete = database.prepareStatement("DELETE " + ACKNOWLEDGED)) {
+                    for (Ack ack : acks)
+                        bind(delete, ack.stream, ack.seq, shownUpTo).executeUpdate();
+                }
+            });
+        } catch (SQLException perhapsFull) {
+            if (MailFile.isDamage(perhapsFull)) throw perhapsFull;
+            for (Ack ack : acks) removeGently(ack, shownUpTo);
+        }
     }
 
     @Override
@@ -123,9 +131,9 @@ final class MailStore implements AutoCloseable {
         database.close();
     }
 
-    private void insert(List<Arrival> arrivals, long wallClock, List<Verdict> verdicts, List<byte[]> newKeys)
+    private void insert(List<Arrival> arrivals, long room, long wallClock, List<Verdict> verdicts, List<byte[]> newKeys)
             throws SQLException {
-        long room = quotaBytes - usedBytes();
+
         var broken = new HashSet<String>();
         try (PreparedStatement findKey = database.prepareStatement("SELECT 1 FROM keys WHERE digest = ?");
                 PreparedStatement addKey = database.prepareStatement("INSERT INTO keys VALUES (?, ?)");
@@ -162,11 +170,28 @@ final class MailStore implements AutoCloseable {
         }
     }
 
-    private long usedBytes() throws SQLException {
-        return Long.parseLong(MailFile.ask(
-                database,
-                "SELECT (page_count - freelist_count) * page_size"
-                        + " FROM pragma_page_count, pragma_freelist_count, pragma_page_size"));
+    /** A little at a time, so that the log stays small. */
+    private void removeGently(Ack ack, long shownUpTo) throws SQLException {
+        var slices = new ArrayList<List<Long>>();
+        try (PreparedStatement select =
+                        database.prepareStatement("SELECT id, length(data) " + ACKNOWLEDGED + " ORDER BY id");
+                ResultSet row = bind(select, ack.stream, ack.seq, shownUpTo).executeQuery()) {
+            for (long bytes = 0; row.next(); ) {
+                long size = row.getLong(2) + ROW_OVERHEAD;
+                bytes += size;
+                if (slices.isEmpty() || bytes > GENTLE_BYTES) {
+                    slices.add(new ArrayList<>());
+                    bytes = size;
+                }
+                slices.getLast().add(row.getLong(1));
+            }
+        }
+        for (List<Long> slice : slices) {
+            space.emptyLog();
+            transaction(() -> {
+                for (long id : slice) MailFile.execute(database, "DELETE FROM letters WHERE id = " + id);
+            });
+        }
     }
 
     private void transaction(Change change) throws SQLException {

@@ -82,6 +82,24 @@ class MailboxIT {
     }
 
     @Test
+    void aMailboxOnAFullDiskCanBeEmptied() throws Exception {
+        String address = create(14);
+        Run.tool("prlimit", "--pid", NETWORK.pid(14), "--fsize=1000000:");
+        try (Client source = NETWORK.connect(SENDER);
+                Client reader = NETWORK.connect(14)) {
+            source.openThrowaway();
+            int confirmed = fill(source, "first", address);
+
+            reader.openMailbox("box");
+            Event.Message last = take(reader, confirmed).getLast();
+            Client.await(reader.ack(last.stream(), last.seq()));
+
+            Client.await(source.send("second", address, Probe.make(0, 100_000)));
+            assertThat(source.next()).isEqualTo(new Event.Delivered("second", 0));
+        }
+    }
+
+    @Test
     void aMailboxAtItsQuotaTakesMoreOnceItIsRead() throws Exception {
         NETWORK.restart(12, "--mail-quota-mib", "1");
         String address = create(12);
