@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class Canvass {
     private static final int FARTHEST = 24;
     private static final int NEAREST = Publication.REPLICAS;
+    /** Of the nearest. Not all, or one dead floodfill would slow every verdict. */
+    static final int DENIALS_NEEDED = 6;
 
     private final List<RouterCard> homes;
     private final int[] timesAsked;
@@ -24,7 +26,7 @@ final class Canvass {
         Collections.shuffle(homes.subList(0, Math.min(NEAREST, homes.size())), random);
     }
 
-    /** The nearest four, and then in turn those again and the next ones out: silence may be a tunnel's fault. */
+    /** The nearest eight, and then in turn those again and the next ones out: silence may be a tunnel's fault. */
     @Nullable
     RouterCard next(Predicate<RouterCard> reachable, boolean throughFront, boolean mayRepeat) {
         if (throughFront && !homes.isEmpty()) {
@@ -52,18 +54,17 @@ final class Canvass {
         return denied.cardinality();
     }
 
-    boolean isDeniedByAllNearest() {
-        return denied.nextClearBit(0) >= Math.min(NEAREST, homes.size());
+    boolean isDeniedByEnough() {
+        return denied.get(0, NEAREST).cardinality() >= Math.min(DENIALS_NEEDED, homes.size());
     }
 
-    /** Those further out deny every record, so half of the nearest must too, and the others must have had two chances. */
+    /** Those further out deny every record, so most of the nearest must too, and the others must have had two chances. */
     boolean isDeniedByAllWhoAnswer() {
         int nearest = Math.min(NEAREST, homes.size());
         for (int rank = 0; rank < nearest; rank++) {
             if (!denied.get(rank) && timesAsked[rank] < 2) return false;
         }
-        return 2 * denied.get(0, nearest).cardinality() >= nearest
-                && denials() >= Math.min(NEAREST, homes.size() / 2 + 1);
+        return 2 * denied.get(0, nearest).cardinality() > nearest;
     }
 
     Lookups.Failure denial() {

@@ -166,7 +166,11 @@ final class Directory {
         int[] digests = new int[buckets];
         for (int i = 0; i < buckets; i++) digests[i] = table.digest((firstBucket + i) % FloodfillTable.BUCKETS);
         boolean probe = mayProbe && presence.wantsProbe();
-        var question = new Sync.Question(firstBucket, digests, true, probe, presence.cardToShow(probe));
+        // A floodfill asks too often to need relays every time.
+        boolean wantsRelays = !presence.isFloodfill()
+                || !relays.isWide()
+                || essentials.random().nextInt(4) == 0;
+        var question = new Sync.Question(firstBucket, digests, wantsRelays, probe, presence.cardToShow(probe));
         calls.call(peer.withoutEarlyKey(), NetDbFrame.SYNC, question.toBytes(), new Calls.Caller() {
             @Override
             public void onAnswer(WireReader in) throws Malformed {

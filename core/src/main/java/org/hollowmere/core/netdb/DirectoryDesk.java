@@ -78,13 +78,7 @@ final class DirectoryDesk {
             buckets.put(question.bucket(i), bucket);
             cards += bucket.size();
         }
-        // Floodfills sync too often to need relays every time.
-        boolean withRelays = asker == null
-                || !asker.isFloodfill()
-                || table.size() < 32
-                || essentials.random().nextInt(4) == 0;
-        List<RouterCard> listed =
-                withRelays && question.wantsRelays() ? essentials.sample(listed(), Sync.MOST_RELAYS) : List.of();
+        List<RouterCard> listed = question.wantsRelays() ? essentials.sample(listed(), Sync.MOST_RELAYS) : List.of();
         cardsServed.spend(1 + cards + listed.size());
         Calls.answer(link, callId, new Sync.Answer(directory.isCaughtUp(), buckets, listed).toBytes());
     }

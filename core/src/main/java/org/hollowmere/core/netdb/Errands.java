@@ -41,9 +41,9 @@ public final class Errands {
     public Errands(Essentials essentials, Tunnels tunnels) {
         this.essentials = essentials;
         this.tunnels = tunnels;
-        retries = new Allowance(essentials.timers(), 4, 100);
+        retries = new Allowance(essentials.timers(), 6, 120);
         awaited = new Expiring<>(essentials.timers(), 15_000, 4096);
-        homeKeys = new Expiring<>(essentials.timers(), 600_000, 8);
+        homeKeys = new Expiring<>(essentials.timers(), 600_000, 16);
     }
 
     /** False if the parcel is no floodfill's reply. */

@@ -17,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  * dropped but joined by the next one out, so a false alarm costs a replica and never a home.
  */
 final class Publication {
-    static final int REPLICAS = 4;
-    private static final int MOST_HOMES = 14;
-    private static final int ACKS_NEEDED = 2;
+    /** Where a fifth of the floodfills lie, all four homes of some destination always do, and all eight hardly ever. */
+    static final int REPLICAS = 8;
+
+    private static final int MOST_HOMES = 16;
+    private static final int ACKS_NEEDED = 3;
     private static final long SLACK_MILLIS = 1_800;
 
     interface Listener {
@@ -160,7 +162,9 @@ final class Publication {
             long acks = homes.stream()
                     .filter(other -> other.ackedVersion == version)
                     .count();
-            if (acks >= Math.min(ACKS_NEEDED, homes.size())) listener.onAcknowledged(version);
+            if (acks
+                    >= Math.clamp(homes.stream().filter(other -> !other.doubted).count(), 1, ACKS_NEEDED))
+                listener.onAcknowledged(version);
         } else if (reply == Reply.Word.NOT_FOUND) {
             refill(home);
         } else {

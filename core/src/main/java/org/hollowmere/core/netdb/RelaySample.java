@@ -71,6 +71,11 @@ final class RelaySample implements RelayList {
         return all.size() >= LEAST_RELAYS && (wide || timers.now() >= settleAt) ? all : List.of();
     }
 
+    /** Whether it has enough relays, from enough floodfills, to choose well. */
+    boolean isWide() {
+        return !all().isEmpty() && wide;
+    }
+
     List<Entry> all() {
         if (changed) merge();
         return candidates;

@@ -49,6 +49,7 @@ final class Search {
     private final long startedAt;
     private int asks;
     private int rounds;
+    private int misses;
     private boolean over;
 
     Search(Essentials essentials, FloodfillTable table, Errands errands, BlindedKey key, Listener listener) {
@@ -82,7 +83,9 @@ final class Search {
         int count = crowded ? 1 : AT_ONCE + Math.min(rounds / 2, 2);
         long patience = 0;
         for (int i = 0; i < count && (rounds == 0 || errands.mayRetry()); i++) {
-            patience = Math.max(patience, ask(rounds < ROUNDS_THROUGH_FRONTS && table.size() >= FRONTS_FROM, true));
+            // In a storm many lookups of a hot key come this far, so even now only every other ask goes to a home.
+            boolean throughFront = table.size() >= FRONTS_FROM && (rounds < ROUNDS_THROUGH_FRONTS || i % 2 == 1);
+            patience = Math.max(patience, ask(throughFront, true));
         }
         if (patience > 0) rounds++;
         timer.after(patience + (crowded ? CROWDED_SLACK_MILLIS : SLACK_MILLIS));
@@ -115,13 +118,16 @@ final class Search {
         } else if (home != null && (reply == Reply.Word.NOT_FOUND || reply == Reply.Word.LAPSED)) {
             canvass.onDenied(home, reply == Reply.Word.LAPSED);
         }
-        if (canvass.isDeniedByAllNearest()) fail(canvass.denial());
+        misses++;
+        if (canvass.isDeniedByEnough()) fail(canvass.denial());
         else if (home != null || unanswered.isEmpty()) askOthersAtOnce();
     }
 
     /** Only those not yet asked: floodfills that are all unsure must not be asked in a tight loop. */
     private void askOthersAtOnce() {
-        while (canvass.denials() + unanswered.size() < Publication.REPLICAS && errands.mayRetry()) {
+        // One that has nothing is soon explained; only a second makes it likely that nobody has.
+        int wanted = misses > 1 ? Canvass.DENIALS_NEEDED : canvass.denials() + AT_ONCE;
+        while (canvass.denials() + unanswered.size() < wanted && errands.mayRetry()) {
             if (ask(false, false) == 0) return;
         }
     }

@@ -1,12 +1,12 @@
 package org.hollowmere.lab.report;
 
-import java.util.List;
-import java.util.stream.IntStream;
 import static org.hollowmere.lab.check.Timeline.NEVER;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.hollowmere.core.tunnel.TunnelObserver.Ending;
 import org.hollowmere.lab.check.Checker;
 import org.hollowmere.lab.check.Fate;
@@ -54,14 +54,18 @@ final class SlowestWaits {
     }
 
     /** By owner, the few tunnels that broke or were given up. */
-private final List<List<Tunnels.Life>> badTunnels;
+    private final List<List<Tunnels.Life>> badTunnels;
 
     private final Table resolved;
     private final Map<Trait, Distribution> traits = new EnumMap<>(Trait.class);
     private final Map<Leg, Distribution> legs = new EnumMap<>(Leg.class);
 
     SlowestWaits(Checker checker) {
-        badTunnels = IntStream.range(0, checker.timeline().destinations()).mapToObj(owner -> checker.tunnels().of(owner).stream().filter(life -> life.brokeInService() || life.ending() == Ending.LOST).toList()).toList();
+        badTunnels = IntStream.range(0, checker.timeline().destinations())
+                .mapToObj(owner -> checker.tunnels().of(owner).stream()
+                        .filter(life -> life.brokeInService() || life.ending() == Ending.LOST)
+                        .toList())
+                .toList();
         resolved = checker.network().of(Kind.RESOLVED);
         for (Trait trait : Trait.values()) traits.put(trait, new Distribution());
         for (Leg leg : Leg.values()) legs.put(leg, new Distribution());
