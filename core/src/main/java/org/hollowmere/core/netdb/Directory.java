@@ -29,6 +29,9 @@ final class Directory {
 
     private static final int WATCHED_SUCCESSORS = 2;
 
+    private static final long YOUTH_MILLIS = 120_000;
+    private static final int ROUNDS_PER_STRANGER_WHEN_OLD = 8;
+
     private final Essentials essentials;
     private final Calls calls;
     private final FloodfillTable table;
@@ -159,6 +162,18 @@ final class Directory {
                 .toList());
         for (RouterCard dead : essentials.sample(obituaries.longDead(), 1)) {
             ask(dead.contact(), essentials.random().nextInt(FloodfillTable.BUCKETS), FloodfillTable.BUCKETS, false);
+        }
+        if (essentials.now() - startedAt < YOUTH_MILLIS
+                || essentials.random().nextInt(ROUNDS_PER_STRANGER_WHEN_OLD) == 0) askStranger();
+    }
+
+    /** An introducer that never got into the table may have caught up with others, and be part of a second network. */
+    private void askStranger() {
+        List<Contact> strangers = introducers.stream()
+                .filter(peer -> presence.canUse(peer) && table.at(table.place(peer.endpoint())) == null)
+                .toList();
+        for (Contact stranger : essentials.sample(strangers, 1)) {
+            ask(stranger, essentials.random().nextInt(FloodfillTable.BUCKETS), FloodfillTable.BUCKETS, false);
         }
     }
 

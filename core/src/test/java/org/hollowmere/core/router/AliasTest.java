@@ -3,16 +3,11 @@ package org.hollowmere.core.router;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
@@ -20,36 +15,25 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.Alias;
 import org.hollowmere.core.netdb.Aliases;
 import org.hollowmere.core.netdb.Lookups;
-import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
-import org.hollowmere.core.wire.Endpoint;
-import org.hollowmere.core.wire.Internet;
 import org.junit.jupiter.api.Test;
 
 /** Aliases among whole routers, in virtual time that starts five minutes before midnight. */
 class AliasTest {
     private static final long START = Instant.parse("2030-01-01T23:55:00Z").toEpochMilli();
-    private static final long STEP_MILLIS = 20;
     private static final int ROUTERS = 24;
     private static final int FLOODFILLS = 10;
 
     private final Crypto crypto = new SodiumCrypto();
-    private final SplittableRandom random = new SplittableRandom(1);
-    private final Map<Endpoint, Router> routers = new LinkedHashMap<>();
-    private final ArrayDeque<Runnable> packets = new ArrayDeque<>();
-    private long now;
+    private final SplittableRandom random = new SplittableRandom(2);
+    private final SmallNetwork network = new SmallNetwork(ROUTERS, FLOODFILLS, START);
 
     AliasTest() {
-        var seeds = new ArrayList<Seed>();
-        var cards = new ArrayList<RouterCard>();
-        for (int i = 0; i < ROUTERS; i++) seeds.add(Seed.generate(random));
-        for (int i = 0; i < FLOODFILLS; i++) cards.add(RouterCard.introduction(seeds.get(i), endpoint(i), crypto));
-        for (int i = 0; i < ROUTERS; i++) start(endpoint(i), seeds.get(i), i < FLOODFILLS, cards);
-        runFor(10_000);
+        network.runFor(10_000);
     }
 
     @Test
@@ -76,7 +60,7 @@ class AliasTest {
                 .doesNotContain(HexFormat.of().formatHex(name.reveal()))
                 .doesNotContain(HexFormat.of().formatHex(owner.address().reveal()));
 
-        runFor(300_000 - now);
+        network.runFor(300_000 - network.now());
         assertThat(lookUp(name)).isEqualTo(owner.address());
         assertThat(entries().stream().map(entry -> entry.get("slot")).distinct())
                 .hasSize(2);
@@ -89,18 +73,18 @@ class AliasTest {
         Destination owner = open(ROUTERS - 1);
         Alias name = aliasOf(owner.address());
         publish(owner, name);
-        runFor(2_000);
-        assertThat(routers.values().removeIf(router -> !entriesAt(router).isEmpty()))
+        network.runFor(2_000);
+        assertThat(network.routers().removeIf(router -> !entriesAt(router).isEmpty()))
                 .isTrue();
 
-        runFor(45_000);
+        network.runFor(45_000);
         assertThat(lookUp(name)).isEqualTo(owner.address());
     }
 
     private void publish(Destination destination, Alias name) {
         var findable = new ArrayList<Alias>();
         destination.aliases().publish(name, () -> findable.add(name));
-        runUntil(() -> !findable.isEmpty());
+        network.runUntil(() -> !findable.isEmpty());
     }
 
     /** From a new destination, which remembers nothing. */
@@ -117,7 +101,7 @@ class AliasTest {
                 answers.add(failure);
             }
         });
-        runUntil(() -> !answers.isEmpty());
+        network.runUntil(() -> !answers.isEmpty());
         return answers.getFirst();
     }
 
@@ -126,7 +110,7 @@ class AliasTest {
     }
 
     private List<Map<String, Object>> entries() {
-        return routers.values().stream()
+        return network.routers().stream()
                 .flatMap(router -> entriesAt(router).stream())
                 .toList();
     }
@@ -138,53 +122,9 @@ class AliasTest {
     }
 
     private Destination open(int router) throws Refused {
-        Destination destination =
-                Objects.requireNonNull(routers.get(endpoint(router))).open(Seed.generate(random), false, new Deaf());
-        runUntil(destination::isReady);
+        Destination destination = network.router(router).open(Seed.generate(random), false, new Deaf());
+        network.runUntil(destination::isReady);
         return destination;
-    }
-
-    private void start(Endpoint self, Seed identity, boolean floodfill, List<RouterCard> cards) {
-        var config = new RouterConfig(
-                self, Internet.TESTNET, floodfill, RouterConfig.DEFAULT_UP_KBIT, RouterConfig.DEFAULT_MAX_TUNNELS);
-        var setup = new RouterSetup(
-                config,
-                identity,
-                cards,
-                new byte[0],
-                crypto,
-                random.split(),
-                (to, packet, length) -> post(self, to, Arrays.copyOf(packet, length)),
-                Instruments.NONE);
-        routers.put(self, Router.start(setup, now, START));
-    }
-
-    private void post(Endpoint from, Endpoint to, byte[] packet) {
-        packets.add(() -> {
-            Router router = routers.get(to);
-            if (router != null) router.receive(from, packet, packet.length);
-        });
-    }
-
-    private void runFor(long millis) {
-        for (long end = now + millis; now < end; ) step();
-    }
-
-    private void runUntil(BooleanSupplier done) {
-        for (long end = now + 60_000; !done.getAsBoolean(); step())
-            assertThat(now).isLessThan(end);
-    }
-
-    private void step() {
-        routers.values().forEach(Router::finishTurn);
-        now += STEP_MILLIS;
-        routers.values().forEach(router -> router.advance(now, START + now));
-        for (int waiting = packets.size(); waiting > 0; waiting--)
-            packets.remove().run();
-    }
-
-    private static Endpoint endpoint(int router) {
-        return Endpoint.ipv4(0x0a000001 + (router << 16), 7470);
     }
 
     private static final class Deaf implements Destination.Listener {
