@@ -199,6 +199,7 @@ final class Courier {
     void sayEnd() {
         Route route = around.time().isSure() ? routes.choose(Need.NOTHING, null) : null;
         if (route != null) send(route, answers.current(around.now()), List.of(), Need.NOTHING);
+        else routes.makeWay(); // The last word holds receipts, and the peer will ask for it again.
     }
 
     /** Streams that meet a busy gateway all rest alike: if the unlucky rested longer, they would starve. */
