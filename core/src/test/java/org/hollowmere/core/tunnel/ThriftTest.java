@@ -1,0 +1,38 @@
+package org.hollowmere.core.tunnel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.hollowmere.core.time.Timers;
+import org.junit.jupiter.api.Test;
+
+class ThriftTest {
+    private final Timers timers = new Timers(0);
+    private final Thrift thrift = new Thrift(timers);
+
+    @Test
+    void twoCrowdedTunnelsCannotThrottleADestination() {
+        for (int notice = 0; notice < 10; notice++) thrift.onCrowded(notice % 2, 1);
+        assertThat(thrift.isOn()).isFalse();
+        assertThat(thrift.allows(true)).isTrue();
+    }
+
+    @Test
+    void refusesNewStreamsBeforeItHoldsUpMessages() {
+        crowd();
+        assertThat(thrift.allows(true)).isFalse();
+        assertThat(thrift.allows(false)).isTrue();
+        for (int cell = 0; cell < 20; cell++) thrift.onCellSent();
+        assertThat(thrift.allows(false)).isFalse();
+    }
+
+    @Test
+    void letsGoWhenTheNoticesStop() {
+        crowd();
+        timers.advance(21_000);
+        assertThat(thrift.isOn()).isFalse();
+    }
+
+    private void crowd() {
+        for (int tunnel = 0; tunnel < 3; tunnel++) thrift.onCrowded(tunnel, 1);
+    }
+}
