@@ -88,7 +88,7 @@ record Opening(int keyId, byte[] body) {
         int number = Envelope.number(parcel);
         int index = (number >>> KEY_ID_BITS) & 1;
         if (number >>> (KEY_ID_BITS + 1) != VERSION) throw new Malformed("unknown version");
-        if (parcel.length != WRAPPING + partLength(index)) throw new Malformed("an opening has one size");
+        if (parcel.length != parcelLength(index)) throw new Malformed("an opening has one size");
         return index;
     }
 
@@ -96,7 +96,10 @@ record Opening(int keyId, byte[] body) {
         return Envelope.number(parcel) & ((1 << KEY_ID_BITS) - 1);
     }
 
-    static Opening join(byte[] first, byte[] second) {
+    static Opening join(byte[] first, byte[] second) throws Malformed {
+        for (int at = Envelope.HEADER + partLength(1); at < second.length - Envelope.NONCE; at++) {
+            if (second[at] != 0) throw new Malformed("padding is zeros");
+        }
         var body = new WireWriter(SIZE)
                 .bytes(first, Envelope.HEADER, partLength(0))
                 .bytes(second, Envelope.HEADER, partLength(1));
@@ -105,12 +108,17 @@ record Opening(int keyId, byte[] body) {
 
     private byte[] part(int index, long tag, Envelope envelope, RandomGenerator random) {
         int number = (VERSION << 1 | index) << KEY_ID_BITS | keyId;
-        byte[] parcel = Envelope.blank(WRAPPING + partLength(index), tag, Envelope.OPENING, number);
+        byte[] parcel = Envelope.blank(parcelLength(index), tag, Envelope.OPENING, number);
         System.arraycopy(body, index * FIRST_PART, parcel, Envelope.HEADER, partLength(index));
         Bytes.putI64(parcel, parcel.length - Envelope.NONCE, random.nextLong());
         envelope.flipBody(parcel);
         envelope.flipHeader(parcel);
         return parcel;
+    }
+
+    /** A length that garlic may have too. */
+    private static int parcelLength(int index) {
+        return Session.padded(WRAPPING + partLength(index));
     }
 
     private static int partLength(int index) {

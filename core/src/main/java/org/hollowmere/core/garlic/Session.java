@@ -96,8 +96,8 @@ public final class Session {
                 && (timers.now() - epochBegan >= EPOCH_MILLIS || counter - epochFirstCounter >= EPOCH_PARCELS)) {
             beginEpoch();
         }
-        int padded = Math.ceilDiv(Envelope.HEADER + cloves.length + Crypto.TAG, PADDING_STEP) * PADDING_STEP;
-        byte[] parcel = Envelope.blank(Math.min(padded, Tunnel.Outbound.MAX_PARCEL), sendTag, sendEpoch, counter);
+        byte[] parcel =
+                Envelope.blank(padded(Envelope.HEADER + cloves.length + Crypto.TAG), sendTag, sendEpoch, counter);
         System.arraycopy(cloves, 0, parcel, Envelope.HEADER, cloves.length);
         crypto.seal(sendKey, counter++, parcel, 0, Envelope.HEADER, bodyLength(parcel));
         peer.flipHeader(parcel);
@@ -157,6 +157,10 @@ public final class Session {
     private void erasePreviousKey() {
         if (previousKey != null) Arrays.fill(previousKey, (byte) 0);
         previousKey = null;
+    }
+
+    static int padded(int length) {
+        return Math.min(Math.ceilDiv(length, PADDING_STEP) * PADDING_STEP, Tunnel.Outbound.MAX_PARCEL);
     }
 
     private static int bodyLength(byte[] parcel) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * oldest are dropped, and their senders try again.
  */
 final class WaitingRoom {
-    private static final long STAY_MILLIS = 15_000;
+    private static final long STAY_MILLIS = 30_000;
     private static final int MAX_PARCELS = 2048;
     private static final int MAX_GARLIC_PER_TAG = 64;
 
@@ -22,13 +23,9 @@ final class WaitingRoom {
     private int parcels;
 
     private static final class Guest {
-        final long leavesAt;
+        long leavesAt;
         final byte[] @Nullable [] parts = new byte[2][];
         final List<byte[]> garlic = new ArrayList<>(2);
-
-        Guest(long leavesAt) {
-            this.leavesAt = leavesAt;
-        }
     }
 
     WaitingRoom(Timers timers) {
@@ -45,7 +42,7 @@ final class WaitingRoom {
 
     /** The whole opening, if both parts are now here. A later part replaces an earlier, which may have been forged. */
     @Nullable
-    Opening addPart(long tag, int index, byte[] parcel) {
+    Opening addPart(long tag, int index, byte[] parcel) throws Malformed {
         byte[][] parts = guest(tag).parts;
         parts[index] = parcel;
         return parts[0] == null || parts[1] == null ? null : Opening.join(parts[0], parts[1]);
@@ -68,11 +65,12 @@ final class WaitingRoom {
         while (parcels >= MAX_PARCELS) removeOldest();
         Guest guest = guests.get(tag);
         if (guest == null) {
-            guest = new Guest(timers.now() + STAY_MILLIS);
-            guests.put(tag, guest);
+            guest = new Guest();
             parcels += guest.parts.length;
-            expiry.noLaterThan(guest.leavesAt);
         }
+        guest.leavesAt = timers.now() + STAY_MILLIS;
+        guests.putLast(tag, guest);
+        expiry.noLaterThan(guest.leavesAt);
         return guest;
     }
 

@@ -1,5 +1,7 @@
 package org.hollowmere.core.stream;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.hollowmere.core.garlic.Session;
 import org.hollowmere.core.stream.Cloves.Ask;
@@ -40,7 +42,8 @@ final class Courier {
     /** Grows whenever the opening and the offer should be sent again, on whichever route is used. */
     private int edition;
 
-    private int crowdedOpenings;
+    private boolean metBusyGateway;
+    private int rotations;
     private int pushedIn = -1;
     private boolean lacksLeases;
     private boolean piecesStranded;
@@ -55,7 +58,7 @@ final class Courier {
         this.outbox = outbox;
         this.answers = new Answers(session.received(), inbox);
         this.offer = new Offer(around);
-        this.routes = new Routes(around, offer, outbox);
+        this.routes = new Routes(around, offer, outbox, dispatcher.busyLeases());
         this.flight = new Flight(around, dispatcher, outbox, routes);
         this.questions = new Questions(around);
     }
@@ -118,14 +121,18 @@ final class Courier {
     /** {@code sure}: no other stream has sent to that lease lately, so the parcel was ours. */
     void onBounce(long leaseId, Bounce bounce, boolean sure) {
         if (end != null) return;
+        metBusyGateway |= bounce == Bounce.BUSY;
         for (Route route : routes.to(leaseId, around.now() - Dispatcher.BOUNCE_MILLIS)) {
             boolean answer = flight.lastWasAnswer(route);
             if (bounce == Bounce.BUSY && !answer && route.inFlight == 0) continue;
-            route.rest(around.now(), restAfter(bounce, route));
+            long rest = LEAST_REST_MILLIS << (bounce == Bounce.BUSY ? 0 : route.strikes(around.now()));
+            if (sure || bounce != Bounce.BUSY)
+                route.rest(around.now(), around.random().nextLong(rest, 2 * rest));
             if (answer && (sure || bounce != Bounce.BUSY)) oweReceipt();
             if (bounce == Bounce.BUSY) flight.onBusy(route, sure);
             else flight.giveUpOn(route::equals);
-            lacksLeases |= bounce != Bounce.BUSY && routes.choose(Need.ROOM, null) == null;
+            lacksLeases |= bounce != Bounce.BUSY
+                    && (route.strikes(around.now()) > 1 || routes.choose(Need.ROOM, null) == null);
             resendIf(true);
         }
         owner.wake();
@@ -202,13 +209,6 @@ final class Courier {
         else routes.makeWay(); // The last word holds receipts, and the peer will ask for it again.
     }
 
-    /** Streams that meet a busy gateway all rest alike: if the unlucky rested longer, they would starve. */
-    private long restAfter(Bounce bounce, Route route) {
-        long least =
-                bounce == Bounce.BUSY ? dispatcher.busyRestMillis() : LEAST_REST_MILLIS << route.strikes(around.now());
-        return around.random().nextLong(least, 2 * least);
-    }
-
     private boolean hasData() {
         return outbox.hasPiece() && flight.allowsData();
     }
@@ -264,29 +264,25 @@ final class Courier {
     private void carry(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {
         boolean greets = route.edition != edition;
         route.edition = edition;
-        List<byte[]> opening = greets ? session.opening(around.random()) : List.of();
-        // A busy gateway takes the head of a burst and drops its tail, so the parcels take turns at being first.
-        int behind = opening.isEmpty() || !dispatcher.isCongested() ? 0 : ++crowdedOpenings % (opening.size() + 1);
-        for (byte[] part : opening.subList(behind, opening.size())) route.tunnel.send(route.lease, part);
+        var burst = new ArrayList<>(greets ? session.opening(around.random()) : List.<byte[]>of());
         List<Piece> pieces = slices.stream().map(outbox::pieceOf).toList();
         List<Lease> leases = end == null ? offer.unconfirmed() : List.of();
         var cloves = new Cloves(ack, ask, leases, pieces, end);
-        byte[] bytes = cloves.toBytes();
-        if (bytes.length > Session.ROOM) {
-            var leasesAlone = new Cloves(null, null, leases, List.of(), null);
-            if (greets) post(route, leasesAlone, leasesAlone.toBytes(), List.of());
+        if (!leases.isEmpty() && cloves.toBytes().length > Session.ROOM) {
+            if (greets) burst.add(seal(route, new Cloves(null, null, leases, List.of(), null), List.of()));
             cloves = new Cloves(ack, ask, List.of(), pieces, end);
-            bytes = cloves.toBytes();
         }
-        post(route, cloves, bytes, slices);
-        for (byte[] part : opening.subList(0, behind)) route.tunnel.send(route.lease, part);
+        burst.add(seal(route, cloves, slices));
+        // A busy gateway takes the head of a burst and drops its tail, so the parcels take turns at being first.
+        if (metBusyGateway && burst.size() > 1) Collections.rotate(burst, ++rotations);
+        for (byte[] parcel : burst) route.tunnel.send(route.lease, parcel);
+        dispatcher.onSent(this, route.lease.id(), burst.size());
     }
 
-    private void post(Route route, Cloves cloves, byte[] bytes, List<Slice> slices) {
+    private byte[] seal(Route route, Cloves cloves, List<Slice> slices) {
         if (!slices.isEmpty()) route.lastPiece = around.now();
         if (!cloves.leases().isEmpty()) offer.onSent(session.counter());
         flight.add(session.counter(), route, slices, cloves.wantsAnswer());
-        route.tunnel.send(route.lease, session.seal(bytes));
-        dispatcher.onSent(this, route.lease.id());
+        return session.seal(cloves.toBytes());
     }
 }

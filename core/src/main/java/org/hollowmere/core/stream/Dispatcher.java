@@ -16,12 +16,11 @@ import org.hollowmere.core.tunnel.Tunnel;
  */
 final class Dispatcher {
     private static final int SMALL_BACKLOG = 40;
-    private static final int LEAST_OVERLOAD = 64;
+    private static final int LEAST_OVERLOAD = 40;
     private static final long SLOW_WAIT_MILLIS = 250;
     private static final long CONGESTION_LASTS_MILLIS = 3_000;
     private static final long STARVED_WAIT_MILLIS = 1_000;
     private static final long SLOT_MILLIS = 100;
-    private static final long BUSY_SPELL_MILLIS = 250;
     private static final int MAX_RECENT_SENDS = 1024;
     private static final int MAX_PASSED_OVER = 64;
 
@@ -41,8 +40,9 @@ final class Dispatcher {
 
     private final Surroundings around;
     private final RoundTrip roundTrips = new RoundTrip();
+
     private final Recent parcelsSent = new Recent();
-    private final Recent busySpells = new Recent();
+    private final BusyLeases busyLeases = new BusyLeases();
     private final ArrayDeque<Send> recentSends = new ArrayDeque<>(2);
     private final LinkedHashMap<Courier, Turn> answers = new LinkedHashMap<>(2);
     private final LinkedHashMap<Courier, Turn> small = new LinkedHashMap<>(2);
@@ -54,7 +54,6 @@ final class Dispatcher {
     private long starvedUntil = Long.MIN_VALUE;
     private long slotEnds = Long.MIN_VALUE;
     private int slotAllowance;
-    private long busySpellEnds = Long.MIN_VALUE;
 
     Dispatcher(Surroundings around) {
         this.around = around;
@@ -64,6 +63,10 @@ final class Dispatcher {
     /** Round trips of all streams, as a first guess for a new one. */
     RoundTrip roundTrips() {
         return roundTrips;
+    }
+
+    BusyLeases busyLeases() {
+        return busyLeases;
     }
 
     /** Whether the network has lately pushed back. Nothing is sent twice then. */
@@ -79,11 +82,6 @@ final class Dispatcher {
     /** Whether the small messages that wait are more than about ten seconds of work. */
     boolean isOverloaded() {
         return smallBacklog > LEAST_OVERLOAD && smallBacklog > parcelsSent.at(around.now());
-    }
-
-    /** How long to leave a busy gateway alone: longer, the more of the recent past gateways have been busy. */
-    long busyRestMillis() {
-        return BUSY_SPELL_MILLIS + (long) (busySpells.at(around.now()) * BUSY_SPELL_MILLIS / 3);
     }
 
     private void onBusy() {
@@ -121,10 +119,12 @@ final class Dispatcher {
         around.timers().defer(this::run);
     }
 
-    void onSent(Courier courier, long leaseId) {
+    void onSent(Courier courier, long leaseId, int parcels) {
         long now = around.now();
-        parcelsSent.add(1, now);
-        slotAllowance--;
+        parcelsSent.add(parcels, now);
+        slotAllowance -= parcels;
+        busyLeases.onSent(leaseId, now);
+        if (busyLeases.freeAt(leaseId) > now + SLOT_MILLIS) onBusy();
         while (!recentSends.isEmpty()
                 && (recentSends.size() >= MAX_RECENT_SENDS || now - recentSends.element().at > BOUNCE_MILLIS)) {
             recentSends.remove();
@@ -143,10 +143,7 @@ final class Dispatcher {
                 .toList();
         if (bounce == Bounce.BUSY && !senders.isEmpty()) {
             onBusy();
-            if (around.now() >= busySpellEnds) {
-                busySpellEnds = around.now() + BUSY_SPELL_MILLIS;
-                busySpells.add(1, around.now());
-            }
+            busyLeases.onBusy(leaseId, around.now());
         }
         for (Courier sender : senders) sender.onBounce(leaseId, bounce, senders.size() == 1);
     }

@@ -144,6 +144,10 @@ final class Flight {
             Route route = parcel.route;
             if (isPeerFull()) {
                 lose(parcel);
+            } else if (parcel.at <= route.lastBusy) {
+                route.strike(
+                        now); // No cause for suspicion, but the bounce may be an invention of this tunnel's far end.
+                lose(parcel);
             } else if (route.highestArrived > parcel.counter) {
                 route.window.onLoss(parcel.at, now);
                 lose(parcel);
@@ -175,6 +179,7 @@ final class Flight {
 
     /** A busy gateway turned one parcel away. If it was ours, the last one sent is the likeliest. */
     void onBusy(Route route, boolean ours) {
+        route.lastBusy = around.now();
         for (Sent parcel : sent.reversed()) {
             if (!parcel.awaited || !parcel.route.equals(route)) continue;
             route.window.onBusy(parcel.at, route.inFlight, around.now());

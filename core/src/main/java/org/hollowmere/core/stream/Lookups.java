@@ -23,7 +23,8 @@ final class Lookups {
 
     /** Asks, unless it is too soon; {@code urgent} means that messages are waiting. */
     void ask(Address peer, long newerThan, boolean urgent, Resolver.Answer answer) {
-        long gap = Math.min(LEAST_GAP_MILLIS << Math.min(fruitless, 8), urgent ? URGENT_GAP_MILLIS : IDLE_GAP_MILLIS);
+        long doubled = LEAST_GAP_MILLIS << Math.min(fruitless, 8);
+        long gap = urgent ? Math.min(doubled, URGENT_GAP_MILLIS) : Math.min(16 * doubled, IDLE_GAP_MILLIS);
         notBefore = fruitless == 0 ? Long.MIN_VALUE : answeredAt + gap;
         if (asking || around.now() < notBefore) return;
         asking = true;

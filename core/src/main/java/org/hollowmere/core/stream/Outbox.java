@@ -21,6 +21,7 @@ final class Outbox {
     private static final int LEAST_BACKLOG = 256 << 10;
 
     private static final int LEAST_CONGESTED_BACKLOG = 1 << 10;
+    private static final long MOST_CONGESTED_LAG_MILLIS = 2_000;
 
     private static final Comparator<Slice> OLDEST_FIRST =
             Comparator.<Slice>comparingLong(slice -> slice.entry.seq).thenComparingInt(slice -> slice.index);
@@ -98,6 +99,7 @@ final class Outbox {
 
     /** Whether the stream's own limits allow another message: among them, ten seconds of work at its recent speed. */
     boolean hasRoom(boolean congested) {
+        if (congested && around.now() - oldestAcceptedAt() > MOST_CONGESTED_LAG_MILLIS) return false;
         int least = congested ? LEAST_CONGESTED_BACKLOG : LEAST_BACKLOG;
         return bytes < Memory.STREAM_BYTES
                 && waiting.size() < Memory.STREAM_MESSAGES

@@ -43,6 +43,7 @@ final class Routes {
     private final Surroundings around;
     private final Offer offer;
     private final Outbox outbox;
+    private final BusyLeases busyLeases;
     private final List<Route> used = new ArrayList<>(2);
     private List<Lease> leases = List.of();
     private @Nullable Route preferred;
@@ -51,7 +52,8 @@ final class Routes {
 
     private long mayMakeWayAt = Long.MIN_VALUE;
 
-    Routes(Surroundings around, Offer offer, Outbox outbox) {
+    Routes(Surroundings around, Offer offer, Outbox outbox, BusyLeases busyLeases) {
+        this.busyLeases = busyLeases;
         this.outbox = outbox;
         this.around = around;
         this.offer = offer;
@@ -160,7 +162,14 @@ final class Routes {
     long restEndsAt() {
         long alarm = Timers.NEVER;
         for (Route route : used) alarm = around.sooner(alarm, route.restsUntil);
+        for (Lease lease : leases) alarm = around.sooner(alarm, freeAt(lease));
         return alarm;
+    }
+
+    /** Among streams that wait for one busy lease, the one with the oldest message is let in a moment sooner. */
+    private long freeAt(Lease lease) {
+        long freeAt = busyLeases.freeAt(lease.id());
+        return freeAt == Long.MIN_VALUE ? freeAt : freeAt - (freeAt - outbox.oldestAcceptedAt()) / 1000;
     }
 
     /** The last resort, when every live gateway is a hop of all our tunnels in some direction. */
@@ -219,6 +228,7 @@ final class Routes {
     }
 
     private boolean isResting(Lease lease) {
+        if (freeAt(lease) > around.now()) return true;
         for (Route route : used) if (route.restsUntil > around.now() && Route.isSame(route.lease, lease)) return true;
         return false;
     }

@@ -47,8 +47,9 @@ public final class Streams implements Tunnels.Listener {
     /** A new stream. Nothing is looked up or sent until its first message. */
     public Stream connect(Address peer) throws Refused {
         if (closed) throw new Refused(Reason.STREAM_CLOSED);
-        if (count() >= Roster.MAX_OPEN || !host.around().tunnels().canAfford(true))
+        if (count() >= Roster.MAX_OPEN || !host.around().tunnels().canAfford(true)) {
             throw new Refused(Reason.NO_CAPACITY);
+        }
         return add(peer);
     }
 

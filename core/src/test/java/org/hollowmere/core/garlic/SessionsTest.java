@@ -1,0 +1,220 @@
+package org.hollowmere.core.garlic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.junit.jupiter.api.Test;
+
+class SessionsTest {
+    private static final byte[] CLOVES = {42};
+
+    private final Crypto crypto = new SodiumCrypto();
+    private final Random random = new Random(1);
+    private final Timers timers = new Timers(0);
+    private final End alice = new End(Seed.generate(random));
+    private final End bob = new End(Seed.generate(random));
+
+    private final class End implements Sessions.Acceptor, Sessions.Reader {
+        final Seed seed;
+        final Address address;
+        final long incarnation = random.nextLong();
+        final OpeningKeys keys = new OpeningKeys(crypto, random, timers, () -> this.rotations++);
+        final Sessions sessions;
+        final List<Session> accepted = new ArrayList<>();
+        final List<Address> peers = new ArrayList<>();
+        final List<Integer> counters = new ArrayList<>();
+        int rotations;
+
+        End(Seed seed) {
+            this.seed = seed;
+            this.address = seed.address(crypto);
+            this.sessions = new Sessions(crypto, random, timers, seed, incarnation, keys, this);
+        }
+
+        Session open(End peer) throws Malformed {
+            return sessions.open(peer.address, new LeaseSet(1, peer.incarnation, peer.keys.current(), List.of()), this);
+        }
+
+        void take(List<byte[]> parcels) {
+            parcels.forEach(sessions::onParcel);
+        }
+
+        @Override
+        public boolean hasRoom() {
+            return true;
+        }
+
+        @Override
+        public Sessions.Reader accept(Session session, Address peer, long peerIncarnation) {
+            accepted.add(session);
+            peers.add(peer);
+            return this;
+        }
+
+        @Override
+        public boolean onGarlic(int counter, WireReader cloves) {
+            return counters.add(counter);
+        }
+    }
+
+    @Test
+    void garlicMayOvertakeItsOpeningWhichNamesTheSender() throws Malformed {
+        Session session = alice.open(bob);
+        bob.take(List.of(session.seal(CLOVES)));
+        bob.take(session.opening(random).reversed());
+        assertThat(bob.peers).containsExactly(alice.address);
+        assertThat(bob.counters).containsExactly(0);
+        alice.take(List.of(bob.accepted.getFirst().seal(CLOVES)));
+        assertThat(session.opening(random)).isEmpty();
+    }
+
+    @Test
+    void anOpeningIsAcceptedOnceEvenAfterItsSessionIsGoneAndItsKeyReplaced() throws Malformed {
+        Session session = alice.open(bob);
+        bob.take(session.opening(random));
+        bob.sessions.forget(bob.accepted.getFirst());
+        for (int minute = 0; minute < 15; minute++) {
+            bob.take(session.opening(random));
+            pass(60_000);
+        }
+        assertThat(bob.rotations).isPositive();
+        assertThat(bob.accepted).hasSize(1);
+    }
+
+    @Test
+    void aPeerCannotReopenASessionUnderAnotherTag() throws Malformed {
+        var target = new Opening.Party(bob.address, bob.incarnation);
+        Opening opening = make(alice.address, alice.seed, target).opening();
+        bob.take(opening.parcels(7, new Envelope(crypto, bob.address, bob.incarnation), random));
+        assertThat(bob.accepted).isEmpty();
+    }
+
+    @Test
+    void nobodyCanOpenInAnothersName() throws Malformed {
+        var target = new Opening.Party(bob.address, bob.incarnation);
+        var envelope = new Envelope(crypto, bob.address, bob.incarnation);
+        for (Seed holder : List.of(Seed.generate(random), alice.seed)) {
+            assertThat(bob.accepted).isEmpty();
+            Opening.Made made = make(alice.address, holder, target);
+            bob.take(new Session(crypto, timers, envelope, made.secret(), made.opening()).opening(random));
+        }
+        assertThat(bob.accepted).hasSize(1);
+    }
+
+    @Test
+    void anOldKeyWorksForTwoMinutesAndAnOldIncarnationNever() throws Malformed {
+        Session prompt = alice.open(bob);
+        Session late = alice.open(bob);
+        var restarted = new End(bob.seed);
+        restarted.take(prompt.opening(random));
+        while (bob.rotations == 0) pass(1_000);
+        pass(110_000);
+        bob.take(prompt.opening(random));
+        pass(10_000);
+        bob.take(late.opening(random));
+        assertThat(bob.accepted).hasSize(1);
+        assertThat(restarted.accepted).isEmpty();
+    }
+
+    @Test
+    void aKeyWhoseMemoryFillsIsReplacedEarlyAndThenStopsAccepting() {
+        int keyId = Opening.keyId(bob.keys.current());
+        long tag = 0;
+        for (OpeningKeys.Secret secret; (secret = bob.keys.forNewOpening(keyId, tag)) != null; timers.run()) {
+            bob.keys.remember(secret, tag++);
+        }
+        assertThat(bob.rotations).isOne();
+        assertThat(tag).isEqualTo(180_000);
+    }
+
+    @Test
+    void anyChangedByteSpoilsAParcelAndLeavesTheTrueOneUsable() throws Malformed {
+        Session session = alice.open(bob);
+        List<byte[]> parcels = new ArrayList<>(session.opening(random));
+        parcels.add(session.seal(CLOVES));
+        for (int at = 0; at < parcels.get(1).length; at++) {
+            boolean inStamp = at >= 248 && at < 256; // The sender itself changes that between resends.
+            if (!inStamp) bob.take(List.of(parcels.get(0), spoilt(parcels.get(1), at)));
+        }
+        assertThat(bob.accepted).isEmpty();
+        bob.take(parcels.subList(0, 2));
+        for (int at = 0; at < parcels.get(2).length; at++) bob.take(List.of(spoilt(parcels.get(2), at)));
+        assertThat(bob.counters).isEmpty();
+        bob.take(parcels);
+        assertThat(bob.counters).containsExactly(0);
+    }
+
+    @Test
+    void parcelsAreReadOnceInAnyOrderAcrossEpochs() throws Malformed {
+        Session session = alice.open(bob);
+        bob.take(session.opening(random));
+        var all = new ArrayList<byte[]>();
+        for (int round = 0; round < 20; round++) {
+            var batch = new ArrayList<byte[]>();
+            for (int i = 0; i < 500; i++) batch.add(session.seal(CLOVES));
+            bob.take(batch.reversed().subList(0, 400));
+            session.onAcknowledged(session.counter() - 1);
+            pass(31_000);
+            batch.add(session.seal(CLOVES));
+            bob.take(batch.reversed());
+            all.addAll(batch);
+        }
+        bob.take(all);
+        assertThat(bob.counters).hasSize(all.size()).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void theKeyOfAnOldEpochIsErased() throws Malformed {
+        Session session = alice.open(bob);
+        bob.take(session.opening(random));
+        byte[] withheld = session.seal(CLOVES);
+        for (int minute = 0; minute < 3; minute++) {
+            bob.take(List.of(session.seal(CLOVES)));
+            session.onAcknowledged(session.counter() - 1);
+            pass(60_000);
+        }
+        bob.take(List.of(withheld));
+        assertThat(bob.counters).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void noTwoParcelsOfASessionHaveEightBytesInCommon() throws Malformed {
+        Session session = alice.open(bob);
+        var seen = new HashSet<Long>();
+        for (int i = 0; i < 20; i++) {
+            var parcels = new ArrayList<>(session.opening(random));
+            parcels.add(session.seal(CLOVES));
+            for (byte[] parcel : parcels) {
+                for (int at = 0; at < parcel.length; at += 8)
+                    assertThat(seen.add(Bytes.i64(parcel, at))).isTrue();
+            }
+        }
+    }
+
+    private Opening.Made make(Address claimed, Seed holder, Opening.Party target) throws Malformed {
+        byte[] secret = crypto.agreementSecretOf(holder.reveal());
+        return Opening.make(crypto, random, new Opening.Party(claimed, 1), secret, target, bob.keys.current());
+    }
+
+    private static byte[] spoilt(byte[] parcel, int at) {
+        byte[] copy = parcel.clone();
+        copy[at] ^= 1;
+        return copy;
+    }
+
+    private void pass(long millis) {
+        timers.advance(timers.now() + millis);
+        timers.run();
+    }
+}

@@ -1,0 +1,233 @@
+package org.hollowmere.core.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.tunnel.Bounce;
+import org.hollowmere.core.tunnel.Lease;
+import org.hollowmere.core.tunnel.Tunnel;
+import org.hollowmere.core.tunnel.Tunnels;
+import org.hollowmere.core.wire.Endpoint;
+
+/** One incarnation's tunnels: each is a delay, all share one uplink, and each is replaced after about nine minutes. */
+final class FakeTunnels implements Tunnels {
+    private static final long LIFE_MILLIS = 600_000;
+    private static final long RETIRED_MILLIS = 30_000;
+    private static final long QUEUE_MILLIS = 300;
+    private static final int QUEUE_PARCELS = 40;
+
+    final List<Out> outs = new ArrayList<>();
+    final List<In> ins = new ArrayList<>();
+
+    private final World world;
+    private final Site site;
+    private double uplinkFreeAt;
+
+    private boolean closed;
+
+    abstract class Path implements Tunnel {
+        final List<RouterId> hops = new ArrayList<>();
+        final int delay = world.random.nextInt(world.leastTunnelMillis, world.mostTunnelMillis + 1);
+        boolean inService = true;
+        boolean dead;
+        int suspicions;
+
+        @Override
+        public boolean hasHop(Contact router) {
+            return hasHop(router.id());
+        }
+
+        boolean hasHop(RouterId router) {
+            return hops.contains(router);
+        }
+
+        @Override
+        public long roundTripMillis() {
+            return 2L * delay;
+        }
+
+        @Override
+        public boolean isInService() {
+            return inService;
+        }
+
+        @Override
+        public void suspect() {
+            suspicions++;
+        }
+    }
+
+    final class Out extends Path implements Tunnel.Outbound {
+        private final ArrayDeque<Long> queue = new ArrayDeque<>();
+        private boolean roomAwaited;
+
+        @Override
+        public boolean hasGuard(Contact router) {
+            return hasGuard(router.id());
+        }
+
+        boolean hasGuard(RouterId router) {
+            return hops.getFirst().equals(router);
+        }
+
+        @Override
+        public boolean hasRoom() {
+            boolean room = hasShortQueue(QUEUE_PARCELS);
+            roomAwaited |= !room;
+            return room;
+        }
+
+        private boolean hasShortQueue(int most) {
+            return queue.isEmpty() || (queue.size() < most && world.now() - queue.element() < QUEUE_MILLIS);
+        }
+
+        private void onDeparted() {
+            queue.remove();
+            if (closed || !roomAwaited || !hasShortQueue(QUEUE_PARCELS / 2)) return;
+            roomAwaited = false;
+            site.turn(() -> site.streams().onRoom());
+        }
+
+        @Override
+        public void send(Lease to, byte[] parcel) {
+            assertThat(hasHop(to.gateway().id())).as("the gateway is a hop").isFalse();
+            assertThat(parcel.length).isLessThanOrEqualTo(MAX_PARCEL);
+            assertThat(site.sure).as("sent while unsure of the time").isTrue();
+            world.wire.add(new World.Wire(
+                    world.now(),
+                    site,
+                    world.leaseHolders.get(to.id()),
+                    this,
+                    to.gateway().id(),
+                    parcel.length));
+            uplinkFreeAt = Math.max(uplinkFreeAt, (double) world.now()) + 1000 / site.uplinkParcels;
+            queue.add(world.now());
+            world.after((long) (uplinkFreeAt - world.now()), this::onDeparted);
+            if (dead || site.mute || world.chance(world.loss)) return;
+            long trip = (long) (uplinkFreeAt - world.now()) + delay;
+            if (world.chance(world.falseBounce)) bounce(to, Bounce.values()[world.random.nextInt(3)]);
+            byte[] carried = parcel.clone();
+            if (world.chance(world.corruption)) carried[world.random.nextInt(carried.length)] ^= 1;
+            world.after(trip, () -> reachGateway(to, carried));
+            if (world.chance(world.replay)) {
+                long later = world.random.nextInt(world.random.nextBoolean() ? 500 : 200_000);
+                world.after(trip + later, () -> reachGateway(to, parcel));
+            }
+        }
+
+        @Override
+        public void post(Contact floodfill, byte[] bytes) {
+            throw new AssertionError("streams do not talk to floodfills");
+        }
+
+        private void reachGateway(Lease to, byte[] parcel) {
+            In in = world.gateways.get(to.id());
+            if (in == null) bounce(to, Bounce.UNKNOWN);
+            else if (!in.carry(parcel)) bounce(to, Bounce.BUSY);
+        }
+
+        private void bounce(Lease to, Bounce bounce) {
+            world.after(
+                    delay,
+                    () -> site.turn(() -> {
+                        if (!closed) site.streams().onBounce(to.id(), bounce);
+                    }));
+        }
+    }
+
+    final class In extends Path implements Tunnel.Inbound {
+        final long id = world.random.nextLong();
+        long expiresAt;
+        private double freeAt;
+
+        @Override
+        public Lease lease() {
+            return new Lease(new Contact(hops.getLast(), Endpoint.ipv4(1, 1), null), id, expiresAt);
+        }
+
+        private boolean carry(byte[] parcel) {
+            if (freeAt - world.now() > QUEUE_MILLIS) return false;
+            freeAt = Math.max(freeAt, (double) world.now()) + 1000 / site.gatewayParcels;
+            long trip = (long) (freeAt - world.now()) + delay + world.random.nextInt(world.jitterMillis + 1);
+            // A relay may replay an old parcel to the next incarnation, so a closed tunnel still delivers.
+            if (!dead) world.after(trip, () -> site.turn(() -> site.streams().onParcel(parcel)));
+            return true;
+        }
+    }
+
+    FakeTunnels(World world, Site site) {
+        this.world = world;
+        this.site = site;
+        for (int i = 0; i < 2; i++) {
+            add(new Out(), LIFE_MILLIS / (i + 1));
+            add(new In(), LIFE_MILLIS / (i + 1));
+        }
+    }
+
+    @Override
+    public List<Tunnel.Outbound> outbound() {
+        return List.copyOf(outs);
+    }
+
+    @Override
+    public List<Tunnel.Inbound> inbound() {
+        return List.copyOf(ins);
+    }
+
+    @Override
+    public boolean isCrowded() {
+        return false;
+    }
+
+    @Override
+    public boolean canAfford(boolean newStream) {
+        return true;
+    }
+
+    @Override
+    public void makeWayFor(Contact router) {
+        for (List<? extends Path> paths : List.of(outs, ins)) {
+            Path first = paths.getFirst();
+            if (paths.stream().allMatch(path -> path.hasHop(router))) world.after(1_000, () -> replace(first));
+        }
+    }
+
+    /** Takes a tunnel out of service, as its owner does on noticing its death or at its retirement. */
+    void replace(Path old) {
+        if (closed || !old.inService) return;
+        old.inService = false;
+        outs.remove(old);
+        ins.remove(old);
+        add(old instanceof In ? new In() : new Out(), LIFE_MILLIS);
+        if (old instanceof In in) world.after(RETIRED_MILLIS, () -> world.gateways.remove(in.id));
+        site.onTunnelsChanged();
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private void add(Path path, long life) {
+        List<? extends Path> siblings = path instanceof In ? ins : outs;
+        while (path.hops.size() < 3) {
+            RouterId hop = world.relays.get(world.random.nextInt(world.relays.size()));
+            if (!path.hasHop(hop) && siblings.stream().noneMatch(other -> other.hasHop(hop))) path.hops.add(hop);
+        }
+        long expiresAt = (World.EPOCH + world.now() + life) / 60_000 * 60_000;
+        if (path instanceof In in) {
+            in.expiresAt = expiresAt;
+            ins.add(in);
+            world.gateways.put(in.id, in);
+            world.leaseHolders.put(in.id, site);
+        } else {
+            outs.add((Out) path);
+        }
+        siblings.sort(Comparator.comparingLong(Tunnel::roundTripMillis));
+        world.after(expiresAt - World.EPOCH - world.now() - 40_000, () -> replace(path));
+    }
+}

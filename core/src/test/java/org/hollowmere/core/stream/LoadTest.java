@@ -1,0 +1,116 @@
+package org.hollowmere.core.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.hollowmere.core.stream.Ledger.Letter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Transfers, overload and full memory, on lines whose speeds are in parcels per second of virtual time. */
+class LoadTest {
+    private final World world = slowWorld();
+    private final Site alice = world.site();
+    private final Site bob = world.site();
+
+    @ParameterizedTest
+    @CsvSource({"400, 100000", "800, 100000", "800, 200"})
+    void aTransferFillsTheNarrowestLineAndAChatBesideItStaysQuick(int uplink, int gateway) {
+        alice.uplinkParcels = uplink;
+        bob.gatewayParcels = gateway;
+        Stream chat = alice.app().connect(bob.address);
+        alice.app().send(chat, 100);
+        world.run(3_000);
+        long usual = chatAndRun(chat, 1).getFirst().waited();
+        Stream transfer = alice.app().connect(bob.address);
+        alice.app().onRoom = stream -> fill(alice, stream, Message.MAX_DATA);
+        alice.turn(() -> fill(alice, transfer, Message.MAX_DATA));
+        List<Letter> chatted = chatAndRun(chat, 60);
+        long bytes = world.ledger.letters.stream()
+                .filter(letter -> letter.delivered)
+                .mapToLong(letter -> letter.size)
+                .sum();
+        double share = bytes / (double) Piece.MAX_BYTES / 62 / Math.min(uplink, 2 * gateway);
+        long[] waits = chatted.stream().mapToLong(Letter::waited).sorted().toArray();
+        assertThat(share).isGreaterThan(0.75);
+        assertThat(chatted).allMatch(letter -> letter.delivered);
+        assertThat(waits[54]).isLessThan(usual * 3 / 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 100000", "100000, 3"})
+    void overloadNeitherCollapsesNorLasts(int uplink, int gateway) {
+        alice.uplinkParcels = uplink;
+        bob.gatewayParcels = gateway;
+        List<Stream> streams = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            streams.add(alice.app().connect(bob.address));
+            alice.turn(() -> alice.app().trySend(streams.getLast(), 100));
+            world.run(4_000);
+        }
+        long before = world.ledger.delivered();
+        for (int i = 0; i < 120 * 50; i++) {
+            Stream stream = streams.get(world.random.nextInt(streams.size()));
+            alice.turn(() -> alice.app().trySend(stream, 800));
+            world.run(20);
+        }
+        double share = (world.ledger.delivered() - before) / 120.0 / Math.min(uplink, 2 * gateway);
+        world.run(30_000);
+        assertThat(share).isGreaterThan(0.75);
+        assertThat(world.ledger.delivered()).isEqualTo(world.ledger.letters.size());
+    }
+
+    @Test
+    void aReceiverThatStopsAcknowledgingHoldsABoundedAmountAndRecovers() {
+        bob.ackMillis = 25_000;
+        List<Site> senders = IntStream.range(0, 12).mapToObj(_ -> world.site()).toList();
+        for (Site sender : senders) sender.app().send(sender.app().connect(bob.address), Message.MAX_DATA);
+        world.run(20_000);
+        Letter small = alice.app().send(alice.app().connect(bob.address), 100);
+        world.run(2_000);
+        assertThat(world.ledger.letters.stream().filter(letter -> letter.handedAt > 0))
+                .hasSizeBetween(5, 8);
+        bob.ackMillis = 1;
+        world.run(40_000);
+        assertThat(small.delivered).isTrue();
+        assertThat(world.ledger.delivered()).isEqualTo(13);
+    }
+
+    @Test
+    void aFullWindowRefusesAndThenSaysWhenThereIsRoom() {
+        Stream stream = alice.app().connect(bob.address);
+        alice.turn(() -> fill(alice, stream, 10));
+        assertThat(world.ledger.letters).hasSize(Memory.STREAM_MESSAGES);
+        List<Stream> roomy = new ArrayList<>();
+        alice.app().onRoom = roomy::add;
+        world.run(10_000);
+        assertThat(roomy).containsExactly(stream);
+        assertThat(world.ledger.delivered()).isEqualTo(Memory.STREAM_MESSAGES);
+    }
+
+    private List<Letter> chatAndRun(Stream chat, int seconds) {
+        var letters = new ArrayList<Letter>();
+        for (int i = 0; i < seconds; i++) {
+            alice.turn(() -> {
+                assertThat(alice.app().trySend(chat, 200)).isTrue();
+                letters.add(world.ledger.letters.getLast());
+            });
+            world.run(1_000);
+        }
+        world.run(2_000);
+        return letters;
+    }
+
+    private static void fill(Site site, Stream stream, int size) {
+        while (stream.hasRoom()) assertThat(site.app().trySend(stream, size)).isTrue();
+    }
+
+    private static World slowWorld() {
+        var world = new World(3);
+        world.leastTunnelMillis = 200;
+        return world;
+    }
+}

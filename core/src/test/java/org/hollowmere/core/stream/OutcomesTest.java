@@ -1,0 +1,222 @@
+package org.hollowmere.core.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Ledger.Letter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which outcome each situation gives. The {@link Ledger} and the {@link App} check the promise all along. */
+class OutcomesTest {
+    private final World world = new World(1);
+    private final Site alice = world.site();
+    private final Site bob = world.site();
+    private final Stream stream = alice.app().connect(bob.address);
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 911, 912, 1827, 1828, 32_768, Message.MAX_DATA})
+    void messagesOfAnySizeGoBothWays(int size) {
+        Letter there = sendAndRun(size, 20_000);
+        Letter back = bob.app().send(bob.app().accepted.getFirst(), size);
+        world.run(20_000);
+        assertThat(there.delivered && back.delivered).isTrue();
+    }
+
+    @Test
+    void tooLargeAMessageIsRefused() {
+        assertThatThrownBy(() -> stream.send(new Message(new byte[Message.MAX_DATA + 1])))
+                .hasMessage("too_large");
+    }
+
+    @Test
+    void aDestinationCanWriteToItself() {
+        Letter letter = alice.app().send(alice.app().connect(alice.address), 100);
+        world.run(5_000);
+        assertThat(letter.delivered).isTrue();
+    }
+
+    @Test
+    void anAddressThatNobodyHostsFailsAfterOneLookup() {
+        Stream nowhere = alice.app().connect(Seed.generate(world.random).address(world.crypto));
+        Letter letter = alice.app().send(nowhere, 100);
+        world.run(world.lookupMillis);
+        assertFailed(letter, Outcome.NOT_DELIVERED, Reason.NOT_FOUND);
+        assertThat(alice.app().closedFor(nowhere)).isEqualTo(Reason.NOT_FOUND);
+    }
+
+    @Test
+    void lookupsThatSettleNothingAreRepeated() {
+        world.lookupTimeout = 1;
+        Letter letter = sendAndRun(100, 20_000);
+        world.lookupTimeout = 0;
+        world.run(10_000);
+        assertThat(letter.delivered).isTrue();
+    }
+
+    @Test
+    void whatNeverLeftCertainlyDidNotArrive() {
+        world.lookupTimeout = 1;
+        assertFailed(sendAndRun(100, 60_000), Outcome.NOT_DELIVERED, Reason.TIMEOUT);
+    }
+
+    @Test
+    void onlyTheApplicationsWordIsAReceipt() {
+        bob.ackMillis = -1;
+        Letter letter = sendAndRun(100, 62_000);
+        assertThat(letter.handedAt).isPositive();
+        assertFailed(letter, Outcome.UNKNOWN, Reason.TIMEOUT);
+        assertThat(bob.streams().count()).isZero();
+    }
+
+    @Test
+    void aSlowApplicationsLostReceiptIsAskedFor() {
+        bob.ackMillis = 30_000;
+        Letter letter = sendAndRun(100, 30_000);
+        bob.mute = true;
+        world.run(2_000);
+        bob.mute = false;
+        world.run(10_000);
+        assertThat(letter.delivered).isTrue();
+    }
+
+    @Test
+    void aReceiptSurvivesTheLossOfTheClosingParcel() {
+        bob.mute = true;
+        bob.app().onMessage = incoming -> {
+            bob.app().acknowledge(incoming, 0);
+            incoming.close();
+        };
+        Letter letter = sendAndRun(100, 5_000);
+        bob.mute = false;
+        world.run(10_000);
+        assertThat(letter.delivered).isTrue();
+        assertThat(alice.app().closedFor(stream)).isEqualTo(Reason.STREAM_CLOSED);
+    }
+
+    @Test
+    void closingWaitsForWhatWasAcceptedAndFreesBothEnds() {
+        Letter letter = alice.app().send(stream, 5_000);
+        alice.app().call(stream::close);
+        assertThat(alice.app().trySend(stream, 100)).isFalse();
+        world.run(5_000);
+        assertThat(letter.delivered).isTrue();
+        assertThat(alice.streams().count() + bob.streams().count()).isZero();
+    }
+
+    @Test
+    void anAbortSaysWhyAndWhichMessagesWereNeverSeen() {
+        bob.app().onMessage = incoming -> incoming.abort(Reason.PEER_FULL);
+        Letter seen = alice.app().send(stream, 100);
+        Letter unseen = sendAndRun(100, 5_000);
+        assertFailed(seen, Outcome.UNKNOWN, Reason.PEER_FULL);
+        assertFailed(unseen, Outcome.NOT_DELIVERED, Reason.PEER_FULL);
+    }
+
+    @Test
+    void goingOfflineEndsEveryStreamAtBothEnds() {
+        bob.ackMillis = -1;
+        Letter letter = sendAndRun(100, 3_000);
+        alice.app().call(() -> alice.streams().close());
+        assertFailed(letter, Outcome.UNKNOWN, Reason.STREAM_CLOSED);
+        world.run(2_000);
+        assertThat(bob.streams().count()).isZero();
+    }
+
+    @Test
+    void aRestartFailsTheStreamRatherThanRiskADuplicate() {
+        bob.ackMillis = -1;
+        Letter letter = sendAndRun(100, 3_000);
+        bob.restart();
+        world.run(20_000);
+        assertFailed(letter, Outcome.UNKNOWN, Reason.PEER_RESTARTED);
+    }
+
+    @Test
+    void aRestartBeforeAnythingLeftCostsNothing() {
+        alice.tunnels().outs.forEach(out -> bob.tunnels().ins.forEach(in -> out.hops.add(in.hops.getLast())));
+        world.lookupMillis = 200;
+        Letter letter = sendAndRun(100, 600);
+        assertThat(world.wire).isEmpty();
+        bob.restart();
+        world.run(5_000);
+        assertThat(letter.delivered).isTrue();
+    }
+
+    @Test
+    void aStaleLookupIsNotTakenForARestart() {
+        world.run(30_000);
+        alice.restart();
+        world.staleLookup = 1;
+        alice.app().send(alice.app().connect(bob.address), 100);
+        world.run(2_000);
+        bob.mute = true;
+        Letter reply = bob.app().send(bob.app().accepted.getFirst(), 100);
+        world.run(10_000);
+        bob.mute = false;
+        world.run(15_000);
+        assertThat(bob.lookups).isPositive();
+        assertThat(reply.delivered).isTrue();
+    }
+
+    @Test
+    void aReceiverThatWakesTooLateHandsNothingOverWhateverTheClocksSay() {
+        alice.clockError = 3_000;
+        bob.clockError = -3_000;
+        bob.freeze(57_001);
+        Letter letter = sendAndRun(100, 70_000);
+        assertThat(letter.handedAt).isEqualTo(Ledger.NOT_YET);
+        assertFailed(letter, Outcome.NOT_DELIVERED, Reason.TIMEOUT);
+    }
+
+    @Test
+    void aFrozenSenderFailsOnWaking() {
+        bob.ackMillis = -1;
+        Letter letter = sendAndRun(100, 1_000);
+        alice.freeze(100_000);
+        world.run(100_000);
+        assertFailed(letter, Outcome.UNKNOWN, Reason.TIMEOUT);
+    }
+
+    @Test
+    void doubtAboutTheTimeOnlyDelays() {
+        alice.doubtTheTime(10_000);
+        bob.doubtTheTime(20_000);
+        Letter letter = sendAndRun(100, 25_000);
+        assertThat(letter.handedAt).isEqualTo(20_000);
+        assertThat(letter.delivered).isTrue();
+    }
+
+    @Test
+    void anIdleStreamToAnUnpublishedPeerWorksHoursLater() {
+        alice.published = false;
+        sendAndRun(100, 5 * 3_600_000L + 77_000);
+        Letter reply = bob.app().send(bob.app().accepted.getFirst(), 100);
+        world.run(10_000);
+        assertThat(reply.delivered).isTrue();
+        assertThat(world.wire.size()).isLessThan(5 * 60);
+    }
+
+    @Test
+    void aStreamWhosePeerVanishedIsReclaimed() {
+        alice.published = false;
+        sendAndRun(100, 5_000);
+        alice.restart();
+        world.run(600_000);
+        assertThat(bob.app().closedFor(bob.app().accepted.getFirst())).isEqualTo(Reason.TIMEOUT);
+        assertThat(bob.streams().count()).isZero();
+    }
+
+    private Letter sendAndRun(int size, long millis) {
+        Letter letter = alice.app().send(stream, size);
+        world.run(millis);
+        return letter;
+    }
+
+    private static void assertFailed(Letter letter, Outcome outcome, Reason reason) {
+        assertThat(letter.outcome).isEqualTo(outcome);
+        assertThat(letter.reason).isEqualTo(reason);
+    }
+}
