@@ -47,6 +47,10 @@ final class BusyLeases {
         else pace.freeAt = Math.max(pace.freeAt, (double) now) + gap;
     }
 
+    boolean isPaced(long leaseId) {
+        return paces.containsKey(leaseId);
+    }
+
     /** When the next parcel may go to this lease. */
     long freeAt(long leaseId) {
         Pace pace = paces.isEmpty() ? null : paces.get(leaseId);

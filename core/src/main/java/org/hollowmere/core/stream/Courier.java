@@ -44,6 +44,8 @@ final class Courier {
 
     private boolean metBusyGateway;
     private int rotations;
+    private int nextPart;
+    private int trickledIn = -1;
     private int pushedIn = -1;
     private boolean lacksLeases;
     private boolean piecesStranded;
@@ -190,6 +192,8 @@ final class Courier {
             if (urgent) route = routes.choose(Need.ROOM, null);
             if (route == null) return onNoRoute();
         }
+        resendIf(routes.prepare(route));
+        if (trickleOpening(route)) return Progress.SENT;
         Ack ack = answers.current(around.now());
         int room = Session.ROOM - Cloves.ASK_SIZE - (ack == null ? 0 : ack.size());
         send(route, ack, data ? outbox.take(room) : List.of(), Need.ROOM);
@@ -215,6 +219,21 @@ final class Courier {
 
     private void resendIf(boolean lost) {
         if (lost) edition++;
+    }
+
+    /** A paced lease would turn away the tail of a burst, so the opening goes ahead part by part. Says if one did. */
+    private boolean trickleOpening(Route route) {
+        if (session.isEstablished()
+                || trickledIn == edition
+                || !dispatcher.busyLeases().isPaced(route.lease.id())) return false;
+        List<byte[]> parts = session.opening(around.random());
+        route.tunnel.send(route.lease, parts.get(nextPart));
+        dispatcher.onSent(this, route.lease.id(), 1);
+        if (metBusyGateway)
+            route.restsUntil = around.now() + around.random().nextLong(LEAST_REST_MILLIS, 2 * LEAST_REST_MILLIS);
+        nextPart = (nextPart + 1) % parts.size();
+        if (nextPart == 0) trickledIn = edition;
+        return true;
     }
 
     private Progress onNoRoute() {
@@ -264,7 +283,8 @@ final class Courier {
     private void carry(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {
         boolean greets = route.edition != edition;
         route.edition = edition;
-        var burst = new ArrayList<>(greets ? session.opening(around.random()) : List.<byte[]>of());
+        var burst =
+                new ArrayList<>(greets && trickledIn != edition ? session.opening(around.random()) : List.<byte[]>of());
         List<Piece> pieces = slices.stream().map(outbox::pieceOf).toList();
         List<Lease> leases = end == null ? offer.unconfirmed() : List.of();
         var cloves = new Cloves(ack, ask, leases, pieces, end);
