@@ -18,7 +18,9 @@ same destination has a p90 of 1,046 to 1,244 ms, against 950 alone. That network
 | + being paced counts as congestion, and half an opening is kept while more comes | 0.89 | 723 of 723 |
 
 The first row is a burst whose tail is always dropped, so that no opening was ever whole. The fifth is a trap: pacing stopped the
-bounces, so the destination thought all was well and accepted minutes of work.
+bounces, so the destination thought all was well and accepted minutes of work. The last row was luck: after an unrelated change, 15 of 16 seeds
+lost first contacts, whose bursts no pace could help. Sending an opening part by part left 5 of 16, and resting between the parts
+none, with 0.97 to 0.99 of capacity and a longest wait of 22 s. That is what is kept.
 
 **Overload of the whole network.** `overload` on 50 routers, cut to 40 s of warm-up and 220 s of traffic, with only its tenfold surge,
 from 40 to 160 s. Before the surge, about 525 messages are confirmed in 20 s.
