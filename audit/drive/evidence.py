@@ -88,15 +88,16 @@ async def dump_and_search(world, every_heap):
         ]
         if router is control or not router.hosts:
             places += [(router, "disk", path) for path in router.data.rglob("*") if path.is_file()]
-    secrets, loop = tuple(_secrets(world).items()), asyncio.get_running_loop()
+    secrets = tuple(_secrets(world).items())
+    own = tuple(item for item in secrets if item[0].startswith(f"{control.index}/plain "))
+
+    async def search(pool, router, place, path):
+        is_control = router is control and place in ("heap", "disk")
+        size, found = await asyncio.wrap_future(pool.submit(_search, own if is_control else secrets, path))
+        where = dict(router=router.index, place=place, file=path.name)
+        world.record.add("search", **where, size=size, found=found, control=is_control)
+        if place == "heap" and (is_control or not found):
+            path.unlink(missing_ok=True)
+
     with ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as pool:
-        for (router, place, path), search in [
-            (at, loop.run_in_executor(pool, _search, secrets, at[2])) for at in places
-        ]:
-            size, found = await search
-            is_control = router is control and place in ("heap", "disk")
-            world.record.add(
-                "search", router=router.index, place=place, file=path.name, size=size, found=found, control=is_control
-            )
-            if place == "heap" and (is_control or not found):
-                path.unlink(missing_ok=True)
+        await asyncio.gather(*(search(pool, *place) for place in places))

@@ -64,6 +64,12 @@ async def starved(world, minutes):
     await starving
 
 
+async def calm(world, minutes):
+    """No faults, for longer than a tunnel lives. In a storm no lease lasts long enough to expire."""
+    await world.start(WIDE_KBIT, MIB)
+    await asyncio.sleep(630)
+
+
 async def short(world, minutes):
     """One of each of the main faults, all within a quarter of a minute."""
     await start_and_copy_disks(world)
@@ -85,7 +91,7 @@ async def short(world, minutes):
     )
 
 
-PLANS = {plan.__name__: plan for plan in (storm, restarts, overload, starved, short)}
+PLANS = {plan.__name__: plan for plan in (storm, restarts, overload, starved, calm, short)}
 
 
 async def run(name, launcher, folder, routers, seed, minutes):

@@ -66,7 +66,7 @@ def short_of_cpu_refuses(history):
             yield (
                 took
                 and not refused
-                and f"router {event.router} was kept waiting {event.waiting_share:.0%}, took {took} builds, refused none"
+                and f"router {event.router} waited {event.waiting_share:.0%}, took {took} builds, refused none"
             )
 
 

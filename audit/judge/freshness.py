@@ -76,7 +76,7 @@ def streams_open_on_fresh_records(history):
 
 @rule
 def wrong_clock_is_told(history):
-    """Half a minute after a start, a jump or a fault, `status` is ready and knows a clock an hour off from a right one."""
+    """30 s after a start, a jump or a fault, `status` is ready, and tells a clock an hour off from a right one."""
     for router in {event.router for event in history.events["clock"]}:
         settings = [event for event in history.events["clock"] if event.router == router]
         for status in history.events["status"]:
