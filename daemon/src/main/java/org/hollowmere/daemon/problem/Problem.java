@@ -22,7 +22,8 @@ public final class Problem extends Exception {
 
     /** {@code attempt} completes "Cannot ...". */
     public static Problem cannot(String attempt, IOException cause, String hint) {
-        return new Problem("Cannot " + attempt + ": " + describe(cause) + ".", hint);
+        String why = describe(cause);
+        return new Problem("Cannot " + attempt + ": " + why + (why.endsWith(".") ? "" : "."), hint);
     }
 
     public String what() {
