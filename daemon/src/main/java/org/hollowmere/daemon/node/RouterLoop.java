@@ -219,7 +219,7 @@ public final class RouterLoop implements Executor, Reactor {
 
     private void receive(PacketSink incoming) {
         try {
-            socket.drain(incoming, PACKETS_PER_TURN);
+            if (!socket.drain(incoming, PACKETS_PER_TURN)) lag.onPacketsLeft();
         } catch (IOException e) {
             LOG.debug("The UDP socket reported an error: {}", e.getMessage());
         } catch (RuntimeException e) {

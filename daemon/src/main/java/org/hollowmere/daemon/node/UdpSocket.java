@@ -72,12 +72,14 @@ public final class UdpSocket implements PacketSink, Closeable {
         }
     }
 
-    /** Hands over the packets that are waiting, but no more than {@code most}. */
-    void drain(PacketSink router, int most) throws IOException {
-        for (int i = 0; i < most && channel.receive(in.clear()) instanceof InetSocketAddress from; i++) {
+    /** Hands over the packets that are waiting, but no more than {@code most}, and says whether that was all. */
+    boolean drain(PacketSink router, int most) throws IOException {
+        for (int i = 0; i < most; i++) {
+            if (!(channel.receive(in.clear()) instanceof InetSocketAddress from)) return true;
             in.get(0, packet, 0, in.position());
             router.send(sender(from), packet, in.position());
         }
+        return false;
     }
 
     DatagramChannel channel() {
