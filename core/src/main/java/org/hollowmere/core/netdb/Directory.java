@@ -194,7 +194,7 @@ final class Directory {
 
             @Override
             public void onFailure() {
-                relays.forget(peer.id());
+                relays.forget(peer.withoutEarlyKey());
                 if (isCaughtUp() && mayProbe && unanswered > 0)
                     next.noLaterThan(essentials.now() + essentials.jitter(FLOODFILL_INTERVAL_MILLIS / 2));
             }
@@ -205,7 +205,7 @@ final class Directory {
         lastAnswered = peer;
         unanswered = 0;
         obituaries.onAlive(peer.id());
-        relays.put(peer.id(), answer.relays());
+        relays.put(peer.withoutEarlyKey(), answer.relays());
         if (isCaughtUp()) {
             hearsay.weigh(peer.id(), question, answer, this::onWeighed);
             return;

@@ -19,6 +19,8 @@ final class Hearsay {
     private static final int WITNESSES = 2;
     /** When so many are dead, the table is in worse trouble than one liar can cause, and fewer witnesses will do. */
     private static final int MOST_ABSENT = 5;
+    /** The rest are pinged first, or three liars who were once drawn together could leave only their friends. */
+    private static final int MOST_DROPPED_UNHEARD = 4;
     /** A network that starts all at once could not ping every card from every floodfill. */
     private static final long FLOODFILL_TRUSTS_FOR_MILLIS = 60_000;
 
@@ -167,12 +169,15 @@ final class Hearsay {
         }
 
         private void conclude() {
-            if (heard < WITNESSES) {
-                apply(agreed, true);
-            } else {
-                agreed.missing.forEach(obituaries::bury);
-                agreed.added.forEach(table::put);
+            if (heard == WITNESSES) {
+                // A marked card answers pings, and may be the latest that its floodfill has signed.
+                essentials.sample(agreed.missing, MOST_DROPPED_UNHEARD).forEach(obituaries::bury);
+                for (RouterCard card : agreed.added) {
+                    RouterCard held = table.at(table.place(card));
+                    if (held != null && held.id().equals(card.id())) table.put(card);
+                }
             }
+            apply(agreed, true);
             whenDone.accept(behindBy);
         }
     }

@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.RelayList;
 
@@ -28,7 +27,7 @@ final class RelaySample implements RelayList {
     private final Timers timers;
     private final FloodfillTable floodfills;
     private final Predicate<Contact> usable;
-    private final LinkedHashMap<RouterId, List<RouterCard>> lists = new LinkedHashMap<>();
+    private final LinkedHashMap<Contact, List<RouterCard>> lists = new LinkedHashMap<>();
     private List<Entry> candidates = List.of();
     private long settleAt = Timers.NEVER;
     private boolean changed;
@@ -40,8 +39,10 @@ final class RelaySample implements RelayList {
         this.usable = usable;
     }
 
-    static boolean mayList(FloodfillTable table, RouterId floodfill, long place) {
-        return table.isAmongClosest(floodfill, place, 2 * REGISTRARS);
+    /** By distance as well as by rank: whoever gave us a slice of the table may have left its rivals out of it. */
+    static boolean mayList(FloodfillTable table, Contact floodfill, long place) {
+        return table.gapsBetween(table.place(floodfill.endpoint()), place) <= 4 * REGISTRARS
+                && table.isAmongClosest(floodfill.id(), place, 2 * REGISTRARS);
     }
 
     /** The table of floodfills has changed, and with it who may list whom. */
@@ -49,7 +50,7 @@ final class RelaySample implements RelayList {
         changed = true;
     }
 
-    void put(RouterId floodfill, List<RouterCard> relays) {
+    void put(Contact floodfill, List<RouterCard> relays) {
         if (relays.isEmpty()) return;
         lists.remove(floodfill);
         if (lists.size() == MOST_LISTS) lists.pollFirstEntry();
@@ -60,7 +61,7 @@ final class RelaySample implements RelayList {
         changed = true;
     }
 
-    void forget(RouterId floodfill) {
+    void forget(Contact floodfill) {
         // The last few lists are kept even so: it may be our own line that is down.
         if (lists.size() > ENOUGH_LISTS) changed |= lists.remove(floodfill) != null;
     }

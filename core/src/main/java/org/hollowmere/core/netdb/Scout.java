@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.tunnel.RelayList;
@@ -19,6 +18,7 @@ public final class Scout implements RelayList {
     private static final int LEAST_RELAYS = 10;
     private static final long FIRST_INTERVAL_MILLIS = 1_500;
     private static final long INTERVAL_MILLIS = 60_000;
+private static final long LEAST_HURRIED_INTERVAL_MILLIS = 6_000;
 
     private final Essentials essentials;
     private final FloodfillTable table;
@@ -26,7 +26,7 @@ public final class Scout implements RelayList {
     private final Predicate<Contact> usable;
     private final Timer next;
     /** Kept as they came: they are read a few times in ten minutes, and a router may have many destinations. */
-    private final LinkedHashMap<RouterId, Reply.Relays> lists = new LinkedHashMap<>();
+    private final LinkedHashMap<Contact, Reply.Relays> lists = new LinkedHashMap<>();
 
     private long interval = FIRST_INTERVAL_MILLIS;
     private int turn;
@@ -52,6 +52,12 @@ public final class Scout implements RelayList {
         return byPlace.size() < LEAST_RELAYS ? List.of() : new ArrayList<>(byPlace.values());
     }
 
+    @Override
+    public void onUnreachable() {
+        interval = Math.min(interval, Math.max(LEAST_HURRIED_INTERVAL_MILLIS, interval / 2));
+        next.noLaterThan(essentials.now() + essentials.jitter(interval));
+    }
+
     public void close() {
         next.cancel();
     }
@@ -63,13 +69,13 @@ public final class Scout implements RelayList {
             next.after(essentials.jitter(FIRST_INTERVAL_MILLIS));
             return;
         }
-        ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(floodfill.id(), reply));
+        ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(floodfill.contact(), reply));
         errands.send(way, floodfill, new Request.FindRelays(replyTo));
         interval = Math.min(interval * 3 / 2, INTERVAL_MILLIS);
         next.after(essentials.jitter(interval));
     }
 
-    private void onReply(RouterId floodfill, Reply reply) {
+    private void onReply(Contact floodfill, Reply reply) {
         if (!(reply instanceof Reply.Relays list) || list.entries().isEmpty()) return;
         lists.remove(floodfill);
         if (lists.size() == MOST_LISTS) lists.pollFirstEntry();

@@ -112,7 +112,11 @@ public final class TunnelPool implements Tunnels {
         return relays.candidates();
     }
 
-    int nextNumber() {
+    void onUnreachable() {
+relays.onUnreachable();
+}
+
+int nextNumber() {
         return numbers++;
     }
 

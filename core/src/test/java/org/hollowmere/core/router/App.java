@@ -1,0 +1,107 @@
+package org.hollowmere.core.router;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An application that acknowledges everything at once, and a witness of what its destination does. */
+public final class App implements Destination.Listener, Instruments.OfDestination {
+    public final Seed keys;
+    public final List<byte[]> received = new ArrayList<>();
+    /** Of every build, from the guard out. */
+    public final List<List<Contact>> paths = new ArrayList<>();
+    /** Every floodfill that it has ever published to. */
+    public final Set<Contact> homes = new LinkedHashSet<>();
+
+    final List<LeaseSet> published = new ArrayList<>();
+    final List<Long> deliveredAt = new ArrayList<>();
+    int answersFromCache;
+
+    private final Town town;
+    private @Nullable Destination destination;
+
+    App(Town town, Seed keys) {
+        this.town = town;
+        this.keys = keys;
+    }
+
+    void use(Destination opened) {
+        destination = opened;
+    }
+
+    public Destination destination() {
+        return requireNonNull(destination);
+    }
+
+    public Stream connect(App peer) throws Refused {
+        return destination().connect(peer.destination().address());
+    }
+
+    /** Sends on a new stream, and says how long the receipt took. */
+    public long tell(App peer, byte[] data) throws Refused {
+        long start = town.now();
+        int before = deliveredAt.size();
+        connect(peer).send(new Message(data));
+        town.runUntil(() -> deliveredAt.size() > before);
+        return town.now() - start;
+    }
+
+    @Override
+    public void onMessage(Stream stream, long seq, Message message, long deadline) {
+        received.add(message.data());
+        stream.ack(seq);
+    }
+
+    @Override
+    public void onDelivered(Stream stream, long seq) {
+        deliveredAt.add(town.now());
+    }
+
+    @Override
+    public void onBuildStarted(int tunnel, boolean inbound, List<Contact> hops) {
+        paths.add(hops);
+    }
+
+    @Override
+    public void onHomes(List<Contact> floodfills) {
+        homes.addAll(floodfills);
+    }
+
+    @Override
+    public void onPublishing(LeaseSet leaseSet) {
+        published.add(leaseSet);
+    }
+
+    @Override
+    public void onResolved(Address address, LeaseSet leaseSet, long requestedAt, boolean cached) {
+        if (cached) answersFromCache++;
+    }
+
+    @Override
+    public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {}
+
+    @Override
+    public void onRoom(Stream stream) {}
+
+    @Override
+    public void onClosed(Stream stream, Reason reason) {}
+
+    @Override
+    public void onReady() {}
+
+    @Override
+    public void onPublished(long version) {}
+}

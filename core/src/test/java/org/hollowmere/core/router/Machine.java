@@ -1,0 +1,104 @@
+package org.hollowmere.core.router;
+
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.tunnel.RelayInstruments;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+
+/** One router in a {@link Town}. */
+public final class Machine implements Town.Resident, Instruments {
+    public final Seed seed;
+    public final Endpoint endpoint;
+    /** What it does with cells and parcels that it should pass on. */
+    public RelayInstruments conduct = new RelayInstruments() {};
+
+    private final Town town;
+    private final boolean floodfill;
+    private final List<RouterCard> bootstrap;
+    private OfDestination nextObserver = new OfDestination() {};
+    private Router router;
+
+    Machine(Town town, Seed seed, Endpoint endpoint, boolean floodfill, List<RouterCard> bootstrap) {
+        this.town = town;
+        this.seed = seed;
+        this.endpoint = endpoint;
+        this.floodfill = floodfill;
+        this.bootstrap = bootstrap;
+        router = start(new byte[0]);
+        town.settle(endpoint, this);
+    }
+
+    public Router router() {
+        return router;
+    }
+
+    public RouterCard introduction() {
+        return RouterCard.introduction(seed, endpoint, town.crypto);
+    }
+
+    public Contact contact() {
+        return introduction().contact();
+    }
+
+    /** Loses everything but its disk. */
+    public void restart() {
+        router = start(router.savedPeers());
+    }
+
+    /** A new destination, once it is ready. */
+    public App host() {
+        return host(Seed.generate(town.random));
+    }
+
+    public App host(Seed keys) {
+        var app = new App(town, keys);
+        nextObserver = app;
+        try {
+            app.use(router.open(keys, true, app));
+        } catch (Refused refused) {
+            throw new AssertionError(refused);
+        }
+        town.runUntil(app.destination()::isReady);
+        return app;
+    }
+
+    @Override
+    public void hear(Town.Packet packet) {
+        router.advance(town.now(), Town.EPOCH + town.now());
+        router.receive(packet.from(), packet.bytes().clone(), packet.bytes().length);
+    }
+
+    @Override
+    public void turn() {
+        router.advance(town.now(), Town.EPOCH + town.now());
+        router.finishTurn();
+    }
+
+    @Override
+    public OfDestination destination(Address address) {
+        return nextObserver;
+    }
+
+    @Override
+    public void forward(Onward onward, byte[] buffer, int offset, int length) {
+        conduct.forward(onward, buffer, offset, length);
+    }
+
+    private Router start(byte[] savedPeers) {
+        var setup = new RouterSetup(
+                new RouterConfig(endpoint, Internet.PUBLIC, floodfill, 100_000, RouterConfig.DEFAULT_MAX_TUNNELS),
+                seed,
+                bootstrap,
+                savedPeers,
+                town.crypto,
+                town.random.split(),
+                (to, packet, length) -> town.send(endpoint, to, packet, length),
+                this);
+        return Router.start(setup, town.now(), Town.EPOCH + town.now());
+    }
+}

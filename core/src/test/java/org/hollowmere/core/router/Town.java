@@ -1,0 +1,112 @@
+package org.hollowmere.core.router;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.core.wire.Endpoint;
+
+/** Whole routers, with real cryptography and public addresses, and whoever attacks them; all in virtual time. */
+public final class Town {
+    public static final long EPOCH = 1_800_000_000_000L;
+    private static final int TICK_MILLIS = 5;
+    private static final int DELAY_MILLIS = 25;
+
+    public final Crypto crypto = new SodiumCrypto();
+    public final SplittableRandom random = new SplittableRandom(1);
+    public final List<Machine> floodfills = new ArrayList<>();
+    public final List<Machine> relays = new ArrayList<>();
+
+    private final Map<Endpoint, Resident> residents = new LinkedHashMap<>();
+    private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();
+    private Consumer<Packet> tap = _ -> {};
+    private long now;
+    private int subnets;
+
+    public record Packet(long sentAt, Endpoint from, Endpoint to, byte[] bytes) {}
+
+    /** Whatever listens at an address. */
+    public interface Resident {
+        void hear(Packet packet);
+
+        void turn();
+    }
+
+    /** A network that has had time to form. */
+    public Town(int floodfillCount, int relayCount) {
+        List<Seed> seeds = new ArrayList<>();
+        List<RouterCard> cards = new ArrayList<>();
+        while (seeds.size() < floodfillCount) {
+            seeds.add(Seed.generate(random));
+            cards.add(RouterCard.introduction(seeds.getLast(), newSubnet(), crypto));
+        }
+        for (int i = 0; i < floodfillCount; i++)
+            floodfills.add(
+                    new Machine(this, seeds.get(i), cards.get(i).contact().endpoint(), true, cards));
+        while (relays.size() < relayCount) relays.add(join(cards));
+        run(30_000);
+    }
+
+    public Machine join(List<RouterCard> bootstrap) {
+        return new Machine(this, Seed.generate(random), newSubnet(), false, bootstrap);
+    }
+
+    public List<RouterCard> bootstrap() {
+        return floodfills.stream().map(Machine::introduction).toList();
+    }
+
+    /** An address in a /16 that nobody has used. */
+    public Endpoint newSubnet() {
+        return Endpoint.ipv4((0x2000 + subnets++) << 16 | 1, 7117);
+    }
+
+    public void settle(Endpoint at, Resident resident) {
+        residents.put(at, resident);
+    }
+
+    /** From now on, every packet that is sent is added to the list. */
+    public List<Packet> capture() {
+        var packets = new ArrayList<Packet>();
+        tap = packets::add;
+        return packets;
+    }
+
+    public void send(Endpoint from, Endpoint to, byte[] bytes, int length) {
+        var packet = new Packet(now, from, to, Arrays.copyOf(bytes, length));
+        tap.accept(packet);
+        inFlight.add(packet);
+    }
+
+    public long now() {
+        return now;
+    }
+
+    public void run(long millis) {
+        for (long end = now + millis; now < end; ) tick();
+    }
+
+    public void runUntil(BooleanSupplier done) {
+        for (long end = now + 120_000; !done.getAsBoolean(); tick()) {
+            if (now > end) throw new AssertionError("it never happened");
+        }
+    }
+
+    private void tick() {
+        now += TICK_MILLIS;
+        while (!inFlight.isEmpty() && inFlight.element().sentAt + DELAY_MILLIS <= now) {
+            Packet packet = inFlight.remove();
+            Resident resident = residents.get(packet.to);
+            if (resident != null) resident.hear(packet);
+        }
+        for (Resident resident : residents.values()) resident.turn();
+    }
+}

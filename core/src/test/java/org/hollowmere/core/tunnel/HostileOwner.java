@@ -1,0 +1,83 @@
+package org.hollowmere.core.tunnel;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.List;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.router.Intruder;
+import org.hollowmere.core.router.Machine;
+import org.hollowmere.core.router.Town;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** Builds outbound tunnels straight at one relay, and sends it what no honest owner would. */
+public final class HostileOwner extends Intruder {
+    private final Contact contact;
+    private byte[] secret = new byte[0];
+    private byte[] buildKey = new byte[0];
+    private byte[] build = new byte[0];
+    private long hopId;
+    private @Nullable BuildAnswer answer;
+    private @Nullable HopCipher cipher;
+
+    public HostileOwner(Town town, Machine relay) {
+        super(town);
+        this.contact = relay.contact();
+    }
+
+    /** Asks the relay to be an endpoint, or a hop before {@code next}. */
+    public void request(@Nullable Contact next) throws Malformed {
+        secret = essentials.randomKey();
+        var order = new BuildOrder(false, RateClass.CHAT, now() / 60_000, next);
+        Onion.Layer layer = BuildRequest.layer(town.crypto, secret, contact.id(), order);
+        buildKey = layer.key();
+        build = Onion.wrap(town.crypto, Collections.nCopies(Onion.HOPS, layer), new byte[0]);
+        requestAgain();
+    }
+
+    /** The same bytes, under a new hop id. */
+    void requestAgain() {
+        answer = null;
+        hopId = essentials.random().nextLong();
+        send(TunnelFrame.BUILD, build);
+    }
+
+    BuildAnswer awaitAnswer() {
+        town.runUntil(() -> answer != null);
+        return requireNonNull(answer);
+    }
+
+    /** A cell that the relay can peel, with as many of these deliveries as fit. */
+    byte[] cell(List<Delivery> deliveries) {
+        byte[] cell = new byte[HopCipher.CELL];
+        int at = HopCipher.OUTWARD_PAYLOAD_AT;
+        int end = at + HopCipher.OUTWARD_PAYLOAD;
+        for (Delivery delivery : deliveries) {
+            byte[] bytes = delivery.toBytes();
+            if (at + bytes.length > end) break;
+            System.arraycopy(bytes, 0, cell, at, bytes.length);
+            at += bytes.length;
+        }
+        Onion.Layer layer = requireNonNull(cipher).outwardLayer();
+        town.crypto.seal(layer.key(), layer.nonce(), cell, 0, 0, end);
+        System.arraycopy(layer.clear(), 0, cell, cell.length - layer.clear().length, layer.clear().length);
+        return cell;
+    }
+
+    void send(int type, byte[] body) {
+        requireNonNull(links.dial(contact))
+                .send(TunnelFrame.start(type, hopId).bytes(body).toBytes());
+    }
+
+    @Override
+    protected void onFrame(Link link, int type, WireReader body) throws Malformed {
+        if (body.i64() != hopId || type != TunnelFrame.ANSWER) return;
+        answer = BuildAnswer.unwrap(town.crypto, buildKey, body.rest());
+        if (answer instanceof BuildAnswer.Accepted accepted)
+            cipher = new HopCipher(
+                    town.crypto, buildKey, town.crypto.agree(secret, accepted.ephemeral()), RateClass.CHAT);
+    }
+}
