@@ -187,7 +187,7 @@ final class Lane {
     private void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {
         int number = Objects.requireNonNull(building.remove(circuit));
         observer.onBuildEnded(number, result);
-if (result == TunnelObserver.BuildResult.UNREACHABLE) pool.onUnreachable();
+        if (result == TunnelObserver.BuildResult.UNREACHABLE) pool.onUnreachable();
         if (result == TunnelObserver.BuildResult.BUILT) {
             failuresInARow = 0;
             notBefore = Long.MIN_VALUE;

@@ -113,10 +113,10 @@ public final class TunnelPool implements Tunnels {
     }
 
     void onUnreachable() {
-relays.onUnreachable();
-}
+        relays.onUnreachable();
+    }
 
-int nextNumber() {
+    int nextNumber() {
         return numbers++;
     }
 

@@ -40,7 +40,8 @@ class PathAttackTest {
         WAITS,
         LIES_ABOUT_CAPACITY,
         FAILS_OTHER_PATHS,
-DOES_BOTH }
+        DOES_BOTH
+    }
 
     private final Crypto crypto = new SodiumCrypto();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -72,7 +73,7 @@ DOES_BOTH }
                         100 * tally.everExposed,
                         100 * tally.everExposedWithoutGuards);
                 // Small shares give too few hits to judge, from so few victims; and the two gains multiply.
-if (share < 0.2 || tactic == Tactic.DOES_BOTH) continue;
+                if (share < 0.2 || tactic == Tactic.DOES_BOTH) continue;
                 assertThat(tally.guardHeld).isLessThan(2 * share);
                 assertThat(tally.farEndHeld).isLessThan(2 * share);
                 assertThat(tally.bothEndsHeld).isLessThan(2 * share * share);
@@ -132,7 +133,7 @@ if (share < 0.2 || tactic == Tactic.DOES_BOTH) continue;
     /** The lines of scenarios/everyday.json. The attacker's are like anyone's, so it has {@code share} of the capacity. */
     private List<RelayList.Entry> relays(double share, Tactic tactic) {
         boolean lies = tactic == Tactic.LIES_ABOUT_CAPACITY || tactic == Tactic.DOES_BOTH;
-var relays = new ArrayList<RelayList.Entry>();
+        var relays = new ArrayList<RelayList.Entry>();
         while (relays.size() < RELAYS_KNOWN) {
             boolean hostile = random.nextDouble() < share;
             int upKbit = random.nextInt(49) < 19 ? 100_000 : 8_000;
@@ -140,8 +141,7 @@ var relays = new ArrayList<RelayList.Entry>();
                     new RouterId(Bytes.random(random, Crypto.KEY)),
                     Endpoint.ipv4(random.nextInt(), hostile ? HOSTILE_PORT : 7117),
                     null);
-            relays.add(new RelayList.Entry(
-                    contact, hostile && lies ? Integer.MAX_VALUE : upKbit));
+            relays.add(new RelayList.Entry(contact, hostile && lies ? Integer.MAX_VALUE : upKbit));
         }
         return relays;
     }
