@@ -46,7 +46,7 @@ class EclipseTest {
             byte[] factor = DailyKeys.of(crypto, address, day).blindingFactor();
             keys[day] = Bytes.i64(crypto.blind(address.reveal(), factor), 0);
         }
-        System.out.println("hostile subnets, among 2,160 honest floodfills | days with a home, with all four");
+        System.out.println("hostile subnets, among 2,160 honest floodfills | days with a home, with all");
         for (int hostile : new int[] {22, 114, 240, 540, 2_160, 10_000}) {
             var table = new FloodfillTable(Internet.PUBLIC);
             int honest = FLOODFILLS * 9 / 10;

@@ -44,7 +44,7 @@ class NeighboursTest {
             HostedDestination.Host.class,
             AssembledRouter.class);
 
-    private final Town town = new Town(5, 16);
+    private final Town town = new Town(14, 14);
     private final Machine shared = town.floodfills.getFirst();
     private final App first = shared.host();
     private final App second = shared.host();
