@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -20,7 +21,10 @@ final class Hearsay {
     /** When so many are dead, the table is in worse trouble than one liar can cause, and fewer witnesses will do. */
     private static final int MOST_ABSENT = 5;
     /** The rest are pinged first, or three liars who were once drawn together could leave only their friends. */
-    private static final int MOST_DROPPED_UNHEARD = 4;
+    private static final double DROPPED_UNHEARD_SHARE = 1 / 8.0;
+
+    private static final int MOST_DROPPED_UNHEARD = 256;
+    private static final long DROPPED_UNHEARD_OVER_MILLIS = 600_000;
     /** A network that starts all at once could not ping every card from every floodfill. */
     private static final long FLOODFILL_TRUSTS_FOR_MILLIS = 60_000;
 
@@ -43,6 +47,7 @@ final class Hearsay {
     private final Obituaries obituaries;
     private final Presence presence;
     private final Sync.CardReader cardReader;
+    private final Expiring<RouterId, Boolean> droppedUnheard;
     private final long startedAt;
 
     Hearsay(
@@ -58,6 +63,7 @@ final class Hearsay {
         this.obituaries = obituaries;
         this.presence = presence;
         this.cardReader = cardReader;
+        this.droppedUnheard = new Expiring<>(essentials.timers(), DROPPED_UNHEARD_OVER_MILLIS, MOST_DROPPED_UNHEARD);
         this.startedAt = essentials.now();
     }
 
@@ -108,6 +114,12 @@ final class Hearsay {
     private void apply(Difference difference, boolean trusted) {
         for (RouterCard card : difference.added) learn(card, trusted);
         obituaries.check(essentials.sample(difference.missing, difference.missing.size()));
+    }
+
+    private void dropUnheard(RouterCard card) {
+        if (droppedUnheard.isFull() || droppedUnheard.size() + 1 > table.size() * DROPPED_UNHEARD_SHARE) return;
+        droppedUnheard.put(card.id(), true);
+        obituaries.bury(card);
     }
 
     private void learn(RouterCard card, boolean trusted) {
@@ -171,7 +183,7 @@ final class Hearsay {
         private void conclude() {
             if (heard == WITNESSES) {
                 // A marked card answers pings, and may be the latest that its floodfill has signed.
-                essentials.sample(agreed.missing, MOST_DROPPED_UNHEARD).forEach(obituaries::bury);
+                agreed.missing.forEach(Hearsay.this::dropUnheard);
                 for (RouterCard card : agreed.added) {
                     RouterCard held = table.at(table.place(card));
                     if (held != null && held.id().equals(card.id())) table.put(card);

@@ -11,7 +11,7 @@ final class Guard {
     private static final long FIRST_RETRY_MILLIS = 4_000;
     private static final long LONGEST_RETRY_MILLIS = 600_000;
     /** Tunnels in a row that were built through it but carried nothing, before it is the suspect. */
-    private static final int MOST_STRIKES = 8;
+    private static final int MOST_STRIKES = 3;
 
     private static final double FAILURES_HALVE_IN_MILLIS = 1_200_000;
     private static final double MOST_FAILURES = 16;

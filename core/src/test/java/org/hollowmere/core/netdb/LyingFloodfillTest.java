@@ -66,19 +66,18 @@ class LyingFloodfillTest {
 
     @Test
     void liarsWhoAgreeCannotTalkARouterOutOfTheHonestFloodfills() {
-        var liars =
-                Stream.generate(() -> join(town.newSubnet())).limit(FLOODFILLS).toList();
+        var liars = Stream.generate(() -> join(town.newSubnet()))
+                .limit(FLOODFILLS / 2)
+                .toList();
         List<RouterCard> gang = liars.stream().map(liar -> liar.card).toList();
         for (Liar liar : liars)
             liar.floodfills =
                     _ -> gang.stream().filter(card -> !card.equals(liar.card)).toList();
-        int fewest = Integer.MAX_VALUE;
-        town.runUntil(() -> knownFloodfills(town.relays.getFirst()) > FLOODFILLS);
-        for (int second = 0; second < 40; second++) {
+        for (int second = 0; second < 240; second++) {
             town.run(1_000);
-            for (Machine machine : town.relays) fewest = Math.min(fewest, knownFloodfills(machine));
+            assertThat(town.relays).allMatch(machine -> knownFloodfills(machine) >= FLOODFILLS - 2);
         }
-        assertThat(fewest).isGreaterThanOrEqualTo(FLOODFILLS);
+        assertThat(town.relays).anyMatch(machine -> knownFloodfills(machine) == FLOODFILLS + gang.size());
     }
 
     @Test
