@@ -35,6 +35,9 @@ final class Launcher {
     /** Makes the cache from one short run, unless this build has one. Without it routers only start more slowly. */
     void train(Disks disks) throws IOException, InterruptedException, Problem {
         if (Files.exists(cache) || share.routers().isEmpty()) return;
+        try (var caches = Files.newDirectoryStream(root().resolve("lab/target"), "bench-*.aot")) {
+            for (Path other : caches) if (!other.equals(cache)) Files.deleteIfExists(other);
+        }
         PlannedRouter router = share.routers().getFirst();
         Path home = share.scratch().resolve("training");
         disks.furnish(home, router, router.identity());
