@@ -1,0 +1,123 @@
+package org.hollowmere.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.hollowmere.core.tunnel.TunnelObserver.Ending;
+import org.hollowmere.lab.history.Events;
+import org.hollowmere.lab.history.History;
+import org.hollowmere.lab.history.Kind;
+import org.hollowmere.lab.history.Table;
+import org.hollowmere.lab.report.Reports;
+import org.hollowmere.lab.scenario.Plan;
+import org.hollowmere.lab.scenario.Scenarios;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The shipped routers, in small simulated networks. */
+class SimulationTest {
+    private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+    @ParameterizedTest
+    @MethodSource("org.hollowmere.lab.scenario.Scenarios#names")
+    void everyScenarioKeepsThePromises(String name, @TempDir Path out) throws Exception {
+        long seconds = Math.min(720, Scenarios.read(name).durationMillis() / 1000);
+        Plan plan = Scenarios.plan(name, "routers=60", "floodfill_share=0.25", "duration_s=" + seconds);
+        JsonNode report = run(plan, Settings.of(THREADS, true), out);
+        // Failing is not how promises are kept. A surge may offer more than the lines carry, but must not cost the
+        // usual load.
+        boolean swamped = plan.scenario().surges().stream().anyMatch(surge -> surge.factor() > 1);
+        double usualLoad =
+                plan.scenario().routers() * plan.scenario().traffic().messagesPerRouterMinute() * seconds / 60;
+        assertThat(report.at("/messages/confirmed").asDouble())
+                .isGreaterThan(
+                        swamped ? usualLoad : report.at("/messages/failed").asDouble());
+        for (String promise : List.of("delivery", "linkage", "freshness", "admission")) {
+            assertThat(report.at("/checked/" + promise).asLong()).as(promise).isPositive();
+        }
+    }
+
+    /** With no delay at all, windows are a millisecond long. */
+    @ParameterizedTest
+    @ValueSource(strings = {"network.jitter_ms=5", "network.rtt_ms.0.0=0"})
+    void theHistoryDependsOnTheSeedButNotOnTheThreads(String network, @TempDir Path out) throws Exception {
+        String events = """
+                events=[{"at_s": 5, "kind": "kill", "who": "hot_floodfills", "count": 2, "back_after_s": 3, "disk": "empty"},
+                        {"at_s": 8, "kind": "partition", "share": 0.2, "for_s": 6},
+                        {"at_s": 9, "kind": "pause", "share": 0.1, "for_s": 9},
+                        {"at_s": 10, "kind": "betray", "share": 0.1, "how": "replay"}]""";
+        String[] settings = {
+            "routers=40", "floodfill_share=0.3", "warmup_s=30", "duration_s=30", network, events, "seed=1"
+        };
+        List<byte[]> alone = history(Scenarios.plan("everyday", settings), 1, out);
+        assertThat(history(Scenarios.plan("everyday", settings), 3, out)).containsExactlyElementsOf(alone);
+        assertThat(History.open(out).network().of(Kind.KILLED).size()).isGreaterThanOrEqualTo(2);
+        settings[settings.length - 1] = "seed=2";
+        assertThat(history(Scenarios.plan("everyday", settings), 1, out)).doesNotContainAnyElementsOf(alone);
+    }
+
+    @Test
+    void streamsStayOpenFor25MinutesAcrossTwoGenerationsOfTunnels(@TempDir Path out) throws Exception {
+        Plan plan = Scenarios.plan(
+                "everyday",
+                "routers=30",
+                "destinations_per_router=1",
+                "churn_per_hour=0",
+                "duration_s=1560",
+                "traffic.messages_per_conversation=1000000",
+                "traffic.messages_per_router_minute=1000000",
+                "events=[{\"at_s\": 10, \"kind\": \"surge\", \"for_s\": 1560, \"factor\": 0}]");
+        JsonNode report = run(plan, Settings.of(THREADS, false), out);
+        assertThat(report.at("/messages/confirmed").asLong())
+                .isEqualTo(report.at("/messages/sent").asLong());
+
+        History history = History.open(out);
+        Events talks = history.eachPart(Kind.Subject.CONVERSATION, part -> part).getFirst();
+        Table accepted = talks.of(Kind.ACCEPTED);
+        assertThat(rows(accepted)).allMatch(row -> accepted.get(row, Kind.ACCEPTED.column("stream")) == 0);
+        int lastOfFirstTalk = accepted.start(accepted.who(0) + 1) - 1;
+        assertThat(accepted.time(lastOfFirstTalk) - accepted.time(0)).isGreaterThan(25 * 60_000);
+
+        Table ended = history.network().of(Kind.OUT_OF_SERVICE);
+        assertThat(rows(ended))
+                .filteredOn(row -> ended.get(row, Kind.OUT_OF_SERVICE.column("ending")) == Ending.RETIRED.ordinal())
+                .hasSizeGreaterThanOrEqualTo(2 * 4 * plan.destinationCount());
+    }
+
+    private static JsonNode run(Plan plan, Settings settings, Path out) throws IOException, InterruptedException {
+        var summary = new ByteArrayOutputStream();
+        var console = new PrintStream(summary, true, StandardCharsets.UTF_8);
+        int exitCode = Reports.finish(out, Simulation.run(plan, settings, out, "this test"), console);
+        assertThat(exitCode).as(summary.toString(StandardCharsets.UTF_8)).isZero();
+        return new ObjectMapper().readTree(out.resolve("report.json").toFile());
+    }
+
+    private static List<byte[]> history(Plan plan, int threads, Path out) throws IOException, InterruptedException {
+        History.seal(out, Simulation.run(plan, Settings.of(threads, true), out, "this test"));
+        List<byte[]> contents = new ArrayList<>();
+        try (Stream<Path> files = Files.list(out.resolve("history"))) {
+            for (Path file : files.sorted().toList()) {
+                if (!file.endsWith("run.json")) contents.add(Files.readAllBytes(file));
+            }
+        }
+        return contents;
+    }
+
+    private static List<Integer> rows(Table table) {
+        return IntStream.range(0, table.size()).boxed().toList();
+    }
+}
