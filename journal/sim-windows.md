@@ -29,6 +29,7 @@ complicating for that.
 **Memory.** At 8,000 routers the live heap was 3.5 GB. The peak is at the start, when every router downloads the table of
 floodfills while the floodfills are still assembling it. With all starting within 2 s, 40,000 routers held 24 GB and
 rising after four virtual seconds; at a later commit, 20,000 held 13 GB and took two minutes over their first eight.
+Starting 2,000 a second, 20,000 had formed after as long, with 11 GB live, so large plans now do that.
 
 A wrong guess: `-XX:MaxRAMPercentage=75` silently turned off compressed references on a 125 GB machine, and so did 50%
 with 16-byte alignment. The launcher now asks for them outright, which also caps the heap at 62 GB.

@@ -19,7 +19,9 @@ import org.hollowmere.lab.scenario.Scenario.Who;
 final class Planner {
     private static final int BOOTSTRAP_FLOODFILLS = 20;
     /** Floodfills start first, and the others within this time, so that their timers are not in step. */
-    private static final long START_SPREAD_MILLIS = 2_000;
+    private static final long LEAST_SPREAD_MILLIS = 2_000;
+    /** Or at this rate: every newcomer downloads the floodfill table, and one machine must hold all that is in flight. */
+    private static final int STARTS_PER_MILLI = 2;
 
     private record Step(long at, int order, Runnable action) {}
 
@@ -87,7 +89,7 @@ final class Planner {
         int floodfillCount = Math.max(Plan.MIN_FLOODFILLS, (int) Math.rint(count * scenario.floodfillShare()));
         for (int index = 0; index < count; index++) identities.add(dice.keys("identity", index));
         for (int index = 0; index < floodfillCount; index++) floodfills.add(index);
-        long spread = Math.min(START_SPREAD_MILLIS, scenario.warmupMillis());
+        long spread = Math.min(Math.max(LEAST_SPREAD_MILLIS, count / STARTS_PER_MILLI), scenario.warmupMillis());
         for (int index = 0; index < count; index++) {
             boolean floodfill = index < floodfillCount;
             boolean hot = Math.floorMod(index - floodfillCount, count)
