@@ -54,7 +54,7 @@ final class Apps {
         }
     }
 
-    private static Problem cannotListen(Object port, String option, IOException cause) {
+    static Problem cannotListen(Object port, String option, IOException cause) {
         return Problem.cannot(
                 "listen on TCP port " + port, cause, "Stop whatever uses that port, or give " + option + " another.");
     }

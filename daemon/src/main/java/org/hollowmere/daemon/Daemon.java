@@ -20,6 +20,7 @@ import org.hollowmere.daemon.api.ApiServer;
 import org.hollowmere.daemon.api.Services;
 import org.hollowmere.daemon.config.BootstrapFile;
 import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.console.Console;
 import org.hollowmere.daemon.drop.Drops;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.node.Harness;
@@ -36,8 +37,10 @@ import org.slf4j.LoggerFactory;
 /** One router with its disk and its sockets. This is the only place where the parts are put together. */
 public final class Daemon implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger("router");
-    /** Long enough for the owners of the tunnels that we carry to hear that they must move. */
-    private static final Duration DRAIN = Duration.ofMillis(500);
+    /** Long enough for the owners of the tunnels that we carry to build others, and to tell their peers. */
+    private static final Duration DRAIN = Duration.ofSeconds(3);
+    /** With no tunnels to carry, there is only the floodfills to tell. */
+    private static final Duration FAREWELL = Duration.ofMillis(300);
 
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(2);
 
@@ -62,6 +65,8 @@ public final class Daemon implements AutoCloseable {
         var drops = new Drops(directory, (long) settings.mailQuotaMib() << 20);
         parts.push(ApiServer.open(new Services(loop, directory, disk, mailboxes, sites, drops, settings.testnet())));
         parts.push(drops);
+        Integer consolePort = settings.apps().consolePort();
+        if (consolePort != null) openConsole(consolePort, settings);
         drops.restore();
     }
 
@@ -109,10 +114,9 @@ public final class Daemon implements AutoCloseable {
     public void close() {
         try {
             loop.execute(loop.destinations()::closeAll);
-            loop.execute(loop.router()::drain);
+            loop.execute(this::drain);
             loop.execute(upkeep::savePeers);
-            loop.execute(() -> loop.after(DRAIN.toMillis(), loop::stop));
-            loop.stopped().get(STOP_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+            loop.stopped().get(DRAIN.plus(STOP_PATIENCE).toMillis(), TimeUnit.MILLISECONDS);
             mailboxes.close(STOP_PATIENCE);
             if (!disk.finish(STOP_PATIENCE)) throw new TimeoutException();
         } catch (ExecutionException | TimeoutException _) {
@@ -122,6 +126,23 @@ public final class Daemon implements AutoCloseable {
         }
         closeAll(parts);
         LOG.info("Stopped");
+    }
+
+    private void drain() {
+        int carried = loop.router().status().relayedTunnels();
+        if (carried > 0) LOG.info("Stopping, once the owners of {} tunnels have had time to move", carried);
+        loop.router().drain();
+        loop.after((carried > 0 ? DRAIN : FAREWELL).toMillis(), loop::stop);
+    }
+
+    private void openConsole(int port, Settings settings) throws Problem {
+        try {
+            parts.push(
+                    new Console(port, settings, loop, () -> mailboxes.problems().size()));
+            LOG.info("The console is at http://127.0.0.1:{}/", port);
+        } catch (IOException e) {
+            throw Apps.cannotListen(port, "--console", e);
+        }
     }
 
     private RouterLoop newLoop(Settings settings, Harness harness, Crypto crypto) throws Problem {

@@ -1,5 +1,7 @@
 package org.hollowmere.core.tunnel;
 
+import java.util.Arrays;
+import java.util.Locale;
 import java.util.Map;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
@@ -30,6 +32,7 @@ final class BuildDesk {
     private final RelayInstruments instruments;
     private final Relay relay;
     private final Expiring<Long, Boolean> seen;
+    private final long[] refusedFor = new long[Refusal.values().length];
     private long requests;
     private long accepted;
     private long refused;
@@ -70,6 +73,9 @@ final class BuildDesk {
     void addCounters(Map<String, Long> into) {
         into.put("builds_accepted", accepted);
         into.put("builds_refused", refused);
+        for (Refusal reason : Refusal.values())
+            into.put("builds_refused_" + reason.name().toLowerCase(Locale.ROOT), refusedFor[reason.ordinal()]);
+        into.put("builds_refused_unread", refused - Arrays.stream(refusedFor).sum());
     }
 
     private void consider(Link near, long neighbour, long nearId, BuildRequest request) throws Malformed {
@@ -86,6 +92,7 @@ final class BuildDesk {
         Refusal refusal = isStale(request) ? Refusal.STALE : admission.reserve(neighbour, order.rateClass());
         if (refusal != null) {
             refused++;
+            refusedFor[refusal.ordinal()]++;
             answerer.answer(new BuildAnswer.Refused(refusal, refusal.retryAfterSeconds), new byte[BuildAnswer.SIZE]);
             return;
         }

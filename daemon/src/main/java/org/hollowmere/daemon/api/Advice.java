@@ -37,11 +37,11 @@ public final class Advice {
         };
     }
 
-    static boolean isWallClockWrong(RouterStatus status) {
+    public static boolean isWallClockWrong(RouterStatus status) {
         return status.clockSure() && Math.abs(status.wallClockErrorMillis()) > NetworkTime.MAX_ERROR_MILLIS;
     }
 
-    private static String whyNotReady(RouterStatus status) {
+    public static String whyNotReady(RouterStatus status) {
         if (status.knownRelays() <= 1 || status.links() == 0) {
             return "No router from the bootstrap file or the saved peers has answered yet; still trying. Check that they are"
                     + " running and that UDP is not blocked, or get fresh cards.";

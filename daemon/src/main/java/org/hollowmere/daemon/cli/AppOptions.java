@@ -27,6 +27,13 @@ final class AppOptions {
     private @Nullable Integer sam;
 
     @Option(
+            names = "--console",
+            paramLabel = "PORT",
+            converter = Port.class,
+            description = "Show the router's health to a browser, and to Prometheus, on this loopback port.")
+    private @Nullable Integer console;
+
+    @Option(
             names = "--serve",
             paramLabel = "NAME=HOST:PORT",
             split = ",",
@@ -35,7 +42,7 @@ final class AppOptions {
     private List<Service> services = new ArrayList<>();
 
     AppSettings settings() {
-        return new AppSettings(socks, sam, List.copyOf(services));
+        return new AppSettings(socks, sam, console, List.copyOf(services));
     }
 
     static final class Port implements ITypeConverter<Integer> {

@@ -44,10 +44,12 @@ final class DemoCommand implements Callable<Integer> {
             Testnet network = Testnet.plan(Files.createTempDirectory("hollowmere-demo"), size);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(network)));
             say("Starting " + size + " routers, each a process of its own, in " + network.directory());
-            network.up(List.of(), ready -> {
+            var tour =
+                    DemoTour.plan(network.routers().getLast(), network.routers().get(size - 2));
+            network.up(router -> once ? List.of() : tour.optionsFor(router), ready -> {
                 if (ready % 5 == 0 || ready == size) say(ready + " of " + size + " have joined");
             });
-            converse(network.routers().getLast(), network.routers().get(size - 2));
+            converse(tour);
         } catch (IOException e) {
             return fail(Problem.cannot("finish the demonstration", e, "The routers' logs have been kept."));
         } catch (Problem e) {
@@ -56,7 +58,9 @@ final class DemoCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void converse(LocalRouter newsroom, LocalRouter home) throws IOException, Problem {
+    private void converse(DemoTour tour) throws IOException, Problem {
+        LocalRouter newsroom = tour.newsroom();
+        LocalRouter home = tour.home();
         try (Client journalist = Client.connect(newsroom.data());
                 Client source = Client.connect(home.data())) {
             String address = journalist.open("journalist");
@@ -74,8 +78,10 @@ final class DemoCommand implements Callable<Integer> {
             say("Receipt: delivered in " + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentAt)
                     + " ms, through three relays of the source's choosing and three of the journalist's");
             if (once) return;
-            suggest(address, home);
-            reader.join();
+            try (Client publisher = Client.connect(newsroom.data())) {
+                System.out.print(tour.open(publisher, address));
+                reader.join();
+            }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
@@ -92,20 +98,6 @@ final class DemoCommand implements Callable<Integer> {
         } catch (IOException _) {
             // The journalist's router has stopped, and the demonstration with it.
         }
-    }
-
-    private static void suggest(String address, LocalRouter home) {
-        System.out.printf("""
-
-                The network is still running. In another terminal, try:
-
-                  %1$s send --data %2$s %3$s 'Hello'
-                  %1$s ping --data %2$s %3$s
-                  %1$s listen --data %2$s me
-                  %1$s status --data %2$s
-
-                Ctrl-C here stops everything.
-                """, LocalRouter.launcher(), home.data(), address);
     }
 
     private int fail(Problem problem) throws Problem {

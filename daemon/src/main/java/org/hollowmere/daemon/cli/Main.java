@@ -37,7 +37,9 @@ public final class Main {
             SendCommand.class,
             ListenCommand.class,
             ServeCommand.class,
-            DropCommand.class);
+            DropCommand.class,
+            KeysCommand.class,
+            CompletionCommand.class);
 
     private static final String LAB_COMMANDS = """
             In a source checkout:

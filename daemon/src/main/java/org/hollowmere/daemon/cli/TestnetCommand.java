@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.cli;
 
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,9 +33,11 @@ final class TestnetCommand {
     void up(
             @Option(names = "--routers", paramLabel = "N", defaultValue = "20", description = "How many (default: 20).")
                     int size,
+            @Option(names = "--ipv6", description = "Listen on [::1].") boolean ipv6,
             @Mixin Options options)
             throws Problem {
-        Testnet network = Testnet.plan(directory, size);
+        Testnet network =
+                ipv6 ? Testnet.plan(directory, size, InetAddress.ofLiteral("::1")) : Testnet.plan(directory, size);
         System.err.println("Starting " + size + " routers...");
         network.up(options.forRouters(), _ -> {});
         System.out.printf(

@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public record DataDirectory(Path root) {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}");
+    private static final String KEY_SUFFIX = ".key";
     private static final String MAIL_SUFFIX = ".db";
     private static final String CHECK_DISK =
             "Check that the disk has room and is yours to use, or choose another --data.";
@@ -70,7 +72,7 @@ public record DataDirectory(Path root) {
     }
 
     public Path destinationKeyFile(String name) throws Problem {
-        return root.resolve("destinations").resolve(checkName(name) + ".key");
+        return root.resolve("destinations").resolve(checkName(name) + KEY_SUFFIX);
     }
 
     public Path mailFile(String name) throws Problem {
@@ -78,17 +80,33 @@ public record DataDirectory(Path root) {
     }
 
     public List<String> mailboxNames() throws Problem {
-        try (var files = Files.list(root.resolve("mail"))) {
-            return files.map(file -> file.getFileName().toString())
-                    .filter(file -> file.endsWith(MAIL_SUFFIX))
-                    .map(file -> file.substring(0, file.length() - MAIL_SUFFIX.length()))
-                    .filter(NAME.asMatchPredicate())
-                    .sorted()
-                    .toList();
-        } catch (NoSuchFileException _) {
-            return List.of();
+        return namesIn("mail", MAIL_SUFFIX);
+    }
+
+    public List<String> destinationNames() throws Problem {
+        return namesIn("destinations", KEY_SUFFIX);
+    }
+
+    /** The same bytes as the key file, once they have been checked. */
+    public byte[] exportKeys(String name) throws Problem {
+        if (Files.notExists(destinationKeyFile(name))) {
+            throw new Problem("There is no destination named " + name + ".", "`hollowmere keys list` shows the names.");
+        }
+        return Envelope.DESTINATION_KEY.wrap(destinationKeys(name).reveal());
+    }
+
+    public void importKeys(String name, byte[] exported) throws Problem {
+        Path file = destinationKeyFile(name);
+        try {
+            if (Envelope.DESTINATION_KEY.unwrap(exported).length != Seed.SIZE) throw new Malformed("wrong length");
+            if (Files.notExists(file)) PrivateFiles.create(file, exported);
+        } catch (Malformed e) {
+            throw new Problem("Those are not a destination's keys: " + e.getMessage() + ".", "Export them again.");
         } catch (IOException e) {
-            throw Problem.cannot("list the mailboxes in " + root, e, CHECK_DISK);
+            throw Problem.cannot("write the key file " + file, e, CHECK_DISK);
+        }
+        if (!Arrays.equals(exportKeys(name), exported)) {
+            throw new Problem("There are other keys named " + name + " here already.", "Choose another name.");
         }
     }
 
@@ -116,6 +134,21 @@ public record DataDirectory(Path root) {
         throw new Problem(
                 "That is not a usable name for a destination.",
                 "Use up to 64 letters, digits, dots, dashes and underscores, starting with a letter or digit.");
+    }
+
+    private List<String> namesIn(String folder, String suffix) throws Problem {
+        try (var files = Files.list(root.resolve(folder))) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(file -> file.endsWith(suffix))
+                    .map(file -> file.substring(0, file.length() - suffix.length()))
+                    .filter(NAME.asMatchPredicate())
+                    .sorted()
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException e) {
+            throw Problem.cannot("list " + root.resolve(folder), e, CHECK_DISK);
+        }
     }
 
     private static boolean tryLock(FileChannel channel) throws IOException {

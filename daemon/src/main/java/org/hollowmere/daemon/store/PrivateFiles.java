@@ -40,6 +40,12 @@ public final class PrivateFiles {
         sync(parentOf(file));
     }
 
+    /** Like {@link #create}, but also on a disk that has no hard links, at the price that a crash may leave a part. */
+    public static void createAnywhere(Path file, byte[] content) throws IOException {
+        fill(Files.createFile(file, OWNER_ONLY), content);
+        sync(parentOf(file));
+    }
+
     /** For a file that has one writer. */
     public static void replace(Path file, byte[] content) throws IOException {
         Path draft = newDraft(file);

@@ -3,6 +3,8 @@ package org.hollowmere.daemon.testnet;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +27,11 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
 
     /** As {@code --listen} takes it. */
     public String listen() {
-        return address.getHostString() + ":" + address.getPort();
+        return text(address.getAddress(), address.getPort());
+    }
+
+    static String text(InetAddress host, int port) {
+        return (host instanceof Inet6Address ? "[%s]:%s" : "%s:%s").formatted(host.getHostAddress(), port);
     }
 
     public Path log() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.hollowmere.client.Client;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -32,6 +33,10 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
 
     /** Gives each router its port and identity, keeping those of an earlier network in the same place. Starts none. */
     public static Testnet plan(Path directory, int size) throws Problem {
+        return plan(directory, size, Loopback.ofItsOwn());
+    }
+
+    public static Testnet plan(Path directory, int size, InetAddress host) throws Problem {
         if (size < MIN_ROUTERS || size > MAX_ROUTERS) {
             throw new Problem("A testnet has " + MIN_ROUTERS + " to " + MAX_ROUTERS + " routers.", "Change --routers.");
         }
@@ -46,8 +51,7 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
             earlier.routers.stream().limit(size).forEach(router -> addresses.add(router.listen()));
         }
         try {
-            InetAddress host = Loopback.ofItsOwn();
-            while (addresses.size() < size) addresses.add(host.getHostAddress() + ":" + Loopback.freePort(host));
+            while (addresses.size() < size) addresses.add(LocalRouter.text(host, Loopback.freePort(host)));
             Files.createDirectories(directory);
             Files.write(directory.resolve(ADDRESSES), addresses);
             Testnet network = open(directory);
@@ -77,8 +81,12 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
 
     /** Starts every router, and returns once a message has crossed the network. If that fails, none is left running. */
     public void up(List<String> routerOptions, IntConsumer onReadyCount) throws Problem {
+        up(_ -> routerOptions, onReadyCount);
+    }
+
+    public void up(Function<LocalRouter, List<String>> routerOptions, IntConsumer onReadyCount) throws Problem {
         try {
-            for (LocalRouter router : routers) router.start(routerOptions);
+            for (LocalRouter router : routers) router.start(routerOptions.apply(router));
             for (LocalRouter router : routers) {
                 awaitReady(router);
                 onReadyCount.accept(router.index() + 1);

@@ -1,0 +1,67 @@
+package org.hollowmere.daemon.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.hollowmere.client.Json;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.daemon.store.DataDirectory;
+import org.hollowmere.daemon.store.PrivateFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "keys",
+        description = {
+            "Back up a destination's keys, or move them to another router.",
+            "Whoever has them can pose as that address. Never have them online at two routers at once."
+        })
+final class KeysCommand {
+    private static final Path PIPE = Path.of("-");
+    private static final int LONGEST_KEY_FILE = 1024;
+
+    @Command(name = "list", description = "Show this router's named destinations and their addresses.")
+    void list(@Mixin DataOption data, @Mixin Output output) throws Problem {
+        for (String name : data.directory().destinationNames()) show(name, data.directory(), output);
+    }
+
+    @Command(name = "export", description = "Write a destination's keys to a new file. They are not encrypted.")
+    void export(
+            @Mixin DataOption data,
+            @Parameters(paramLabel = "NAME", description = "The destination.") String name,
+            @Parameters(paramLabel = "FILE", description = "Or -, to pipe them into gpg or age.") Path file)
+            throws Problem {
+        byte[] keys = data.directory().exportKeys(name);
+        try {
+            if (file.equals(PIPE)) System.out.writeBytes(keys);
+            else PrivateFiles.createAnywhere(file, keys);
+            if (System.out.checkError()) throw new IOException("the pipe is broken");
+        } catch (IOException e) {
+            throw Problem.cannot("write " + file, e, "Name a file that does not exist yet.");
+        }
+    }
+
+    @Command(name = "import", description = "Take in exported keys. It never replaces different ones.")
+    void importKeys(
+            @Mixin DataOption data,
+            @Mixin Output output,
+            @Parameters(paramLabel = "NAME", description = "What to call the destination here.") String name,
+            @Parameters(paramLabel = "FILE", description = "Or -, for standard input.") Path file)
+            throws Problem {
+        try (InputStream in = file.equals(PIPE) ? System.in : Files.newInputStream(file)) {
+            data.directory().importKeys(name, in.readNBytes(LONGEST_KEY_FILE));
+        } catch (IOException e) {
+            throw Problem.cannot("read " + file, e, "Name a file that `hollowmere keys export` wrote.");
+        }
+        show(name, data.directory(), output);
+    }
+
+    private static void show(String name, DataDirectory directory, Output output) throws Problem {
+        String address =
+                directory.destinationKeys(name).address(new SodiumCrypto()).revealText();
+        output.show(Json.object("ok", true, "name", name, "address", address), address + "  " + name);
+    }
+}

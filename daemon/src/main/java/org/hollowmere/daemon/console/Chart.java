@@ -1,0 +1,81 @@
+package org.hollowmere.daemon.console;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+
+/** Counters' rates over time, drawn in SVG so that the page needs no script. {@code scale} turns a rate into the unit. */
+record Chart(String title, String unit, double scale, List<Line> lines) {
+    private static final int LEFT = 46;
+    private static final int RIGHT = 440;
+    private static final int TOP = 10;
+    private static final int BOTTOM = 120;
+    private static final long SHORTEST_MINUTES = 1;
+
+    /** {@code colour} is a class of console.css. */
+    record Line(String label, String colour, List<String> counters) {
+        Line(String label, String colour, String... counters) {
+            this(label, colour, List.of(counters));
+        }
+    }
+
+    String draw(History history) {
+        long minutes = Math.max(SHORTEST_MINUTES, Math.ceilDiv(history.spanMillis() - History.INTERVAL_MILLIS, 60_000));
+        double top = roundUp(highest(history));
+        var svg = new StringBuilder();
+        for (int step = 0; step <= 2; step++) {
+            int y = BOTTOM - step * (BOTTOM - TOP) / 2;
+            svg.append("<path class='grid' d='M%d %dH%d'/>".formatted(LEFT, y, RIGHT));
+            svg.append(label(LEFT - 6, y + 4, "end", plain(top * step / 2)));
+        }
+        svg.append(label(LEFT, BOTTOM + 16, "start", minutes + " min ago"));
+        svg.append(label(RIGHT, BOTTOM + 16, "end", "now"));
+        var legend = new StringBuilder();
+        for (Line line : lines) {
+            svg.append(
+                    "<polyline class='%s' points='%s'/>".formatted(line.colour, points(history, line, minutes, top)));
+            legend.append("<li class='%s'>%s</li>".formatted(line.colour, line.label));
+        }
+        return """
+                <figure><figcaption><h3>%1$s</h3><span>%2$s</span></figcaption>
+                <svg viewBox="0 0 444 142" role="img" aria-label="%1$s, in %2$s">%3$s</svg>
+                <ul class="legend">%4$s</ul></figure>
+                """.formatted(title, unit, svg, legend);
+    }
+
+    private String points(History history, Line line, long minutes, double top) {
+        var points = new StringBuilder();
+        for (int i = 1; i < history.samples().size(); i++) {
+            double age = (history.latest().at() - history.samples().get(i).at()) / (minutes * 60_000.0);
+            double height = history.rate(i, line.counters) * scale / top;
+            double x = RIGHT - Math.min(1, age) * (RIGHT - LEFT);
+            points.append(String.format(Locale.ROOT, "%.1f,%.1f ", x, BOTTOM - height * (BOTTOM - TOP)));
+        }
+        return points.toString();
+    }
+
+    private double highest(History history) {
+        double highest = 0;
+        for (int i = 1; i < history.samples().size(); i++) {
+            for (Line line : lines) highest = Math.max(highest, history.rate(i, line.counters) * scale);
+        }
+        return highest;
+    }
+
+    /** To one even digit and zeros, so that half of it is round too. */
+    private static double roundUp(double value) {
+        double step = 2 * Math.pow(10, Math.floor(Math.log10(Math.max(value, 9))));
+        return Math.max(10, Math.ceil(value / step) * step);
+    }
+
+    private static String plain(double value) {
+        String digits = BigDecimal.valueOf(value < 10_000 ? value : value / 1000)
+                .stripTrailingZeros()
+                .toPlainString();
+        return value < 10_000 ? digits : digits + "k";
+    }
+
+    private static String label(int x, int y, String anchor, String text) {
+        return "<text x='%d' y='%d' text-anchor='%s'>%s</text>".formatted(x, y, anchor, text);
+    }
+}

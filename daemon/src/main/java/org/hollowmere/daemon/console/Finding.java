@@ -1,0 +1,130 @@
+package org.hollowmere.daemon.console;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.hollowmere.core.netdb.Reachability;
+import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.daemon.api.Advice;
+
+/** One thing about a router's health, in plain words, and what to do about it. */
+record Finding(Level level, String title, String advice) {
+    /** A few refusals and failures are a network's ordinary weather. */
+    private static final int WORTH_MENTIONING = 10;
+
+    private static final long STALLED_MILLIS = 4 * History.INTERVAL_MILLIS;
+    private static final long JOINING_MILLIS = 10_000;
+
+    enum Level {
+        GOOD,
+        NOTE,
+        WARNING,
+        TROUBLE
+    }
+
+    /** The network, reachability and the clock always; the rest only when something is the matter. */
+    static List<Finding> all(History history, long now) {
+        RouterStatus status = history.latest().status();
+        var findings = new ArrayList<>(List.of(network(history), reachability(status.reachability()), clock(status)));
+        if (now - history.latest().at() > STALLED_MILLIS) {
+            findings.addFirst(new Finding(
+                    Level.TROUBLE,
+                    "The router has stopped responding",
+                    "Everything below is out of date. Check the machine's load and the router's log, and restart it."));
+        }
+        if (history.latest().mailboxesOffline() > 0) {
+            findings.add(new Finding(
+                    Level.TROUBLE, "A mailbox is offline", "Run `hollowmere status`, which says which one and why."));
+        }
+        refusals(history).ifPresent(findings::add);
+        ownBuilds(history).ifPresent(findings::add);
+        if (history.latest().count("internal_errors") > 0) {
+            findings.add(new Finding(
+                    Level.WARNING,
+                    "The router has met a bug, and carried on",
+                    "Please report the lines of its log that follow \"Internal error\". They hold no addresses."));
+        }
+        return findings;
+    }
+
+    private static Finding network(History history) {
+        RouterStatus status = history.latest().status();
+        if (status.ready()) {
+            return new Finding(
+                    Level.GOOD,
+                    "Connected to the network",
+                    "It knows %d relays and %d floodfills, and has %d links open."
+                            .formatted(status.knownRelays(), status.knownFloodfills(), status.links()));
+        }
+        return history.spanMillis() < JOINING_MILLIS
+                ? new Finding(Level.NOTE, "Joining the network", "This takes a few seconds.")
+                : new Finding(Level.TROUBLE, "Not connected to the network", Advice.whyNotReady(status));
+    }
+
+    private static Finding reachability(Reachability verdict) {
+        return switch (verdict) {
+            case REACHABLE -> new Finding(Level.GOOD, "Reachable by others", "So it can relay their tunnels.");
+            case UNKNOWN ->
+                new Finding(Level.NOTE, "Finding out whether others can reach it", "It does not relay until it knows.");
+            case BEHIND_NAT ->
+                new Finding(
+                        Level.NOTE,
+                        "Not reachable by others",
+                        "It can send and host, but cannot relay. To relay, let its UDP port (see `--listen`) through"
+                                + " your firewall, and forward it on your home router.");
+        };
+    }
+
+    private static Finding clock(RouterStatus status) {
+        if (!status.clockSure()) {
+            return new Finding(Level.NOTE, "Asking the network for the time", "It needs nine other routers to agree.");
+        }
+        if (!Advice.isWallClockWrong(status)) {
+            return new Finding(Level.GOOD, "The clock is right", "It agrees with the network's.");
+        }
+        long error = status.wallClockErrorMillis();
+        return new Finding(
+                Level.WARNING,
+                "This machine's clock is %s %s".formatted(Page.duration(Math.abs(error)), error > 0 ? "fast" : "slow"),
+                "The router goes by the network's time, and works regardless. Set the clock, for instance with"
+                        + " `timedatectl set-ntp true`.");
+    }
+
+    private static Optional<Finding> refusals(History history) {
+        long refused = history.recent("builds_refused");
+        if (refused < WORTH_MENTIONING || refused < history.recent("builds_accepted") / 4) return Optional.empty();
+        String title = "It has turned down %d tunnels in the last five minutes".formatted(refused);
+        String commonest = Stream.of("bandwidth", "cpu", "memory", "quota", "stale", "unread")
+                .max(Comparator.comparingLong(reason -> history.recent("builds_refused_" + reason)))
+                .orElseThrow();
+        return Optional.of(
+                switch (commonest) {
+                    case "bandwidth" ->
+                        new Finding(
+                                Level.NOTE,
+                                title,
+                                "The bandwidth that you gave it is in use. If your line has more, raise `--up-kbit`.");
+                    case "cpu" ->
+                        new Finding(
+                                Level.WARNING,
+                                title,
+                                "The machine is short of processor time. Stop other work, or lower `--up-kbit`.");
+                    case "memory" -> new Finding(Level.NOTE, title, "It carries all that it can. Nothing needs doing.");
+                    default ->
+                        new Finding(
+                                Level.NOTE, title, "Some routers ask for more than their share. Nothing needs doing.");
+                });
+    }
+
+    private static Optional<Finding> ownBuilds(History history) {
+        long unanswered = history.recent("own_builds_timed_out") + history.recent("own_builds_unreachable");
+        if (unanswered < WORTH_MENTIONING || unanswered < history.recent("own_builds_built")) return Optional.empty();
+        return Optional.of(new Finding(
+                Level.WARNING,
+                "Most of its own tunnels fail to build",
+                "Check that the line is not losing packets, and that `--up-kbit` is no more than it can carry. If many"
+                        + " relays have just left, this passes by itself."));
+    }
+}

@@ -1,0 +1,16 @@
+package org.hollowmere.daemon.console;
+
+import java.util.Map;
+import org.hollowmere.core.router.RouterStatus;
+
+/**
+ * All that the console knows of one moment. There is no address, key or name in it, so none can be shown.
+ *
+ * @param at monotonic milliseconds
+ * @param counters the router's and its driver's
+ */
+record Sample(long at, RouterStatus status, Map<String, Long> counters, int mailboxesOffline) {
+    long count(String counter) {
+        return counters.getOrDefault(counter, 0L);
+    }
+}

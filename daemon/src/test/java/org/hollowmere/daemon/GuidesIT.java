@@ -1,0 +1,74 @@
+package org.hollowmere.daemon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.testnet.LocalRouter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Does what the guides say, word for word, in a folder that looks like the checkout. */
+class GuidesIT {
+    private static final Pattern BLOCK = Pattern.compile("(?ms)(?:Save this as `(\\S+)`:\n\n)?^```\\w+\n(.*?)^```$");
+
+    private final Path work;
+
+    GuidesIT(@TempDir Path work) {
+        this.work = work;
+    }
+
+    @Test
+    void openAMailDrop() throws Exception {
+        assertThat(follow("open-a-mail-drop.md"))
+                .contains("1 file, 3.0 MB, complete and on their disk.", "The same.", "Removed");
+    }
+
+    @Test
+    void writeAnApplication() throws Exception {
+        assertThat(follow("write-an-application.md")).contains("They have it.", "They say: IS ANYONE THERE?");
+    }
+
+    @Test
+    void whatTheDemoOffersWorks() throws Exception {
+        try (Run demo =
+                Run.start(Map.of("HOLLOWMERE_JAVA_OPTS", "-Djava.io.tmpdir=" + work), "demo", "--routers", 12)) {
+            try {
+                assertThat(bash(demo.awaitLine("curl "))).contains("The Hollowmere Courier");
+                assertThat(bash(demo.awaitLine("drop send"))).contains("complete and on their disk");
+                assertThat(bash(demo.awaitLine("drop list"))).contains("memo.txt");
+                assertThat(bash(demo.awaitLine("'Hello'"))).contains("Delivered");
+                assertThat(bash("curl " + demo.awaitLine(" http://127.0.0.1"))).contains("Your router");
+            } finally {
+                demo.process().destroy();
+                demo.finish();
+            }
+        }
+    }
+
+    private String follow(String guide) throws Exception {
+        Path checkout = LocalRouter.launcher().toAbsolutePath().resolveSibling("");
+        for (String entry : List.of("hollowmere", "client", "daemon")) {
+            Files.createSymbolicLink(work.resolve(entry), checkout.resolve(entry));
+        }
+        var script = new StringBuilder("JAVA_HOME=" + System.getProperty("java.home") + "\n");
+        script.append("trap '[ ! -d try ] || ./hollowmere testnet down --dir try' EXIT\n");
+        BLOCK.matcher(Files.readString(checkout.resolve("docs/guides").resolve(guide)))
+                .results()
+                .map(block -> block.group(1) == null
+                        ? block.group(2)
+                        : "cat > " + block.group(1) + " <<'END'\n" + block.group(2) + "END\n")
+                .forEach(script::append);
+        return bash(script.toString());
+    }
+
+    private String bash(String script) throws Exception {
+        try (Run bash = Run.program("bash", "-c", "set -e -o pipefail; cd \"$0\"\n" + script, work)) {
+            return bash.finish().succeeded();
+        }
+    }
+}

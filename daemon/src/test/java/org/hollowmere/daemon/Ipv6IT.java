@@ -1,0 +1,38 @@
+package org.hollowmere.daemon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.daemon.fixture.Run.hollowmere;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.nio.file.Path;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Event;
+import org.hollowmere.daemon.fixture.Events;
+import org.hollowmere.daemon.fixture.Probe;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class Ipv6IT {
+    @Test
+    void aNetworkOnIpv6AloneCarriesFullPackets(@TempDir Path net) throws Exception {
+        assumeTrue(NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null, "this machine has IPv6");
+        hollowmere("testnet", "up", "--routers", 10, "--ipv6", "--dir", net).succeeded();
+        try (Client receiver = Client.connect(net.resolve("9"));
+                Client sender = Client.connect(net.resolve("8"))) {
+            String address = receiver.openMailbox("desk");
+            sender.openThrowaway();
+            Client.await(sender.send("large", address, Probe.make(6, 300_000)));
+            assertThat(Probe.verify(Events.next(receiver, Event.Message.class).data()))
+                    .isEqualTo(6);
+            Events.next(sender, Event.Delivered.class);
+            assertThat(Client.await(sender.request("relay_records")).objects("records"))
+                    .filteredOn(record -> record.text("kind").equals("link"))
+                    .isNotEmpty()
+                    .allMatch(link -> link.text("address").startsWith("["));
+        } finally {
+            hollowmere("testnet", "down", "--dir", net).succeeded();
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package org.hollowmere.daemon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.daemon.fixture.Run.hollowmere;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.regex.Pattern;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Event;
+import org.hollowmere.daemon.bytes.Bench;
+import org.hollowmere.daemon.fixture.Events;
+import org.hollowmere.daemon.fixture.Probe;
+import org.hollowmere.daemon.fixture.RealNetwork;
+import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.testnet.LocalRouter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What someone who runs a router relies on. */
+class OperatingIT {
+    @RegisterExtension
+    static final RealNetwork NETWORK = new RealNetwork(13);
+
+    private static final int NEWSROOM = 12;
+    private static final int HOME = 11;
+
+    private final Path work;
+
+    OperatingIT(@TempDir Path work) {
+        this.work = work;
+    }
+
+    /** The first bound rests on the router's own count, and the second on nothing but the clock and the receipt. */
+    @Test
+    void theBandwidthLimitIsKept() throws Exception {
+        int bytesPerSecond = 2_000_000 / 8;
+        int burst = bytesPerSecond / 10;
+        int size = 1_000_000;
+        try (Run router = join("--up-kbit=2000");
+                Client newsroom = NETWORK.connect(NEWSROOM)) {
+            router.awaitLine("Joined");
+            String address = newsroom.openMailbox("bulk");
+            try (Client source = Client.connect(work)) {
+                source.openThrowaway();
+                long start = System.nanoTime();
+                for (int i = 0; i < 2; i++) Client.await(source.send("bulk", address, Probe.make(i, size)));
+                for (int delivered = 0; delivered < 2; ) {
+                    long windowStart = System.nanoTime();
+                    long before = counter(source, "bytes_sent");
+                    Event event = source.poll(Duration.ofSeconds(1));
+                    assertThat((double) (counter(source, "bytes_sent") - before))
+                            .isLessThan(bytesPerSecond * secondsSince(windowStart) + burst);
+                    if (event != null) assertThat(event).isEqualTo(new Event.Delivered("bulk", delivered++));
+                }
+                assertThat(secondsSince(start)).isGreaterThan(2.0 * size / bytesPerSecond);
+            }
+        }
+    }
+
+    @Test
+    void exportedKeysGiveAnotherRouterTheSameAddressAndReplaceNothing() throws Exception {
+        Path from = NETWORK.data(HOME);
+        Path to = NETWORK.data(NEWSROOM);
+        Path file = work.resolve("desk.key");
+        String address;
+        try (Client old = NETWORK.connect(HOME);
+                Client other = NETWORK.connect(NEWSROOM)) {
+            address = old.open("desk");
+            other.open("taken");
+        }
+        hollowmere("keys", "export", "desk", file, "--data", from).succeeded();
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-------");
+        assertThat(hollowmere("keys", "export", "desk", file, "--data", from).exitCode())
+                .isOne();
+        assertThat(hollowmere("keys", "export", "typo", "-", "--data", from).err())
+                .contains("no destination");
+        assertThat(hollowmere("keys", "import", "taken", file, "--data", to).err())
+                .contains("other keys");
+        assertThat(hollowmere("keys", "import", "x", from.resolve("router.key"), "--data", to)
+                        .err())
+                .contains("not a destination's keys");
+
+        hollowmere("keys", "import", "moved", file, "--data", to).succeeded();
+        assertThat(hollowmere("keys", "list", "--data", to).succeeded()).containsOnlyOnce(address);
+        try (Client moved = NETWORK.connect(NEWSROOM);
+                Client source = NETWORK.connect(HOME)) {
+            assertThat(moved.open("moved")).isEqualTo(address);
+            source.openThrowaway();
+            Client.await(source.send("hello", address, Probe.make(7, 100)));
+            assertThat(Probe.verify(Events.next(moved, Event.Message.class).data()))
+                    .isEqualTo(7);
+        }
+    }
+
+    @Test
+    void bashCompletesCommandsAndOptions() throws Exception {
+        String script = """
+                source <("$0" completion)
+                try() { COMP_WORDS=($1); COMP_LINE=$1; COMP_CWORD=$((${#COMP_WORDS[@]} - 1)); _complete_hollowmere; echo "${COMPREPLY[*]}"; }
+                try 'hollowmere dr'; try 'hollowmere drop se'; try 'hollowmere router --cons'""";
+        try (Run bash = Run.program("bash", "-c", script, LocalRouter.launcher())) {
+            assertThat(bash.finish().succeeded()).isEqualTo("drop\nsend\n--console\n");
+        }
+    }
+
+    /** Between them, the options here use every library and every module of the packaged runtime. */
+    @Test
+    void thePackagesRunARouterOnTheirOwnJava() throws Exception {
+        String script = """
+                set -e; "$1" "$0"; cd "$0"
+                dpkg-deb --extract hollowmere_*.deb deb
+                mkdir tar; tar -xf hollowmere-*.tar.gz --strip-components=1 -C tar""";
+        Run.tool("bash", "-c", script, work, LocalRouter.launcher().resolveSibling("packaging/build"));
+        Path deb = work.resolve("deb");
+        Files.copy(
+                NETWORK.testnet().directory().resolve("bootstrap"),
+                deb.resolve("etc/hollowmere/bootstrap"),
+                StandardCopyOption.REPLACE_EXISTING);
+        String unit = Files.readString(deb.resolve("lib/systemd/system/hollowmere.service"));
+        String start = Pattern.compile("(?m)^ExecStart=(.*)")
+                .matcher(unit)
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1);
+        int port = Bench.freePort();
+        String command = (" " + start).replace(" /", " " + deb + "/") + " --testnet --listen 127.0.0.1:" + port
+                + " --console " + port;
+        Path data = deb.resolve("var/lib/hollowmere");
+
+        try (Run router = Run.program((Object[]) command.strip().split(" "))) {
+            router.awaitLine("Joined");
+            assertThat(router.process().info().command())
+                    .hasValue(deb.toRealPath() + "/usr/lib/hollowmere/runtime/bin/java");
+            Path unpacked = work.resolve("tar/hollowmere");
+            Run.tool(unpacked, "drop", "open", "tips", "--data", data);
+            String address =
+                    hollowmere("keys", "list", "--data", data).succeeded().split(" ", 2)[0];
+            Run.tool(unpacked, "drop", "send", address, work.resolve("tar/LICENSE"), "--data", NETWORK.data(HOME));
+            Run.tool("curl", "--fail", "--noproxy", "*", "http://127.0.0.1:" + port + "/metrics");
+            router.process().destroy();
+            assertThat(router.finish().exitCode()).isZero();
+        }
+    }
+
+    private Run join(String option) throws IOException {
+        Path bootstrap = NETWORK.testnet().directory().resolve("bootstrap");
+        String listen = "127.0.0.1:" + Bench.freePort();
+        return Run.start("router", "--testnet", "--data", work, "--listen", listen, "--bootstrap", bootstrap, option);
+    }
+
+    private static long counter(Client router, String name) throws IOException {
+        return router.status().object("counters").number(name);
+    }
+
+    private static double secondsSince(long start) {
+        return (System.nanoTime() - start) / 1e9;
+    }
+}

@@ -1,0 +1,77 @@
+package org.hollowmere.daemon.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.netdb.Reachability;
+import org.hollowmere.core.router.RouterStatus;
+import org.junit.jupiter.api.Test;
+
+class PageTest {
+    private static final long MINUTE = 60_000;
+    private static final RouterStatus WELL = status(true, Reachability.REACHABLE, 0);
+
+    @Test
+    void aWrongClockIsNamedWithItsCure() {
+        assertThat(after(status(true, Reachability.REACHABLE, -10 * MINUTE), Map.of()))
+                .contains("needs a look", "clock is 10 min slow", "<code>timedatectl set-ntp true</code>");
+    }
+
+    @Test
+    void natIsExplainedButIsNoIllness() {
+        assertThat(after(status(true, Reachability.BEHIND_NAT, 0), Map.of()))
+                .contains("is healthy", "Not reachable by others", "forward it");
+    }
+
+    @Test
+    void notJoiningIsTroubleOnlyAfterAWhile() {
+        RouterStatus lonely = status(false, Reachability.UNKNOWN, 0);
+        assertThat(render(new History(List.of(new Sample(0, lonely, Map.of(), 0))), 0))
+                .contains("is starting");
+        assertThat(after(lonely, Map.of())).contains("needs your help", "get fresh cards");
+    }
+
+    @Test
+    void refusalsAreExplainedByTheirCommonestReason() {
+        assertThat(after(
+                        WELL, Map.of("builds_refused", 30L, "builds_refused_bandwidth", 29L, "builds_refused_cpu", 1L)))
+                .contains("turned down 30", "raise <code>--up-kbit");
+        assertThat(after(WELL, Map.of("builds_refused", 30L, "builds_refused_cpu", 30L)))
+                .contains("short of processor time");
+        assertThat(after(WELL, Map.of("builds_refused", 30L, "builds_accepted", 900L)))
+                .doesNotContain("turned down");
+    }
+
+    @Test
+    void aStuckRouterIsNotShownAsHealthy() {
+        assertThat(render(new History(List.of(new Sample(0, WELL, Map.of(), 0))), MINUTE))
+                .contains("needs your help", "stopped responding");
+    }
+
+    @Test
+    void aChartShowsTheRateAndTheHistoryIsBounded() {
+        var history = new History(List.of(new Sample(0, WELL, Map.of(), 0)));
+        for (long i = 1; i < 2 * History.MOST_SAMPLES; i++) {
+            history = history.plus(new Sample(i * 5_000, WELL, Map.of("bytes_sent", i * 250_000), 0));
+        }
+        assertThat(history.samples()).hasSize(History.MOST_SAMPLES);
+        assertThat(render(history, history.latest().at()))
+                .contains("<dd>400</dd>", ">400</text>", "30 min ago", "440.0,10.0 '/>");
+    }
+
+    private static String after(RouterStatus status, Map<String, Long> counters) {
+        var start = new Sample(0, status, Map.of(), 0);
+        return render(new History(List.of(start, new Sample(MINUTE, status, counters, 0))), MINUTE);
+    }
+
+    private static String render(History history, long now) {
+        return new Page(8000, false, 0).render(history, now);
+    }
+
+    private static RouterStatus status(boolean ready, Reachability reachability, long clockError) {
+        int known = ready ? 20 : 0;
+        return new RouterStatus(
+                ready, reachability, false, ready, clockError, known, known, known, 0, 0, 0, List.of(), Map.of());
+    }
+}
