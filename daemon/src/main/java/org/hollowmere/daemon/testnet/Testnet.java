@@ -148,7 +148,7 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
     }
 
     private static InetSocketAddress parse(String line) {
-        int colon = line.indexOf(':');
+        int colon = line.lastIndexOf(':');
         if (colon < 0) throw new IllegalArgumentException("no port");
         return new InetSocketAddress(
                 InetAddress.ofLiteral(line.substring(0, colon)), Integer.parseInt(line.substring(colon + 1)));
