@@ -175,7 +175,7 @@ public final class NetDb {
 
     private void onProgress() {
         presence.refresh();
-        if (table.size() > 0) reachability.onProbeArranged();
+        if (table.size() > 0) reachability.onProbeArranged(table.size() + knownRelays());
         if (floodfill != null && presence.card() != null) floodfill.onServing();
         if (directory.isCaughtUp()) timeKeeper.askSoon();
     }

@@ -24,19 +24,27 @@ public final class ReachabilityTest {
     private final Expiring<Endpoint, Boolean> strangers;
     private final Timer phase;
     private Reachability verdict = Reachability.UNKNOWN;
+    private Reachability lastVerdict;
+    private int knownRouters;
     private boolean tracking = true;
     private boolean testing = true;
     private int visitorsNeeded;
 
-    public ReachabilityTest(Timers timers, boolean wasBehindNat) {
+    public ReachabilityTest(Timers timers, Reachability lastRun) {
         contacted = new Expiring<>(timers, CONTACT_MILLIS, MOST_TRACKED);
         strangers = new Expiring<>(timers, 5_000, 256);
         phase = timers.timer(this::nextPhase);
-        visitorsNeeded = wasBehindNat ? VISITORS_AFTER_NAT : 1;
+        lastVerdict = lastRun;
+        visitorsNeeded = lastRun == Reachability.BEHIND_NAT ? VISITORS_AFTER_NAT : 1;
     }
 
     public Reachability verdict() {
         return verdict;
+    }
+
+    /** From an earlier run, if this one has none yet. */
+    public Reachability lastVerdict() {
+        return lastVerdict;
     }
 
     public void onSending(Endpoint to) {
@@ -52,7 +60,8 @@ public final class ReachabilityTest {
     }
 
     /** The wait for a verdict starts only once there is a floodfill to arrange visits. */
-    void onProbeArranged() {
+    void onProbeArranged(int knownRouters) {
+        this.knownRouters = knownRouters;
         if (testing && !phase.isSet()) phase.after(VERDICT_AFTER_MILLIS);
     }
 
@@ -67,7 +76,9 @@ public final class ReachabilityTest {
 
     private void nextPhase() {
         if (testing) {
-            conclude(Reachability.BEHIND_NAT);
+            // In a small network there may be no stranger left to visit, and then silence overturns nothing.
+            boolean fewStrangers = 2 * contacted.size() >= knownRouters;
+            conclude(fewStrangers && lastVerdict == Reachability.REACHABLE ? lastVerdict : Reachability.BEHIND_NAT);
             phase.after(RETEST_EVERY_MILLIS);
         } else if (!tracking) {
             tracking = true;
@@ -80,6 +91,7 @@ public final class ReachabilityTest {
 
     private void conclude(Reachability found) {
         verdict = found;
+        lastVerdict = found;
         tracking = false;
         testing = false;
         phase.cancel();

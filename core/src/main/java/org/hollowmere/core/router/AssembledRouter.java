@@ -13,7 +13,6 @@ import org.hollowmere.core.link.LinkListener;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.netdb.NetDb;
 import org.hollowmere.core.netdb.NetworkClock;
-import org.hollowmere.core.netdb.Reachability;
 import org.hollowmere.core.netdb.ReachabilityTest;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.stream.Reason;
@@ -52,7 +51,7 @@ final class AssembledRouter implements Router, LinkListener {
         timers = new Timers(now);
         clock = new NetworkClock(timers, wallClock);
         essentials = new Essentials(setup.crypto(), setup.random(), timers, clock);
-        reachability = new ReachabilityTest(timers, saved.behindNat());
+        reachability = new ReachabilityTest(timers, saved.reachability());
         links = new Links(
                 setup.crypto(),
                 setup.random(),
@@ -173,9 +172,7 @@ final class AssembledRouter implements Router, LinkListener {
 
     @Override
     public byte[] savedPeers() {
-        return new SavedPeers(
-                        circuits.savedGuards(), netDb.peersToSave(), reachability.verdict() == Reachability.BEHIND_NAT)
-                .toBytes();
+        return new SavedPeers(circuits.savedGuards(), netDb.peersToSave(), reachability.lastVerdict()).toBytes();
     }
 
     @Override

@@ -3,15 +3,16 @@ package org.hollowmere.core.router;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.netdb.Reachability;
 import org.hollowmere.core.tunnel.RelayList;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
 /** What a router remembers between runs. All of it can be learned again, so a damaged copy is treated as none. */
-record SavedPeers(List<RelayList.Entry> guards, List<Contact> peers, boolean behindNat) {
-    private static final int VERSION = 1;
-    private static final SavedPeers NONE = new SavedPeers(List.of(), List.of(), false);
+record SavedPeers(List<RelayList.Entry> guards, List<Contact> peers, Reachability reachability) {
+    private static final int VERSION = 2;
+    private static final SavedPeers NONE = new SavedPeers(List.of(), List.of(), Reachability.UNKNOWN);
 
     static SavedPeers read(byte[] bytes) {
         try {
@@ -22,7 +23,7 @@ record SavedPeers(List<RelayList.Entry> guards, List<Contact> peers, boolean beh
                 guards.add(new RelayList.Entry(Contact.read(in), (int) in.u32()));
             var peers = new ArrayList<Contact>();
             for (int count = in.u8(); count > 0; count--) peers.add(Contact.read(in));
-            return in.end(new SavedPeers(guards, peers, in.flag()));
+            return in.end(new SavedPeers(guards, peers, in.oneOf(Reachability.values())));
         } catch (Malformed _) {
             return NONE;
         }
@@ -34,6 +35,6 @@ record SavedPeers(List<RelayList.Entry> guards, List<Contact> peers, boolean beh
             guard.contact().withoutEarlyKey().write(out).u32(guard.upKbit());
         out.u8(peers.size());
         for (Contact peer : peers) peer.write(out);
-        return out.flag(behindNat).toBytes();
+        return out.u8(reachability.ordinal()).toBytes();
     }
 }
