@@ -46,3 +46,14 @@ a test. The files are now synced when they are opened.
 all the receiver's tunnels, an open stream had a tunnel replaced, but an ended one did not, and the sender waited out its
 minute. Of 150 first contacts, 6 were still stuck after 20 s among 10 routers, and 1 among 20. Since the last word makes
 way too, none were, and the slowest took 10.2 s and 1.6 s. `SmallestNetworkIT` keeps it so.
+
+## An open fault: a stream can close all its own ways
+
+`DeliveryIT` kills four of 20 routers under load. With the same workload, 3 of 20 runs at `92d8678` had a stream that
+stood still for 28 s or more, when the driver stopped watching; the other 17 never waited over 5 s. A dump of the stuck
+streams' routes showed the same picture each time. The stream had retried a dead lease through most of its outbound
+tunnels, so nearly all of its guards had carried a try. The peer's live gateways were among those guards (twice, both of
+its leases had one gateway), and no relay may be the first hop of one try and the gateway of another. No promise breaks,
+since the message fails explicitly, but the test rightly does. A large network should rarely meet this, as a guard is
+seldom the peer's gateway there. Not yet tried: retrying a bouncing lease only through guards that are spent already, and
+keeping a destination's gateways distinct.
