@@ -32,6 +32,7 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
 
     @Override
     public void send(byte[] payload, int at, int length) {
+        if (payload[at] == 0) tell(new Notice(Notice.Kind.ECHO));
         var cell = new OpenedCell();
         Link.Priority priority = reservation.take() ? Link.Priority.PROMPT : Link.Priority.SPARE;
         var in = new WireReader(payload, at, length);
@@ -56,6 +57,9 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
 
     @Override
     void onCredit(WireReader in) {}
+
+    @Override
+    void onEcho() {}
 
     @Override
     void release() {}

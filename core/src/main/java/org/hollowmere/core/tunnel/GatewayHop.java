@@ -45,11 +45,18 @@ final class GatewayHop extends Hop implements CellSender.Listener, RelayInstrume
     }
 
     private void emit(byte[] payload) {
+        if (isClosed()) return;
         byte[] frame = relay.scratchFrame();
         System.arraycopy(payload, 0, frame, TunnelFrame.HEADER + HopCipher.INWARD_PAYLOAD_AT, payload.length);
         Arrays.fill(frame, TunnelFrame.HEADER, TunnelFrame.HEADER + HopCipher.INWARD_PAYLOAD_AT, (byte) 0);
         terms.cipher().startInward(frame, TunnelFrame.HEADER, HopCipher.CELL);
         sender.send(frame, 0);
+    }
+
+    @Override
+    void onEcho() {
+        byte[] empty = new byte[HopCipher.INWARD_PAYLOAD];
+        if (sender.hasRoom()) relay.forward((_, _, _) -> emit(empty), empty, 0, 0);
     }
 
     @Override

@@ -14,7 +14,8 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     /** Frames on the near link above which notices, which are only hints, are left out. */
     private static final int MOST_QUEUED_FOR_NOTICES = 2048;
 
-    private static final int MOST_ECHOES = 4;
+    private static final long ECHO_GAP_MILLIS = 1_000;
+    private static final int ECHO_BURST = 3;
 
     /** What a relay agreed to. */
     record Terms(Link near, long nearId, boolean inbound, RateClass rateClass, HopCipher cipher) {}
@@ -22,12 +23,13 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     final Relay relay;
     final Terms terms;
     private final Timer expiry;
-    private int echoes;
+    private long nextEchoAt;
     private boolean closed;
 
     Hop(Relay relay, Terms terms) {
         this.relay = relay;
         this.terms = terms;
+        this.nextEchoAt = relay.timers().now();
         this.expiry = relay.timers().after(LIFETIME_MILLIS, this::close);
     }
 
@@ -41,7 +43,9 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
                 if (terms.inbound) onCredit(new WireReader(buffer, at, length));
             }
             case TunnelFrame.ECHO -> {
-                if (echoes++ < MOST_ECHOES) onEcho();
+                if (!terms.inbound || relay.timers().now() < nextEchoAt - ECHO_BURST * ECHO_GAP_MILLIS) return;
+                nextEchoAt = Math.max(nextEchoAt, relay.timers().now()) + ECHO_GAP_MILLIS;
+                onEcho();
             }
             case TunnelFrame.CLOSE -> close();
             default -> throw new Malformed("not an outward frame");
@@ -54,9 +58,8 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     /** Credit from the neighbour that we send cells to. */
     abstract void onCredit(WireReader in) throws Malformed;
 
-    void onEcho() {
-        tell(new Notice(Notice.Kind.ECHO));
-    }
+    /** The owner of an inbound tunnel asks for an empty cell. */
+    abstract void onEcho();
 
     /** Lets go of what this kind of hop holds. */
     abstract void release();

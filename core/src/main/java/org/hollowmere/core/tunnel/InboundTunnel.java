@@ -1,6 +1,7 @@
 package org.hollowmere.core.tunnel;
 
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
@@ -32,6 +33,8 @@ final class InboundTunnel extends OwnTunnel implements Tunnel.Inbound {
         if (!circuit.ciphers.getLast().openInward(number, buffer, at, HopCipher.CELL)) return;
         pool.onCell(this);
         var in = new WireReader(buffer, at + HopCipher.INWARD_PAYLOAD_AT, HopCipher.INWARD_PAYLOAD);
+        if (Bytes.u16(buffer, at + HopCipher.INWARD_PAYLOAD_AT) == 0) echoes.onEcho();
+        else echoes.onAlive();
         while (in.remaining() >= 2) {
             byte[] parcel = in.blob();
             if (parcel.length == 0) return;
@@ -42,4 +45,9 @@ final class InboundTunnel extends OwnTunnel implements Tunnel.Inbound {
 
     @Override
     public void onCredit(WireReader in) {}
+
+    @Override
+    void askForEcho() {
+        circuit.link.send(TunnelFrame.bare(TunnelFrame.ECHO, circuit.id));
+    }
 }

@@ -17,7 +17,7 @@ final class Lane {
 
     private static final long INBOUND_LINGER_MILLIS = 100_000;
     private static final long LAST_CALL_MILLIS = 10_000;
-    private static final long OVERDUE_MILLIS = 1_400;
+    private static final long OVERDUE_MILLIS = 1_700;
     private static final int MOST_AT_ONCE = 6;
     private static final int STRANDED_AFTER = 6;
 
@@ -34,6 +34,9 @@ final class Lane {
 
     private final Map<OwnTunnel, Timer> alarms = new LinkedHashMap<>();
     private final Map<Circuit, Integer> building = new LinkedHashMap<>();
+    /** Accepted by their hops, but counted as still building until a cell has got through. */
+    private final List<OwnTunnel> proving = new ArrayList<>();
+
     private int wanted = Demand.LEAST_TUNNELS;
     private int spares;
     private int target;
@@ -83,13 +86,26 @@ final class Lane {
         next.noLaterThan(essentials.now());
     }
 
+    void onProven(OwnTunnel tunnel) {
+        proving.remove(tunnel);
+        int number = Objects.requireNonNull(building.remove(tunnel.circuit));
+        observer.onBuildEnded(number, TunnelObserver.BuildResult.BUILT);
+        failuresInARow = 0;
+        notBefore = Long.MIN_VALUE;
+        if (missing() > 0) serve(tunnel);
+        else tunnel.close();
+        next.noLaterThan(essentials.now());
+    }
+
     void onLost(OwnTunnel tunnel) {
+        if (proving.remove(tunnel)) onBuildEnded(tunnel.circuit, TunnelObserver.BuildResult.TIMED_OUT);
         leave(tunnel, TunnelObserver.Ending.LOST);
         discard(tunnel);
     }
 
     void close() {
         next.cancel();
+        proving.forEach(OwnTunnel::close);
         for (Circuit circuit : building.keySet()) circuit.close();
         for (OwnTunnel tunnel : serving) observer.onOutOfService(tunnel.number, TunnelObserver.Ending.CLOSED);
         serving.clear();
@@ -185,18 +201,19 @@ final class Lane {
     }
 
     private void onBuildEnded(Circuit circuit, TunnelObserver.BuildResult result) {
-        int number = Objects.requireNonNull(building.remove(circuit));
-        observer.onBuildEnded(number, result);
-        if (result == TunnelObserver.BuildResult.UNREACHABLE) pool.onUnreachable();
+        int number = Objects.requireNonNull(building.get(circuit));
         if (result == TunnelObserver.BuildResult.BUILT) {
-            failuresInARow = 0;
-            notBefore = Long.MIN_VALUE;
-            if (missing() > 0) serve(circuit, number);
-            else circuit.close();
-        } else {
-            failuresInARow++;
-            notBefore = Math.max(notBefore, essentials.now() + essentials.jitter(pauseAfter(result)));
+            proving.add(
+                    inbound
+                            ? new InboundTunnel(pool, circuit, number, essentials)
+                            : new OutboundTunnel(pool, circuit, number, essentials));
+            proving.getLast().start();
+            return;
         }
+        building.remove(circuit);
+        observer.onBuildEnded(number, result);
+        failuresInARow++;
+        notBefore = Math.max(notBefore, essentials.now() + essentials.jitter(pauseAfter(result)));
         next.noLaterThan(essentials.now());
     }
 
@@ -206,18 +223,14 @@ final class Lane {
         return Math.min(100L << Math.min(failuresInARow, 10), serving.isEmpty() ? 3_000 : 20_000);
     }
 
-    private void serve(Circuit circuit, int number) {
-        OwnTunnel tunnel = inbound
-                ? new InboundTunnel(pool, circuit, number, essentials)
-                : new OutboundTunnel(pool, circuit, number, essentials);
-        if (circuit.rateClass.compareTo(demand.rateClass()) < 0) tunnel.markBuiltUnderLoad();
+    private void serve(OwnTunnel tunnel) {
+        if (tunnel.circuit.rateClass.compareTo(demand.rateClass()) < 0) tunnel.markBuiltUnderLoad();
         serving.add(tunnel);
         observer.onInService(
-                number, tunnel instanceof Tunnel.Inbound in ? in.lease().id() : 0);
+                tunnel.number, tunnel instanceof Tunnel.Inbound in ? in.lease().id() : 0);
         // Tunnels that are born together must not expire together, so the first ones are replaced early.
         long early = 40_000 + essentials.random().nextLong(builtSoFar++ < target ? 400_000 : 50_000);
         alarms.put(tunnel, essentials.timers().after(timeLeft(tunnel) - early, () -> onAlarm(tunnel)));
-        tunnel.start();
         if (serving.size() > wanted + spares) {
             serving.stream()
                     .filter(OwnTunnel::isDue)
@@ -225,7 +238,7 @@ final class Lane {
                     .ifPresent(old -> retire(old, TunnelObserver.Ending.RETIRED));
         }
         pool.onChanged();
-        tunnel.suspect(); // A relay may accept a tunnel and then carry nothing.
+        tunnel.suspect(); // Its far end may answer echoes and carry nothing else.
     }
 
     private void onAlarm(OwnTunnel tunnel) {

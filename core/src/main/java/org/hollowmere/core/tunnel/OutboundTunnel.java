@@ -57,6 +57,11 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
         packer.add(delivery.toBytes());
     }
 
+    @Override
+    void askForEcho() {
+        emit(new byte[HopCipher.OUTWARD_PAYLOAD]);
+    }
+
     private void emit(byte[] payload) {
         var layers = new ArrayList<Onion.Layer>(Onion.HOPS);
         for (HopCipher cipher : circuit.ciphers) layers.add(cipher.outwardLayer());
@@ -82,6 +87,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
 
     @Override
     public void onCredit() {
+        echoes.onAlive();
         packer.flushSoon();
     }
 

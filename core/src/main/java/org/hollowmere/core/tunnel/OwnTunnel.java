@@ -7,7 +7,6 @@ import org.hollowmere.core.time.Timers;
 abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits OutboundTunnel, InboundTunnel {
     private static final long LIFETIME_MILLIS = 600_000;
     private static final long ENLARGE_AFTER_MILLIS = 60_000;
-    private static final int ECHOES = 2;
 
     final Circuit circuit;
     final int number;
@@ -16,10 +15,8 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
 
     final TunnelPool pool;
     final LoopTests.Standing standing = new LoopTests.Standing();
+    final Echoes echoes;
     private final Timers timers;
-    private long roundTrip;
-    private long echoSentAt;
-    private int echoes;
     private boolean inService = true;
     private boolean builtUnderLoad;
     private boolean dueForReplacement;
@@ -29,13 +26,14 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
         this.circuit = circuit;
         this.number = number;
         this.timers = essentials.timers();
-        this.roundTrip = timers.now() - circuit.startedAt; // Too long by its handshakes, until an echo is back.
-        this.expiresAt = (essentials.time().now() - roundTrip + LIFETIME_MILLIS) / 60_000 * 60_000;
+        long buildMillis = timers.now() - circuit.startedAt;
+        this.echoes = new Echoes(timers, this, buildMillis);
+        this.expiresAt = (essentials.time().now() - buildMillis + LIFETIME_MILLIS) / 60_000 * 60_000;
     }
 
     void start() {
         circuit.usedBy(this);
-        echo();
+        echoes.start();
     }
 
     @Override
@@ -45,7 +43,7 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
 
     @Override
     public final long roundTripMillis() {
-        return roundTrip;
+        return echoes.roundTripMillis();
     }
 
     @Override
@@ -55,13 +53,15 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
 
     @Override
     public final void suspect() {
-        if (inService) pool.suspect(this);
+        if (!inService) return;
+        echoes.check();
+        pool.suspect(this);
     }
 
     @Override
     public final void onNotice(Notice notice) {
         switch (notice.kind()) {
-            case ECHO -> onEcho();
+            case ECHO -> echoes.onEcho();
             case CROWDED -> pool.onCrowded(this);
             case LEAVING -> pool.replaceNow(this);
             default -> pool.onBounce(notice.target(), notice.bounce());
@@ -96,18 +96,9 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
 
     void close() {
         inService = false;
+        echoes.close();
         circuit.close();
     }
 
-    private void echo() {
-        echoSentAt = timers.now();
-        circuit.link.send(TunnelFrame.bare(TunnelFrame.ECHO, circuit.id));
-    }
-
-    private void onEcho() {
-        if (echoes == ECHOES) return;
-        roundTrip = Math.min(roundTrip, timers.now() - echoSentAt);
-        pool.onTimed();
-        if (++echoes < ECHOES) echo();
-    }
+    abstract void askForEcho();
 }

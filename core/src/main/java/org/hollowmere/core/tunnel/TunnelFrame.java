@@ -16,7 +16,7 @@ public final class TunnelFrame {
     static final int CREDIT = 5;
     /** A hop's word to the owner. */
     static final int NOTICE = 6;
-    /** Asks the far end for a notice, to time the tunnel. */
+    /** Asks a gateway for an empty cell. */
     static final int ECHO = 7;
 
     static final int CLOSE = 8;

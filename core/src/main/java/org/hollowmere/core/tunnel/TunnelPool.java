@@ -162,6 +162,10 @@ public final class TunnelPool implements Tunnels {
         });
     }
 
+    void onProven(OwnTunnel tunnel) {
+        laneOf(tunnel).onProven(tunnel);
+    }
+
     void onTimed() {
         relist();
     }
