@@ -8,5 +8,5 @@ one machine could be the guard under one and the floodfill under the other. An a
 **The choice.** Comparing addresses would have mended the seeds, but an operator has many ports. Paths already treat a subnet
 as one operator, so `Tunnel.hasHop` and `hasGuard` now do too.
 
-**The result.** Eight of the ten seeds were run again. Of the six whose verdicts I read, none broke promise 2 first, and
-three that pass outright are kept in `ExplorerTest`.
+**The result.** At a later commit, promise 2 was the first broken by none of the same 400 seeds. Seeds drift, though: with the
+mend taken out again, only one of six that once showed the bug still did. So `SimulationTest` also stages it directly.

@@ -51,6 +51,21 @@ class SimulationTest {
         }
     }
 
+    @Test
+    void aGuardIsShownNoLeaseUnderTheIdentityThatItHadBefore(@TempDir Path out) throws Exception {
+        String wipe = "{\"at_s\": %d, \"kind\": \"kill\", \"share\": 0.3, \"back_after_s\": 0.3, \"disk\": \"empty\"}";
+        Plan plan = Scenarios.plan(
+                "everyday",
+                "routers=30",
+                "floodfill_share=0.7",
+                "destinations_per_router=1.5",
+                "warmup_s=40",
+                "duration_s=60",
+                "events=" + Stream.of(10, 20, 30, 40).map(wipe::formatted).toList());
+        assertThat(run(plan, Settings.of(1, true), out).at("/checked/linkage").asLong())
+                .isPositive();
+    }
+
     /** With no delay at all, windows are a millisecond long. */
     @ParameterizedTest
     @ValueSource(strings = {"network.jitter_ms=5", "network.rtt_ms.0.0=0"})
