@@ -81,6 +81,7 @@ async def short(world, minutes):
 
     world.spawn(soon(hosts[0].freeze(63)))
     faults.jump_a_clock(world)
+    world.traffic.send_largest()
     await asyncio.gather(
         soon(faults.restart(world, hosts[1], 0, world.random.choice(["kept", "old", "empty"]))),
         soon(faults.restart(world, relays[0], 4, "empty")),

@@ -80,6 +80,13 @@ class Traffic:
         session.close_stream(stream)
         return outcome
 
+    def send_largest(self):
+        """From each host to the next and back, since a short run may not draw one."""
+        plain = [app for app in self._senders() if app.name == "plain"]
+        for one, other in itertools.pairwise(plain):
+            for sender, target in ((one, other), (other, one)):
+                self.world.spawn(self._single(sender.session, target.address, self.largest, "talk"))
+
     async def look_up(self, per_second):
         random = self.world.random_for("lookups")
         while not self.world.winding_down:
