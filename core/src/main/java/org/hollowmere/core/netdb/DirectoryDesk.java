@@ -107,7 +107,8 @@ final class DirectoryDesk {
 
     /** When a network starts, the quickest relays register first, and guards drawn then would be chosen by latency. */
     private boolean hasHeardFromAll() {
-        return table.size() < FEW_FLOODFILLS || essentials.now() - firstRegistrationAt >= SETTLING_MILLIS;
+        return (directory.isCaughtUp() && table.size() < FEW_FLOODFILLS)
+                || essentials.now() - firstRegistrationAt >= SETTLING_MILLIS;
     }
 
     /** Null unless it came from the address that it names. */

@@ -182,10 +182,8 @@ final class Floodfill {
     }
 
     private Reply someRelays() {
-        List<RelayList.Entry> relays = registered.get().stream()
-                .filter(card -> !card.isFloodfill())
-                .map(RouterCard::asRelay)
-                .toList();
+        List<RelayList.Entry> relays =
+                registered.get().stream().map(RouterCard::asRelay).toList();
         return Reply.Relays.of(essentials.sample(relays, Reply.Relays.MOST));
     }
 

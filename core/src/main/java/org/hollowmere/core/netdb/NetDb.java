@@ -56,7 +56,7 @@ public final class NetDb {
         calls = new Calls(essentials, links);
         table = new FloodfillTable(offer.internet());
         presence = new Presence(essentials, links, identity, offer, table, reachability);
-        relays = new RelaySample(essentials.timers(), table, presence::canUse);
+        relays = new RelaySample(essentials.timers(), table, presence::canUse, this::isCaughtUp);
         List<Contact> others = introducers.stream()
                 .filter(peer -> !peer.id().equals(links.id()))
                 .toList();
@@ -104,12 +104,11 @@ public final class NetDb {
     }
 
     public boolean isReady() {
-        return clock.isSure() && directory.isCaughtUp() && !relays.candidates().isEmpty() && table.size() > 0;
+        return clock.isSure() && !relays.candidates().isEmpty() && table.size() > 0;
     }
 
-    /** No relay is offered before the router has caught up, so no tunnel, lookup or publication precedes that. */
     public RelayList relays() {
-        return () -> directory.isCaughtUp() ? relays.candidates() : List.of();
+        return relays;
     }
 
     public Scout scoutFor(Errands errands) {
@@ -171,6 +170,10 @@ public final class NetDb {
     private Floodfill floodfill() throws Malformed {
         if (floodfill == null) throw new Malformed("not a floodfill");
         return floodfill;
+    }
+
+    private boolean isCaughtUp() {
+        return directory.isCaughtUp();
     }
 
     private void onProgress() {

@@ -2,6 +2,7 @@ package org.hollowmere.core.netdb;
 
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.time.Timers;
@@ -17,7 +18,7 @@ final class RelaySample implements RelayList {
 
     private static final int MOST_LISTS = 14;
     private static final int LEAST_RELAYS = 4;
-    /** With this many others, floodfills are not used as hops: a hop may not be sent a lookup. */
+    /** With this many others, floodfills are not used as guards: a hot record is pushed to floodfills that its owner does not choose. */
     private static final int ENOUGH = 10;
     /** Guards are for life, so a router waits this long for a wider choice before it settles for a narrow one. */
     private static final long PATIENCE_MILLIS = 2_500;
@@ -27,13 +28,18 @@ final class RelaySample implements RelayList {
     private final Timers timers;
     private final FloodfillTable floodfills;
     private final Predicate<Contact> usable;
+    /** No relay is offered before the router has caught up, so no tunnel, lookup or publication precedes that. */
+    private final BooleanSupplier caughtUp;
+
     private final LinkedHashMap<Contact, List<RouterCard>> lists = new LinkedHashMap<>();
     private List<Entry> candidates = List.of();
+    private List<Entry> guardCandidates = List.of();
     private long settleAt = Timers.NEVER;
     private boolean changed;
     private boolean wide;
 
-    RelaySample(Timers timers, FloodfillTable floodfills, Predicate<Contact> usable) {
+    RelaySample(Timers timers, FloodfillTable floodfills, Predicate<Contact> usable, BooleanSupplier caughtUp) {
+        this.caughtUp = caughtUp;
         this.timers = timers;
         this.floodfills = floodfills;
         this.usable = usable;
@@ -69,7 +75,14 @@ final class RelaySample implements RelayList {
     @Override
     public List<Entry> candidates() {
         List<Entry> all = all();
-        return all.size() >= LEAST_RELAYS && (wide || timers.now() >= settleAt) ? all : List.of();
+        return caughtUp.getAsBoolean() && all.size() >= LEAST_RELAYS && (wide || timers.now() >= settleAt)
+                ? all
+                : List.of();
+    }
+
+    @Override
+    public List<Entry> guardCandidates() {
+        return candidates().isEmpty() ? List.of() : guardCandidates;
     }
 
     /** Whether it has enough relays, from enough floodfills, to choose well. */
@@ -95,7 +108,8 @@ final class RelaySample implements RelayList {
         boolean enough =
                 byPlace.values().stream().filter(relay -> !relay.isFloodfill()).count() >= ENOUGH;
         wide = enough && lists.size() >= Math.min(ENOUGH_LISTS, floodfills.size());
-        candidates = byPlace.values().stream()
+        candidates = byPlace.values().stream().map(RouterCard::asRelay).toList();
+        guardCandidates = byPlace.values().stream()
                 .filter(relay -> !(enough && relay.isFloodfill()))
                 .map(RouterCard::asRelay)
                 .toList();

@@ -29,7 +29,7 @@ public final class RouterCard {
     private RouterCard(Contact contact, boolean floodfill, int upKbit, long issuedAt, byte[] bytes) {
         this.contact = contact;
         this.floodfill = floodfill;
-        this.asRelay = new RelayList.Entry(contact, upKbit);
+        this.asRelay = new RelayList.Entry(contact, floodfill ? upKbit / 2 : upKbit); // It has other work too.
         this.issuedAt = issuedAt;
         this.bytes = bytes;
     }
@@ -83,11 +83,6 @@ public final class RouterCard {
 
     public boolean isFloodfill() {
         return floodfill;
-    }
-
-    /** What the router claims that it can send. */
-    public int upKbit() {
-        return asRelay.upKbit();
     }
 
     public long issuedAt() {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Draws relays at random, by capped capacity and observed reliability, and never by latency or place. */
 final class PathChooser {
+    /** Any relay is believed this far, or a network of thin lines would drown them while its servers stood idle. */
+    private static final long ORDINARY_KBIT = 8_000;
+
     private final RandomGenerator random;
     private final Internet internet;
     private final RelayList relays;
@@ -40,7 +43,7 @@ final class PathChooser {
     }
 
     RelayList.@Nullable Entry drawGuard(RateClass rateClass, List<Contact> apartFrom) {
-        return draw(relays.candidates(), rateClass, apartFrom, Set.of());
+        return draw(relays.guardCandidates(), rateClass, apartFrom, Set.of());
     }
 
     private RelayList.@Nullable Entry draw(
@@ -65,7 +68,7 @@ final class PathChooser {
         int[] claims = new int[candidates.size()];
         for (int i = 0; i < claims.length; i++) claims[i] = candidates.get(i).upKbit();
         Arrays.sort(claims);
-        return Math.max(1, 2L * claims[(claims.length - 1) / 4]);
+        return Math.max(ORDINARY_KBIT, 2L * claims[(claims.length - 1) / 4]);
     }
 
     boolean mayBeOneOperator(Contact one, Contact other) {

@@ -11,6 +11,11 @@ public interface RelayList {
     /** Those to draw hops from, at most one for each subnet; none while the router knows too few to choose well. */
     List<Entry> candidates();
 
+    /** Those among them that may be first hops. */
+    default List<Entry> guardCandidates() {
+        return candidates();
+    }
+
     /** Says that a hop did not answer, so the list may be stale. */
     default void onUnreachable() {}
 }
