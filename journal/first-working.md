@@ -15,3 +15,9 @@ versions are timed against it.
 
 Nothing had been tuned. It already has the application socket, `testnet`, `card` and `router`, so one driver can time
 both it and any later commit.
+
+## One stream for 25 minutes
+
+Real, once, at `202b080`, in a testnet of 20 on the same shared machine: `scripts/LongStream.java 25 DIR/19 DIR/18` sent
+7,062 messages of up to 20 kB each way on one stream, across two generations of tunnels. Every byte and receipt was
+right. The wait had a median of 6 ms, a p99 of 17 ms and a worst of 64 ms, and the routers ended at 38 to 41 MB of PSS.
