@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Floodfill {
     /** A little over one renewal period: until then, "not found" might only mean "not yet told". */
     private static final long YOUTH_MILLIS = 12_000;
-    /** A copy whose renewals have stopped coming may have been superseded, so the home is asked again. */
+    /** A copy whose renewals have stopped coming is still given, since its home may be dead, but a home is asked too. */
     private static final long COPY_GOOD_FOR_MILLIS = 11_000;
 
     private static final int MOST_RECORDS = 8192;
@@ -154,12 +154,12 @@ final class Floodfill {
     private void onLookup(Request.Lookup lookup) {
         countLookup();
         LeaseRecord held = shelf.fresh(lookup.key());
-        LeaseRecord copy = copies.fresh(lookup.key());
-        if (held == null
-                && copy != null
-                && essentials.time().now() - copy.proof().madeAt() < COPY_GOOD_FOR_MILLIS) held = copy;
+        LeaseRecord copy = held == null ? copies.fresh(lookup.key()) : null;
         RouterCard home = table.at(lookup.home());
-        if (held != null || (home != null && home.id().equals(links.id()))) {
+        if (copy != null) {
+            answer(lookup, copy);
+            if (essentials.time().now() - copy.proof().madeAt() < COPY_GOOD_FOR_MILLIS) return;
+        } else if (held != null || (home != null && home.id().equals(links.id()))) {
             answer(lookup, held);
             return;
         }
