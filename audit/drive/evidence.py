@@ -22,17 +22,16 @@ async def keep_asking(world):
     while True:
         await asyncio.sleep(20)
         for router in world.routers:
-            world.spawn(_ask(world, router))
+            world.spawn(_ask(router))
             await asyncio.sleep(0.2)
 
 
-async def _ask(world, router):
+async def _ask(router):
     reply = await ask_once(router, "relay_records", patience=5)
     if reply["ok"]:
         with open(_file(router, "relay_records"), "a") as file:
             file.write(json.dumps(reply["records"]) + "\n")
-        if world.has_console:
-            await asyncio.to_thread(_save_metrics, router)
+        await asyncio.to_thread(_save_metrics, router)
 
 
 def _save_metrics(router):
@@ -76,16 +75,12 @@ async def dump_and_search(world, every_heap):
     control = world.having("steady")[-1]
     pure = [router for router in world.having("floodfill", "relay") if router.process]
     dumped = [control] + (pure if every_heap else pure[:2] + pure[-2:])
-    await asyncio.gather(*(_ask(world, router) for router in world.routers))
+    await asyncio.gather(*(_ask(router) for router in world.routers))
     for router in dumped:
         await _dump_heap(world, router)
-    if not world.has_console:
-        world.record.skip("metrics: this router has no --console")
     places = [(router, "heap", _file(router, "heap")) for router in dumped]
     for router in world.routers:
-        places += [
-            (router, kind, _file(router, kind)) for kind in ["log", "relay_records"] + ["metrics"] * world.has_console
-        ]
+        places += [(router, kind, _file(router, kind)) for kind in ("log", "relay_records", "metrics")]
         if router is control or not router.hosts:
             places += [(router, "disk", path) for path in router.data.rglob("*") if path.is_file()]
     secrets = tuple(_secrets(world).items())

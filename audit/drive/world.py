@@ -2,7 +2,6 @@
 
 import asyncio
 import random
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from . import firewall
@@ -24,7 +23,7 @@ ODD_APPS = [
 
 class World:
     def __init__(self, launcher, folder, count, seed):
-        self.launcher, self.folder, self.seed = launcher, folder, seed
+        self.folder, self.seed = folder, seed
         self.record = Record(folder / "record.jsonl")
         self.random = self.random_for("faults")
         roles = ["steady"] * 3 + ["host"] * (count // 5) + ["floodfill"] * max(4, count // 5)
@@ -34,7 +33,6 @@ class World:
             for index, (role, port) in enumerate(zip(roles, free_ports(count)))
         ]
         self.apps, self.traffic, self.winding_down = [], None, False
-        self.has_console = b"--console" in subprocess.check_output([launcher, "router", "--help"])
         self._tasks = set()
 
     def random_for(self, purpose):
@@ -63,7 +61,7 @@ class World:
             (self.folder / "bootstrap").write_bytes(b"".join(pool.map(Router.card, self.having("floodfill"))))
         self.spawn(self.record.watch_own_lag())
         for router in sorted(self.routers, key=lambda router: router.role != "floodfill"):
-            router.options += ["--up-kbit", str(up_kbit)] + ["--console", str(router.port)] * self.has_console
+            router.options += ["--up-kbit", str(up_kbit), "--console", str(router.port)]
             router.start("new")
             self.spawn(self._watch(router))
             await asyncio.sleep(0.1)
