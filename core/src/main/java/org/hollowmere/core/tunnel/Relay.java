@@ -1,6 +1,7 @@
 package org.hollowmere.core.tunnel;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Relay {
     private final Admission admission;
     private final BuildDesk desk;
     private final Set<Hop> hops = new LinkedHashSet<>();
+    private final Map<Link, Integer> hopsByNearLink = new HashMap<>();
     private final LongObjectHashMap<Hop> byNearId = new LongObjectHashMap<>();
     private final LongObjectHashMap<MiddleHop> byFarId = new LongObjectHashMap<>();
     private final LongObjectHashMap<GatewayHop> byLeaseId = new LongObjectHashMap<>();
@@ -78,7 +80,7 @@ public final class Relay {
 
     public void onClosed(Link link, boolean failed) {
         if (failed) courier.onFailed(link);
-        else if (link.dialled() != null) return; // We hold the far link of every hop, so it does not go unused.
+        else if (!hopsByNearLink.containsKey(link)) return; // We hold every far link, so none goes unused.
         for (Hop hop : List.copyOf(hops)) {
             if (hop.terms.near() == link) hop.close();
             else if (hop instanceof MiddleHop middle && middle.far == link) middle.onFarGone();
@@ -132,6 +134,7 @@ public final class Relay {
 
     void add(Hop hop) {
         hops.add(hop);
+        hopsByNearLink.merge(hop.terms.near(), 1, Integer::sum);
         byNearId.put(hop.terms.nearId(), hop);
         if (hop instanceof MiddleHop middle) byFarId.put(middle.farId, middle);
         if (hop instanceof GatewayHop gateway) byLeaseId.put(gateway.leaseId, gateway);
@@ -139,6 +142,7 @@ public final class Relay {
 
     void forget(Hop hop) {
         hops.remove(hop);
+        hopsByNearLink.computeIfPresent(hop.terms.near(), (_, count) -> count == 1 ? null : count - 1);
         byNearId.remove(hop.terms.nearId());
         if (hop instanceof MiddleHop middle) byFarId.remove(middle.farId);
         if (hop instanceof GatewayHop gateway) byLeaseId.remove(gateway.leaseId);
