@@ -28,7 +28,7 @@ public final class NetDb {
 
     private final Essentials essentials;
     private final NetworkClock clock;
-    private final ReachabilityTest reachability;
+    private final ReachabilityCheck reachability;
     private final Calls calls;
     private final FloodfillTable table;
     private final RelaySample relays;
@@ -41,7 +41,7 @@ public final class NetDb {
     public NetDb(
             Essentials essentials,
             NetworkClock clock,
-            ReachabilityTest reachability,
+            ReachabilityCheck reachability,
             Seed identity,
             Offer offer,
             Links links,

@@ -22,7 +22,7 @@ final class Presence {
     private final Crypto.Signer signer;
     private final NetDb.Offer offer;
     private final FloodfillTable table;
-    private final ReachabilityTest reachability;
+    private final ReachabilityCheck reachability;
     private final Timer registration;
     private final boolean listensOnItsAddress;
     private List<RouterCard> registrars = List.of();
@@ -37,7 +37,7 @@ final class Presence {
             Seed identity,
             NetDb.Offer offer,
             FloodfillTable table,
-            ReachabilityTest reachability) {
+            ReachabilityCheck reachability) {
         this.essentials = essentials;
         this.links = links;
         this.signer = essentials.crypto().signer(identity.reveal());

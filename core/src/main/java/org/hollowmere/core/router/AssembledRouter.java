@@ -13,7 +13,7 @@ import org.hollowmere.core.link.LinkListener;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.netdb.NetDb;
 import org.hollowmere.core.netdb.NetworkClock;
-import org.hollowmere.core.netdb.ReachabilityTest;
+import org.hollowmere.core.netdb.ReachabilityCheck;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
@@ -37,7 +37,7 @@ final class AssembledRouter implements Router, LinkListener {
     private final Timers timers;
     private final NetworkClock clock;
     private final Essentials essentials;
-    private final ReachabilityTest reachability;
+    private final ReachabilityCheck reachability;
     private final Links links;
     private final Relay relay;
     private final NetDb netDb;
@@ -51,7 +51,7 @@ final class AssembledRouter implements Router, LinkListener {
         timers = new Timers(now);
         clock = new NetworkClock(timers, wallClock);
         essentials = new Essentials(setup.crypto(), setup.random(), timers, clock);
-        reachability = new ReachabilityTest(timers, saved.reachability());
+        reachability = new ReachabilityCheck(timers, saved.reachability());
         links = new Links(
                 setup.crypto(),
                 setup.random(),

@@ -10,7 +10,7 @@ import org.hollowmere.core.wire.Endpoint;
  * Finds out whether strangers can dial this router. A NAT lets in whoever we have lately sent to, so only a link from
  * someone else counts; floodfills arrange such visits.
  */
-public final class ReachabilityTest {
+public final class ReachabilityCheck {
     /** Longer than NATs remember whom we sent to. */
     private static final long CONTACT_MILLIS = 150_000;
 
@@ -30,7 +30,7 @@ public final class ReachabilityTest {
     private boolean testing = true;
     private int visitorsNeeded;
 
-    public ReachabilityTest(Timers timers, Reachability lastRun) {
+    public ReachabilityCheck(Timers timers, Reachability lastRun) {
         contacted = new Expiring<>(timers, CONTACT_MILLIS, MOST_TRACKED);
         strangers = new Expiring<>(timers, 5_000, 256);
         phase = timers.timer(this::nextPhase);

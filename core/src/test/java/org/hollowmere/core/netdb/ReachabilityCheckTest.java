@@ -7,7 +7,7 @@ import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ReachabilityVerdictTest {
+class ReachabilityCheckTest {
     @ParameterizedTest
     @CsvSource({
         "REACHABLE, 12, REACHABLE",
@@ -18,7 +18,7 @@ class ReachabilityVerdictTest {
     void silenceOverturnsAVerdictOnlyWhereStrangersCouldHaveVisited(
             Reachability lastRun, int knownRouters, Reachability expected) {
         var timers = new Timers(0);
-        var test = new ReachabilityTest(timers, lastRun);
+        var test = new ReachabilityCheck(timers, lastRun);
         for (int peer = 1; peer <= 11; peer++) test.onSending(Endpoint.ipv4(peer, 7470));
         test.onProbeArranged(knownRouters);
         assertThat(test.lastVerdict()).isEqualTo(lastRun);
