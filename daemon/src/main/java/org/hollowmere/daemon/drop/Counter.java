@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a drop takes things in, within its quota. All that it knows is on the disk, and a request that is repeated
- * changes nothing, so a crash costs only time. An offer reserves nothing: a stranger must send a byte to take one.
+ * changes nothing, so a crash costs only time. An offer reserves no room for its files, or one could take it all.
  */
 final class Counter {
     /** Charged for each submission on top of its bytes, which bounds their number and covers the largest manifest. */
