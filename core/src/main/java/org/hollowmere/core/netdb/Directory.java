@@ -214,7 +214,16 @@ final class Directory {
         relays.reconsider();
         if (answer.caughtUp() || essentials.now() - startedAt > COLD_START_MILLIS)
             unfilled.clear(question.firstBucket() * SLICES / FloodfillTable.BUCKETS);
+        if (isCaughtUp() && !relays.isWide()) askForRelays();
         onProgress.run();
+    }
+
+    /** Saved peers may be plain relays, which list no others; a round for each list would double a restart's time. */
+    private void askForRelays() {
+        for (RouterCard card : table.any(RelaySample.ENOUGH_LISTS, essentials)) {
+            if (!card.id().equals(presence.id()))
+                ask(card.contact(), essentials.random().nextInt(FloodfillTable.BUCKETS), 1, false);
+        }
     }
 
     private void onWeighed(int behindBy) {

@@ -23,7 +23,7 @@ final class RelaySample implements RelayList {
     /** Guards are for life, so a router waits this long for a wider choice before it settles for a narrow one. */
     private static final long PATIENCE_MILLIS = 2_500;
 
-    private static final int ENOUGH_LISTS = 4;
+    static final int ENOUGH_LISTS = 4;
 
     private final Timers timers;
     private final FloodfillTable floodfills;
