@@ -3,6 +3,7 @@ package org.hollowmere.lab;
 import org.hollowmere.daemon.problem.Problem;
 import org.hollowmere.lab.bench.BenchCommand;
 import org.hollowmere.lab.bench.MergeCommand;
+import org.hollowmere.lab.busy.BusyCommand;
 import org.hollowmere.lab.report.CheckCommand;
 import org.hollowmere.lab.report.PlotCommand;
 import org.hollowmere.lab.scenario.BadScenario;
@@ -23,7 +24,13 @@ public final class Lab {
     @Command(
             name = "lab",
             description = "Tools for scenarios and their histories.",
-            subcommands = {FloorCommand.class, MergeCommand.class, CheckCommand.class, PlotCommand.class})
+            subcommands = {
+                BusyCommand.class,
+                FloorCommand.class,
+                MergeCommand.class,
+                CheckCommand.class,
+                PlotCommand.class
+            })
     static final class Tools {}
 
     private Lab() {}

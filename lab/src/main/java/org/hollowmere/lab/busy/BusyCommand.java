@@ -1,0 +1,15 @@
+package org.hollowmere.lab.busy;
+
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "busy",
+        description = "Measure what one machine can do; journal/busy-machine.md has the figures.",
+        subcommands = {
+            RelayCommand.class,
+            ContactsCommand.class,
+            TransferCommand.class,
+            TablesCommand.class,
+            KillsCommand.class
+        })
+public final class BusyCommand {}
