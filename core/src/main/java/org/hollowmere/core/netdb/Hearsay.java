@@ -18,7 +18,7 @@ import org.hollowmere.core.wire.WireReader;
  */
 final class Hearsay {
     private static final int WITNESSES = 2;
-    /** When so many are dead, the table is in worse trouble than one liar can cause, and fewer witnesses will do. */
+    /** After so many silent witnesses, pings must settle it. */
     private static final int MOST_ABSENT = 5;
     /** The rest are pinged first, or three liars who were once drawn together could leave only their friends. */
     private static final double DROPPED_UNHEARD_SHARE = 1 / 8.0;
@@ -189,7 +189,9 @@ final class Hearsay {
                     if (held != null && held.id().equals(card.id())) table.put(card);
                 }
             }
-            apply(agreed, true);
+            // A table full of invented cards has few witnesses who answer, so their silence must not lend the liar
+            // credit.
+            apply(agreed, heard == WITNESSES || absent == 0);
             whenDone.accept(behindBy);
         }
     }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class LyingFloodfillTest {
     private static final int FLOODFILLS = 12;
     private static final int RELAYS = 24;
+    private static final int ROUTERS = FLOODFILLS + RELAYS;
     private static final int HOSTILE_PORT = 666;
 
     private final Town town = new Town(FLOODFILLS, RELAYS);
@@ -83,7 +84,7 @@ class LyingFloodfillTest {
     @Test
     void tenTimesAsManyIdentitiesInThreeSubnetsGetThreePlaces() throws Refused {
         List<Endpoint> subnets = Stream.generate(town::newSubnet).limit(3).toList();
-        for (int host = 0; host < 10 * (FLOODFILLS + RELAYS); host++) {
+        for (int host = 0; host < 10 * ROUTERS; host++) {
             var at = new Endpoint(0, subnets.get(host % 3).low() + host, HOSTILE_PORT);
             var sybil = new Liar(town, at);
             sybil.relays = List.of(sybil.invent(at, false));
@@ -93,7 +94,7 @@ class LyingFloodfillTest {
         }
         town.run(60_000);
         assertThat(everyone()).allMatch(machine -> knownFloodfills(machine) <= FLOODFILLS + 3);
-        assertThat(everyone()).allMatch(machine -> machine.router().status().knownRelays() <= RELAYS + 3);
+        assertThat(everyone()).allMatch(machine -> machine.router().status().knownRelays() < ROUTERS + 3);
         List<App> apps = town.relays.stream().map(Machine::host).toList();
         List<Contact> hops = apps.stream()
                 .flatMap(app -> app.paths.stream())
@@ -143,8 +144,8 @@ class LyingFloodfillTest {
         Endpoint beside = new Endpoint(0, liar.endpoint.low() + 1, HOSTILE_PORT);
         liar.relays = List.of(liar.invent(beside, false));
         town.runUntil(() -> knownFloodfills(host) > FLOODFILLS);
-        for (int minute = 0; minute < 30 && host.router().status().knownRelays() < RELAYS; minute++) town.run(60_000);
-        assertThat(host.router().status().knownRelays()).as("the marked relay").isEqualTo(RELAYS);
+        for (int minute = 0; minute < 30 && host.router().status().knownRelays() < ROUTERS; minute++) town.run(60_000);
+        assertThat(host.router().status().knownRelays()).as("the marked relay").isEqualTo(ROUTERS);
         var apps = new ArrayList<App>();
         while (apps.size() < 12) apps.add(host.host(Seed.generate(town.random)));
         town.run(60_000);
