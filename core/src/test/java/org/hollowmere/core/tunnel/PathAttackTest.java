@@ -102,13 +102,13 @@ class PathAttackTest {
         for (int built = 0; built < BUILDS; built++) {
             timers.advance(built * BUILD_EVERY_MILLIS);
             if (serving.size() == TUNNELS) serving.remove();
-            List<RelayList.Entry> own = relays(share, tactic);
             Guard guard;
             List<Contact> path;
             boolean works;
             do {
                 guard = requireNonNull(guards.choose(RateClass.CHAT, 2, relay -> load(serving, relay)));
-                path = requireNonNull(chooser.pathFrom(guard.contact(), RateClass.CHAT, own, Set.of()));
+                path = requireNonNull(
+                        chooser.pathFrom(guard.contact(), RateClass.CHAT, relays(share, tactic), Set.of()));
                 exposed |= isHostile(guard.contact());
                 exposedWithoutGuards |=
                         isHostile(path.get(1)); // It is drawn afresh each time, as a first hop would be.
@@ -116,8 +116,10 @@ class PathAttackTest {
                         || holdsBothEnds(path)
                         || path.stream().noneMatch(PathAttackTest::isHostile);
                 guard.onBuildEnded(works);
+                // Silence gets a guard rested, so its friends are silent behind honest guards, and it makes excuses
+                // itself.
                 if (works) guard.onTunnelWorked();
-                else guard.onTunnelCarriedNothing();
+                else if (!isHostile(guard.contact())) guard.onTunnelCarriedNothing();
             } while (!works);
             serving.add(guard);
 
