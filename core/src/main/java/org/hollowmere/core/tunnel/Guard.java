@@ -13,7 +13,7 @@ final class Guard {
     /** Tunnels in a row that were built through it but carried nothing, before it is the suspect. */
     private static final int MOST_STRIKES = 3;
 
-    private static final double FAILURES_HALVE_IN_MILLIS = 1_200_000;
+    private static final double FAILURES_HALVE_IN_MILLIS = 3_600_000;
     private static final double MOST_FAILURES = 16;
     /** So a guard stands still if one build in three fails. */
     private static final double FORGIVEN_PER_SUCCESS = 0.5;

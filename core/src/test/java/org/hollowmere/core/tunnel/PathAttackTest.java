@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
  * every choice, but no packet is sent: an attacker who knows each whole path decides whether it gets built.
  */
 class PathAttackTest {
-    /** Routers for each figure. The document's are from more: {@code -Dvictims=20000}. */
+    /** Routers for each figure. The document's are from more: {@code -Dvictims=10000}. */
     private static final int VICTIMS = Integer.getInteger("victims", 600);
 
     private static final int RELAYS_KNOWN = 100;
