@@ -36,7 +36,7 @@ record Delivery(Contact to, long leaseId, byte[] bytes) {
     }
 
     byte[] frame() {
-        var out = new WireWriter(bytes.length + TunnelFrame.HEADER);
+        var out = new WireWriter(bytes.length + (leaseId == TO_FLOODFILL ? 1 : TunnelFrame.HEADER));
         if (leaseId == TO_FLOODFILL) out.u8(TunnelFrame.POST);
         else out.u8(TunnelFrame.PARCEL).i64(leaseId);
         return out.bytes(bytes).toBytes();

@@ -67,8 +67,9 @@ public final class WireWriter {
         return this;
     }
 
+    /** A full buffer is handed over as it is: any further write moves to a new one. */
     public byte[] toBytes() {
-        return Arrays.copyOf(buffer, length);
+        return length == buffer.length ? buffer : Arrays.copyOf(buffer, length);
     }
 
     private int claim(int count) {
