@@ -56,7 +56,7 @@ class GuidesIT {
             Files.createSymbolicLink(work.resolve(entry), checkout.resolve(entry));
         }
         var script = new StringBuilder("JAVA_HOME=" + System.getProperty("java.home") + "\n");
-        script.append("trap '[ ! -d try ] || ./hollowmere testnet down --dir try' EXIT\n");
+        script.append("trap '[ ! -d try ] || ./hollowmere testnet down --dir try; rm hollowmere client daemon' EXIT\n");
         BLOCK.matcher(Files.readString(checkout.resolve("docs/guides").resolve(guide)))
                 .results()
                 .map(block -> block.group(1) == null
