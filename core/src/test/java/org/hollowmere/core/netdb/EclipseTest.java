@@ -39,29 +39,29 @@ class EclipseTest {
 
     /** One that can rent an address in any of its subnets for a day is as strong as one that stays in all. */
     @Test
-    void aTenthOfTheFloodfillsHoldAllOfAnAddresssHomesOnFewerThanOneDayInAHundred() throws Malformed {
+    void aTenthOfTheFloodfillsCanDenyAnAddressOnFewerThanOneDayInAHundred() throws Malformed {
         long[] keys = new long[DAYS];
         Address address = Seed.generate(random).address(crypto);
         for (int day = 0; day < DAYS; day++) {
             byte[] factor = DailyKeys.of(crypto, address, day).blindingFactor();
             keys[day] = Bytes.i64(crypto.blind(address.reveal(), factor), 0);
         }
-        System.out.println("hostile subnets, among 2,160 honest floodfills | days with a home, with all");
+        System.out.println("hostile subnets, among 2,160 honest floodfills | days with a home, with enough to deny it");
         for (int hostile : new int[] {22, 114, 240, 540, 2_160, 10_000}) {
             var table = new FloodfillTable(Internet.PUBLIC);
             int honest = FLOODFILLS * 9 / 10;
             for (int i = 0; i < honest + hostile; i++) table.put(card(subnets.get(i), i < honest ? 1 : HOSTILE_PORT));
             double some = 0;
-            double all = 0;
+            double enough = 0;
             for (long key : keys) {
                 long held = table.closest(key, Publication.REPLICAS).stream()
                         .filter(home -> home.contact().endpoint().port() == HOSTILE_PORT)
                         .count();
                 if (held > 0) some += 100.0 / DAYS;
-                if (held == Publication.REPLICAS) all += 100.0 / DAYS;
+                if (held >= Canvass.DENIALS_NEEDED) enough += 100.0 / DAYS;
             }
-            System.out.printf("%,6d | %5.1f%% %6.2f%%%n", hostile, some, all);
-            if (hostile == FLOODFILLS / 10) assertThat(all).isLessThan(1);
+            System.out.printf("%,6d | %5.1f%% %6.2f%%%n", hostile, some, enough);
+            if (hostile == FLOODFILLS / 10) assertThat(enough).isLessThan(1);
         }
     }
 
