@@ -141,6 +141,18 @@
   </build>
 
   <profiles>
+    <!-- Left out of the launcher's build, so that a user does not download a fuzzer. -->
+    <profile>
+      <id>fuzz</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <modules>
+        <module>fuzz</module>
+      </modules>
+    </profile>
     <!-- What ./check builds with. A user's first build skips it, to stay quick. -->
     <profile>
       <id>strict</id>

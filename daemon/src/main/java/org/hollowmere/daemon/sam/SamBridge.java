@@ -14,7 +14,7 @@ public final class SamBridge {
     final Names names;
     final DatagramPort udp;
 
-    private SamBridge(int port, LocalPorts ports, Hosts hosts, Crypto crypto) {
+    SamBridge(int port, LocalPorts ports, Hosts hosts, Crypto crypto) {
         this.ports = ports;
         this.hosts = hosts;
         this.crypto = crypto;

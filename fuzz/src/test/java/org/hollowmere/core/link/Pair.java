@@ -1,0 +1,69 @@
+package org.hollowmere.core.link;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.fuzz.Clock;
+import org.hollowmere.fuzz.Village;
+
+/** Two routers' links back to back. The victim has dialled the other, and been dialled by it. */
+final class Pair implements LinkListener {
+    static final Endpoint VICTIM = Village.endpoint(0);
+    static final Endpoint OTHER = Village.endpoint(1);
+
+    final Clock clock = new Clock();
+    final Links victim;
+    final Links other;
+    final Session dialled;
+    final Session answered;
+
+    private final ArrayDeque<Runnable> inFlight = new ArrayDeque<>();
+    private boolean connected = true;
+
+    Pair(Crypto crypto) {
+        var random = new SplittableRandom(1);
+        victim = links(crypto, random, VICTIM);
+        other = links(crypto, random, OTHER);
+        dialled = (Session) Objects.requireNonNull(victim.dial(new Contact(other.id(), OTHER, other.earlyKey())));
+        answered = (Session) Objects.requireNonNull(other.dial(new Contact(victim.id(), VICTIM, victim.earlyKey())));
+    }
+
+    /** Lets one flight of packets cross. */
+    void exchange() {
+        clock.pass(1);
+        for (int waiting = inFlight.size(); waiting > 0; waiting--) inFlight.remove().run();
+    }
+
+    /** From now on only the fuzzer speaks. */
+    void cut() {
+        connected = false;
+        inFlight.clear();
+    }
+
+    void receive(byte[] packet) {
+        victim.receive(OTHER, packet, packet.length);
+        clock.pass(0);
+    }
+
+    @Override
+    public void onFrame(Link link, byte[] buffer, int offset, int length) {
+        if (link.queued() < 64) link.send(buffer, offset, length, Link.Priority.PROMPT, null);
+    }
+
+    @Override
+    public void onClosed(Link link, boolean failed) {}
+
+    private Links links(Crypto crypto, SplittableRandom random, Endpoint self) {
+        PacketSink line = (to, packet, length) -> {
+            if (!connected) return;
+            byte[] copy = Arrays.copyOf(packet, length);
+            inFlight.add(() -> (to.equals(VICTIM) ? victim : other).receive(self, copy, length));
+        };
+        return new Links(crypto, random, clock.timers, clock, Internet.PUBLIC, Seed.generate(random), 100_000, line, this);
+    }
+}

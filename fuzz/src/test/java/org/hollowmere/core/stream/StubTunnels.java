@@ -1,0 +1,75 @@
+package org.hollowmere.core.stream;
+
+import java.util.Arrays;
+import java.util.List;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.tunnel.Lease;
+import org.hollowmere.core.tunnel.Tunnel;
+import org.hollowmere.core.tunnel.Tunnels;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.fuzz.Clock;
+import org.hollowmere.fuzz.Village;
+
+/** Two tunnels each way that lead nowhere. Hop {@code n} is in subnet {@code n}. */
+final class StubTunnels implements Tunnels {
+    private final List<Tunnel.Outbound> outbound = List.of(new Stub(1), new Stub(4));
+    private final List<Tunnel.Inbound> inbound = List.of(new Stub(7), new Stub(10));
+
+    static Lease lease(int router, int subnet, long id) {
+        var routerId = new RouterId(Arrays.copyOf(Bytes.of(router), Id.SIZE));
+        return new Lease(new Contact(routerId, Village.endpoint(subnet), null), id, Clock.EPOCH + 600_000);
+    }
+
+    @Override
+    public List<Tunnel.Outbound> outbound() { return outbound; }
+
+    @Override
+    public List<Tunnel.Inbound> inbound() { return inbound; }
+
+    @Override
+    public void makeWayFor(Contact router) {}
+
+    @Override
+    public boolean isCrowded() { return false; }
+
+    @Override
+    public boolean canAfford(boolean newStream) { return true; }
+
+    private record Stub(int guard) implements Tunnel.Outbound, Tunnel.Inbound {
+        @Override
+        public void send(Lease to, byte[] parcel) {
+            if (hasHop(to.gateway())) throw new AssertionError("a hop is also the recipient");
+            if (parcel.length > MAX_PARCEL) throw new AssertionError("no cell could carry it");
+        }
+
+        @Override
+        public void post(Contact floodfill, byte[] parcel) { throw new AssertionError("streams do not post"); }
+
+        @Override
+        public boolean hasHop(Contact router) { return is(guard, router) || is(guard + 1, router) || is(guard + 2, router); }
+
+        @Override
+        public boolean hasGuard(Contact router) { return is(guard, router); }
+
+        @Override
+        public Lease lease() { return StubTunnels.lease(guard + 2, guard + 2, guard); }
+
+        @Override
+        public boolean hasRoom() { return true; }
+
+        @Override
+        public long roundTripMillis() { return 200; }
+
+        @Override
+        public boolean isInService() { return true; }
+
+        @Override
+        public void suspect() {}
+
+        private static boolean is(int hop, Contact router) {
+            return router.id().revealPrefix() == hop || router.endpoint().equals(Village.endpoint(hop));
+        }
+    }
+}

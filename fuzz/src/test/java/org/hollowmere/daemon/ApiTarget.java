@@ -1,0 +1,53 @@
+package org.hollowmere.daemon;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import org.hollowmere.daemon.bytes.LocalPorts;
+import org.hollowmere.daemon.config.AppSettings;
+import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.fuzz.Input;
+import org.hollowmere.fuzz.Target;
+
+/** A real daemon, alone in its network, and an application that writes anything to its socket and hangs up. */
+public final class ApiTarget implements Target {
+    private final Path data = Files.createTempDirectory("hollowmere-fuzz");
+    private final ByteBuffer replies = ByteBuffer.allocateDirect(1 << 16);
+    private final Daemon daemon;
+
+    public ApiTarget() throws IOException, Problem {
+        var listen = new InetSocketAddress(LocalPorts.LOOPBACK, 0);
+        daemon = Daemon.start(new Settings(data, listen, null, true, true, 8_000, 32, 1, AppSettings.NONE));
+    }
+
+    @Override
+    public int inputsPerLife() { return 20_000; }
+
+    @Override
+    public void run(Input in) throws Exception {
+        try (var channel = SocketChannel.open(UnixDomainSocketAddress.of(daemon.directory().apiSocket()))) {
+            channel.write(ByteBuffer.wrap(in.rest()));
+            channel.shutdownOutput();
+            while (channel.read(replies.clear()) >= 0) {}
+        }
+        // The daemon outlives its bugs, and only counts them.
+        Map<String, Long> counters = daemon.loop().submit(daemon.loop()::counters).get();
+        if (!Objects.equals(counters.get("internal_errors"), 0L)) throw new AssertionError("see the daemon's log");
+    }
+
+    @Override
+    public void close() throws IOException {
+        daemon.close();
+        try (var files = Files.walk(data)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) Files.deleteIfExists(file);
+        }
+    }
+}

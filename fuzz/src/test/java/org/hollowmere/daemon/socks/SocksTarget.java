@@ -1,0 +1,22 @@
+package org.hollowmere.daemon.socks;
+
+import java.io.IOException;
+import org.hollowmere.daemon.bytes.Desk;
+import org.hollowmere.fuzz.Input;
+import org.hollowmere.fuzz.Target;
+
+/** Clients of the SOCKS proxy. */
+public final class SocksTarget implements Target {
+    private final Desk desk = new Desk();
+
+    @Override
+    public int inputsPerLife() { return 100; }
+
+    @Override
+    public void run(Input in) throws IOException {
+        var visitors = new Visitors(desk.hosts, desk);
+        try (desk) {
+            desk.converse(in, socket -> socket.handOver(new Handshake(socket, visitors, desk)));
+        }
+    }
+}

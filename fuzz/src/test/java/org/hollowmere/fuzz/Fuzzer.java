@@ -1,0 +1,21 @@
+package org.hollowmere.fuzz;
+
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What Jazzer calls; {@code fuzz/run} starts it. */
+public final class Fuzzer {
+    private static @Nullable Trial trial;
+
+    private Fuzzer() {}
+
+    public static void fuzzerInitialize(String[] arguments) throws Exception {
+        trial = new Trial(Targets.valueOf(arguments[0].toUpperCase(Locale.ROOT).replace('-', '_')));
+    }
+
+    public static void fuzzerTestOneInput(byte[] bytes) throws Exception { Objects.requireNonNull(trial).feed(bytes); }
+
+    public static void fuzzerTearDown() throws IOException { Objects.requireNonNull(trial).close(); }
+}

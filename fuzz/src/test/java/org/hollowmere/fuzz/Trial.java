@@ -1,0 +1,41 @@
+package org.hollowmere.fuzz;
+
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import org.hollowmere.core.wire.Malformed;
+
+/** Feeds inputs to a target, and judges what comes of them. */
+final class Trial implements AutoCloseable {
+    /** Garbage included. A destination may rightly set 7 MiB aside, and more than once in a long input. */
+    private static final long MOST_ALLOCATED = 64 << 20;
+
+    private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    private final Targets kind;
+    private Target target;
+    private int served;
+
+    Trial(Targets kind) throws Exception {
+        this.kind = kind;
+        target = kind.maker.call();
+    }
+
+    void feed(byte[] bytes) throws Exception {
+        if (served++ == target.inputsPerLife()) {
+            target.close();
+            target = kind.maker.call();
+            served = 1;
+        }
+        long before = threads.getCurrentThreadAllocatedBytes();
+        try {
+            target.run(new Input(bytes));
+        } catch (Malformed _) {
+            // The right answer to most inputs.
+        }
+        long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+        if (allocated > MOST_ALLOCATED) throw new AssertionError(allocated + " bytes were allocated");
+    }
+
+    @Override
+    public void close() throws IOException { target.close(); }
+}
