@@ -10,9 +10,20 @@ final class FramePool {
     private @Nullable Frame top;
     private int size;
     private int leastSize;
+    private int lent;
     private long trimAt = Long.MIN_VALUE;
 
+    /** How many frames are in the queues of all links together. */
+    int lent() {
+        return lent;
+    }
+
     Frame take() {
+        lent++;
+        return pop();
+    }
+
+    private Frame pop() {
         Frame frame = top;
         if (frame == null) return new Frame();
         top = frame.next;
@@ -21,8 +32,9 @@ final class FramePool {
     }
 
     void give(Frame frame, long now) {
+        lent--;
         if (now >= trimAt) {
-            for (int unused = leastSize / 2; unused > 0; unused--) take();
+            for (int unused = leastSize / 2; unused > 0; unused--) pop();
             leastSize = size;
             trimAt = now + TRIM_MILLIS;
         }

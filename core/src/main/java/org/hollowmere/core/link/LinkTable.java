@@ -3,6 +3,7 @@ package org.hollowmere.core.link;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class LinkTable {
     static final int CAPACITY = 16_384;
     private static final int SAMPLE = 32;
+
+    /** In the queues of all links together: 40 MB. */
+    static final int MOST_FRAMES = 32_768;
 
     /** A subnet that has dialled us more often than this loses even links that it holds. */
     private static final int SUBNET_SHARE = CAPACITY / 64;
@@ -96,6 +100,22 @@ final class LinkTable {
         }
         if (victim != null) victim.evict();
         return victim != null;
+    }
+
+    /**
+     * Each link's queue is bounded by whoever fills it, but a stranger can have many links and acknowledge nothing.
+     * Links are closed until a quarter of the room is free: unproven diallers' first, then those with the longest queues.
+     */
+    void shed(FramePool frames) {
+        if (frames.lent() <= MOST_FRAMES) return;
+        List<Session> worstFirst = all.stream()
+                .filter(link -> link.queued() > 0)
+                .sorted(Comparator.comparing((Session link) -> link.isDialler() || link.isProven())
+                        .thenComparingInt(link -> -link.queued()))
+                .toList();
+        for (Session link : worstFirst) {
+            if (frames.lent() > MOST_FRAMES / 4 * 3) link.evict();
+        }
     }
 
     private int dispensability(Session link) {

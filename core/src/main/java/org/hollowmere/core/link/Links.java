@@ -92,6 +92,7 @@ public final class Links {
         } catch (Malformed _) {
             counters.packetsRejected++;
         }
+        table.shed(station.pool());
     }
 
     /** How long a prompt frame that was queued now would wait for the uplink. */

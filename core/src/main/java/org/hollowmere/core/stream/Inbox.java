@@ -106,6 +106,7 @@ final class Inbox {
         if (piece.seq() >= receipts + Memory.STREAM_MESSAGES) return false;
         if (bytes + Memory.costOf(piece.frameSize()) > MAX_BYTES) return false;
         if (piece.seq() > handedOver) return memory.isBelow(Memory.AMPLE);
+        if (Piece.count(piece.frameSize()) == 1) return memory.isBelow(Memory.BRIM);
         return memory.isBelow(piece.frameSize() <= SMALL_FRAME ? Memory.FULL : Memory.TIGHT);
     }
 

@@ -32,9 +32,11 @@ final class Route {
         this.lastUsed = now;
     }
 
+    /** The endpoint counts, since the anonymity rules go by subnet and a peer may write any. */
     static boolean isSame(Lease one, Lease other) {
         return one.id() == other.id()
-                && one.gateway().id().equals(other.gateway().id());
+                && one.gateway().id().equals(other.gateway().id())
+                && one.gateway().endpoint().equals(other.gateway().endpoint());
     }
 
     Contact gateway() {

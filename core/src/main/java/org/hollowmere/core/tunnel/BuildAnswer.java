@@ -1,8 +1,10 @@
 package org.hollowmere.core.tunnel;
 
 import java.util.Arrays;
+import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.EarlyKey;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -10,7 +12,8 @@ import org.hollowmere.core.wire.WireWriter;
 /** One hop's answer to a build. Answers travel back in a message of one size, which each hop adds to and masks. */
 sealed interface BuildAnswer {
     int BODY = 1 + Crypto.KEY + Long.BYTES + Crypto.KEY;
-    int SLOT = BODY + Crypto.TAG;
+    int SALT = 16;
+    int SLOT = SALT + BODY + Crypto.TAG;
     int SIZE = Onion.HOPS * SLOT;
 
     /** Only a gateway's lease id and early key mean anything. */
@@ -23,8 +26,8 @@ sealed interface BuildAnswer {
     record NextUnreachable() implements BuildAnswer {}
 
     /** Puts this answer in front of those from further out, which are zeros if there are none. */
-    default byte[] wrap(Crypto crypto, byte[] key, byte[] further) {
-        var out = new WireWriter(SIZE);
+    default byte[] wrap(Crypto crypto, RandomGenerator random, byte[] buildKey, byte[] further) {
+        var out = new WireWriter(SIZE).bytes(Bytes.random(random, SALT));
         switch (this) {
             case Accepted(byte[] ephemeral, long leaseId, EarlyKey earlyKey) ->
                 out.u8(0).bytes(ephemeral).i64(leaseId).bytes(earlyKey.reveal());
@@ -35,15 +38,17 @@ sealed interface BuildAnswer {
         }
         byte[] message =
                 out.zeros(SLOT - out.length()).bytes(further, 0, SIZE - SLOT).toBytes();
-        crypto.seal(key, 1, message, 0, 0, BODY);
+        byte[] key = key(crypto, buildKey, message);
+        crypto.seal(key, 1, message, SALT, 0, BODY);
         crypto.xorKeystream(key, 2, message, SLOT, SIZE - SLOT);
         return message;
     }
 
     /** Takes the nearest hop's answer off {@code message}, in place. */
-    static BuildAnswer unwrap(Crypto crypto, byte[] key, byte[] message) throws Malformed {
-        if (!crypto.open(key, 1, message, 0, 0, BODY)) throw new Malformed("forged answer");
-        var in = new WireReader(Arrays.copyOf(message, BODY));
+    static BuildAnswer unwrap(Crypto crypto, byte[] buildKey, byte[] message) throws Malformed {
+        byte[] key = key(crypto, buildKey, message);
+        if (!crypto.open(key, 1, message, SALT, 0, BODY)) throw new Malformed("forged answer");
+        var in = new WireReader(Arrays.copyOfRange(message, SALT, SALT + BODY));
         crypto.xorKeystream(key, 2, message, SLOT, SIZE - SLOT);
         System.arraycopy(message, SLOT, message, 0, SIZE - SLOT);
         return switch (in.u8()) {
@@ -53,5 +58,10 @@ sealed interface BuildAnswer {
             case 3 -> new NextUnreachable();
             default -> throw new Malformed("unknown answer");
         };
+    }
+
+    /** A neighbour can replay a build, and have it answered differently. So no two answers have one key. */
+    private static byte[] key(Crypto crypto, byte[] buildKey, byte[] message) {
+        return crypto.hmac(buildKey, Bytes.ascii("answer key"), Arrays.copyOf(message, SALT));
     }
 }

@@ -84,7 +84,7 @@ final class BuildDesk {
         byte[] key = request.key();
         MiddleHop.Answerer answerer = (own, further) -> {
             near.send(TunnelFrame.start(TunnelFrame.ANSWER, nearId)
-                    .bytes(own.wrap(crypto, key, further))
+                    .bytes(own.wrap(crypto, essentials.random(), key, further))
                     .toBytes());
             instruments.onBuildAnswered(number);
         };

@@ -97,7 +97,8 @@ public final class Circuits {
         try {
             circuit.build();
         } catch (Malformed _) {
-            circuit.blame();
+            // Whoever listed a relay with a useless key must not be able to turn us against our guard.
+            for (Contact hop : hops.subList(1, hops.size())) reputation.doubt(hop.id());
             return null;
         }
         all.add(circuit);

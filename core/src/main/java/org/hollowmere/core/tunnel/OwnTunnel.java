@@ -64,7 +64,10 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
             case ECHO -> echoes.onEcho();
             case CROWDED -> pool.onCrowded(this);
             case LEAVING -> pool.replaceNow(this);
-            default -> pool.onBounce(notice.target(), notice.bounce());
+            default -> {
+                // A gateway was given nothing to deliver, so it could only be fishing for a reaction.
+                if (!circuit.inbound) pool.onBounce(notice.target(), notice.bounce());
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.core.link.Link.Priority.PROMPT;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.hollowmere.core.link.Network.Packet;
@@ -38,6 +39,28 @@ class AttackTest {
         link.send(Node.frame(1, 4));
         network.run(100);
         assertThat(b.received).containsExactly(1);
+    }
+
+    @Test
+    void linksThatAcknowledgeNothingCannotFillTheHeap() {
+        Link honest = network.add().connect(b);
+        honest.send(Node.frame(0, 4));
+        network.run(100);
+        Link toHonest = b.lastHeardOn();
+        var toDeaf = new ArrayList<Link>();
+        while (toDeaf.size() < 200) {
+            requireNonNull(a.links.dialApart(b.contact())).send(Node.frame(0, 4));
+            network.run(60);
+            toDeaf.add(b.lastHeardOn());
+        }
+        network.run(200);
+        a.frozen = true;
+        for (Link link : toDeaf) Node.send(link, 0, 256, PROMPT);
+        honest.send(Node.frame(1, 4));
+        toHonest.send(Node.frame(2, 4));
+        network.run(100);
+        assertThat(toDeaf.stream().mapToInt(Link::queued).sum()).isBetween(1, LinkTable.MOST_FRAMES);
+        assertThat(toHonest.isAlive()).isTrue();
     }
 
     @Test

@@ -13,6 +13,7 @@ import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.router.Intruder;
 import org.hollowmere.core.router.Machine;
+import org.hollowmere.core.router.Pieces;
 import org.hollowmere.core.router.Town;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
@@ -59,6 +60,17 @@ class AbusedRelayTest {
             assertThat(owner.awaitAnswer()).isEqualTo(new BuildAnswer.Refused(Refusal.STALE, 1));
         }
         assertThat(accomplice.heard).containsOnlyOnce(TunnelFrame.BUILD);
+    }
+
+    /** The refusal's text is known, so its keystream would open the acceptance, and its tag help to forge one. */
+    @Test
+    void theAnswerToAReplayedBuildSharesNoKeystreamWithTheFirst() throws Malformed {
+        owner.request(null);
+        owner.awaitAnswer();
+        Pieces first = Pieces.of(owner.sealedAnswer);
+        owner.requestAgain();
+        owner.awaitAnswer();
+        assertThat(first.occurIn(owner.sealedAnswer)).isFalse();
     }
 
     @Test

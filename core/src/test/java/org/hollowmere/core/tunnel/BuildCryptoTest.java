@@ -79,9 +79,9 @@ class BuildCryptoTest {
     void answersComeBackInOneSizeAndLookUnrelatedOnEachLink() throws Malformed {
         var refusal = new BuildAnswer.Refused(Refusal.QUOTA, 10);
         BuildAnswer.Accepted yes = accepted();
-        byte[] far = refusal.wrap(crypto, layers.get(2).key(), new byte[BuildAnswer.SIZE]);
-        byte[] middle = yes.wrap(crypto, layers.get(1).key(), far);
-        byte[] near = yes.wrap(crypto, layers.get(0).key(), middle);
+        byte[] far = refusal.wrap(crypto, random, layers.get(2).key(), new byte[BuildAnswer.SIZE]);
+        byte[] middle = yes.wrap(crypto, random, layers.get(1).key(), far);
+        byte[] near = yes.wrap(crypto, random, layers.get(0).key(), middle);
         assertThat(List.of(far, middle, near)).allMatch(answer -> answer.length == BuildAnswer.SIZE);
         assertThat(Pieces.of(new byte[Long.BYTES]).occurIn(far)).isFalse();
         assertThat(Pieces.of(far).occurIn(middle)).isFalse();
@@ -95,9 +95,9 @@ class BuildCryptoTest {
 
     @Test
     void noHopCanChangeTheAnswerOfOneFurtherOut() throws Malformed {
-        byte[] far = accepted().wrap(crypto, layers.get(1).key(), new byte[BuildAnswer.SIZE]);
+        byte[] far = accepted().wrap(crypto, random, layers.get(1).key(), new byte[BuildAnswer.SIZE]);
         for (int at = 0; at < BuildAnswer.SLOT; at++) {
-            byte[] near = accepted().wrap(crypto, layers.get(0).key(), flipped(far, at));
+            byte[] near = accepted().wrap(crypto, random, layers.get(0).key(), flipped(far, at));
             BuildAnswer.unwrap(crypto, layers.get(0).key(), near);
             assertThatThrownBy(() -> BuildAnswer.unwrap(crypto, layers.get(1).key(), near))
                     .isInstanceOf(Malformed.class);

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds outbound tunnels straight at one relay, and sends it what no honest owner would. */
 public final class HostileOwner extends Intruder {
+    byte[] sealedAnswer = new byte[0];
+
     private final Contact contact;
     private byte[] secret = new byte[0];
     private byte[] buildKey = new byte[0];
@@ -75,7 +77,8 @@ public final class HostileOwner extends Intruder {
     @Override
     protected void onFrame(Link link, int type, WireReader body) throws Malformed {
         if (body.i64() != hopId || type != TunnelFrame.ANSWER) return;
-        answer = BuildAnswer.unwrap(town.crypto, buildKey, body.rest());
+        sealedAnswer = body.rest();
+        answer = BuildAnswer.unwrap(town.crypto, buildKey, sealedAnswer.clone());
         if (answer instanceof BuildAnswer.Accepted accepted)
             cipher = new HopCipher(
                     town.crypto, buildKey, town.crypto.agree(secret, accepted.ephemeral()), RateClass.CHAT);
