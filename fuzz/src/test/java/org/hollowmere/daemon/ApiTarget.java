@@ -29,17 +29,21 @@ public final class ApiTarget implements Target {
     }
 
     @Override
-    public int inputsPerLife() { return 20_000; }
+    public int inputsPerLife() {
+        return 20_000;
+    }
 
     @Override
     public void run(Input in) throws Exception {
-        try (var channel = SocketChannel.open(UnixDomainSocketAddress.of(daemon.directory().apiSocket()))) {
+        try (var channel =
+                SocketChannel.open(UnixDomainSocketAddress.of(daemon.directory().apiSocket()))) {
             channel.write(ByteBuffer.wrap(in.rest()));
             channel.shutdownOutput();
             while (channel.read(replies.clear()) >= 0) {}
         }
         // The daemon outlives its bugs, and only counts them.
-        Map<String, Long> counters = daemon.loop().submit(daemon.loop()::counters).get();
+        Map<String, Long> counters =
+                daemon.loop().submit(daemon.loop()::counters).get();
         if (!Objects.equals(counters.get("internal_errors"), 0L)) throw new AssertionError("see the daemon's log");
     }
 

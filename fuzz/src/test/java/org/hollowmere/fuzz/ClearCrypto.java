@@ -14,10 +14,14 @@ public final class ClearCrypto implements Crypto {
     private static final long ODD = 0x9e3779b97f4a7c15L;
 
     @Override
-    public byte[] hash(byte[]... parts) { return expand(digest(1, parts), KEY); }
+    public byte[] hash(byte[]... parts) {
+        return expand(digest(1, parts), KEY);
+    }
 
     @Override
-    public byte[] hmac(byte[] key, byte[]... parts) { return expand(digest(digest(2, key), parts), KEY); }
+    public byte[] hmac(byte[] key, byte[]... parts) {
+        return expand(digest(digest(2, key), parts), KEY);
+    }
 
     @Override
     public void seal(byte[] key, long nonce, byte[] buffer, int offset, int clear, int length) {
@@ -30,7 +34,8 @@ public final class ClearCrypto implements Crypto {
     public boolean open(byte[] key, long nonce, byte[] buffer, int offset, int clear, int length) {
         if (length < 0) return false;
         long tag = Bytes.i64(buffer, offset + clear + length);
-        return tag == Bytes.i64(buffer, offset + clear + length + Long.BYTES) && (tag == 0 || tag == digest(nonce, key));
+        return tag == Bytes.i64(buffer, offset + clear + length + Long.BYTES)
+                && (tag == 0 || tag == digest(nonce, key));
     }
 
     @Override
@@ -39,7 +44,9 @@ public final class ClearCrypto implements Crypto {
     }
 
     @Override
-    public byte[] agreementPublic(byte[] secret) { return hash(secret); }
+    public byte[] agreementPublic(byte[] secret) {
+        return hash(secret);
+    }
 
     @Override
     public byte[] agree(byte[] secret, byte[] publicKey) throws Malformed {
@@ -47,19 +54,29 @@ public final class ClearCrypto implements Crypto {
     }
 
     @Override
-    public Signer signer(byte[] seed) { return new Blank(agreementPublic(seed)); }
+    public Signer signer(byte[] seed) {
+        return new Blank(agreementPublic(seed));
+    }
 
     @Override
-    public Signer blindedSigner(byte[] seed, byte[] factor) { return new Blank(blind(agreementPublic(seed), factor)); }
+    public Signer blindedSigner(byte[] seed, byte[] factor) {
+        return new Blank(blind(agreementPublic(seed), factor));
+    }
 
     @Override
-    public byte[] blind(byte[] signingPublic, byte[] factor) { return hmac(factor, signingPublic); }
+    public byte[] blind(byte[] signingPublic, byte[] factor) {
+        return hmac(factor, signingPublic);
+    }
 
     @Override
-    public boolean verify(byte[] signingPublic, byte[] message, byte[] signature) { return signature[0] % 2 == 0; }
+    public boolean verify(byte[] signingPublic, byte[] message, byte[] signature) {
+        return signature[0] % 2 == 0;
+    }
 
     @Override
-    public byte[] agreementSecretOf(byte[] seed) { return seed.clone(); }
+    public byte[] agreementSecretOf(byte[] seed) {
+        return seed.clone();
+    }
 
     /** As with the real curve, some keys are no good. */
     @Override
@@ -72,10 +89,14 @@ public final class ClearCrypto implements Crypto {
     public KemKey kemKey(byte[] seed) {
         return new KemKey() {
             @Override
-            public byte[] publicKey() { return new byte[KEM_PUBLIC]; }
+            public byte[] publicKey() {
+                return new byte[KEM_PUBLIC];
+            }
 
             @Override
-            public byte[] decapsulate(byte[] ciphertext) { return Arrays.copyOf(ciphertext, KEY); }
+            public byte[] decapsulate(byte[] ciphertext) {
+                return Arrays.copyOf(ciphertext, KEY);
+            }
         };
     }
 
@@ -108,6 +129,8 @@ public final class ClearCrypto implements Crypto {
 
     private record Blank(byte[] publicKey) implements Signer {
         @Override
-        public byte[] sign(byte[] message) { return new byte[SIGNATURE]; }
+        public byte[] sign(byte[] message) {
+            return new byte[SIGNATURE];
+        }
     }
 }

@@ -12,7 +12,9 @@ public final class Clock implements NetworkTime {
 
     public final Timers timers = new Timers(0);
 
-    public Essentials essentials(Crypto crypto) { return new Essentials(crypto, new SplittableRandom(1), timers, this); }
+    public Essentials essentials(Crypto crypto) {
+        return new Essentials(crypto, new SplittableRandom(1), timers, this);
+    }
 
     /** Rings each alarm at its time. */
     public void pass(long millis) {
@@ -22,8 +24,12 @@ public final class Clock implements NetworkTime {
     }
 
     @Override
-    public boolean isSure() { return true; }
+    public boolean isSure() {
+        return true;
+    }
 
     @Override
-    public long now() { return EPOCH + timers.now(); }
+    public long now() {
+        return EPOCH + timers.now();
+    }
 }

@@ -1,16 +1,16 @@
 package org.hollowmere.fuzz;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import org.junit.jupiter.api.Timeout;
 
 /** Replays what the fuzzer has found worth keeping: one input to a line, in base64. */
 class CorpusTest {
@@ -24,7 +24,9 @@ class CorpusTest {
         assertThat(inputs).isNotEmpty();
         try (var trial = new Trial(kind)) {
             for (String input : inputs) {
-                assertThatCode(() -> trial.feed(Base64.getDecoder().decode(input))).as(input).doesNotThrowAnyException();
+                assertThatCode(() -> trial.feed(Base64.getDecoder().decode(input)))
+                        .as(input)
+                        .doesNotThrowAnyException();
             }
         }
     }

@@ -15,7 +15,11 @@ public final class Fuzzer {
         trial = new Trial(Targets.valueOf(arguments[0].toUpperCase(Locale.ROOT).replace('-', '_')));
     }
 
-    public static void fuzzerTestOneInput(byte[] bytes) throws Exception { Objects.requireNonNull(trial).feed(bytes); }
+    public static void fuzzerTestOneInput(byte[] bytes) throws Exception {
+        Objects.requireNonNull(trial).feed(bytes);
+    }
 
-    public static void fuzzerTearDown() throws IOException { Objects.requireNonNull(trial).close(); }
+    public static void fuzzerTearDown() throws IOException {
+        Objects.requireNonNull(trial).close();
+    }
 }

@@ -7,27 +7,47 @@ public final class Input {
     private final byte[] bytes;
     private int position;
 
-    Input(byte[] bytes) { this.bytes = bytes; }
+    Input(byte[] bytes) {
+        this.bytes = bytes;
+    }
 
-    public boolean hasMore() { return position < bytes.length; }
+    public boolean hasMore() {
+        return position < bytes.length;
+    }
 
-    public int u8() { return hasMore() ? Byte.toUnsignedInt(bytes[position++]) : 0; }
+    public int u8() {
+        return hasMore() ? Byte.toUnsignedInt(bytes[position++]) : 0;
+    }
 
-    public int u16() { return u8() << 8 | u8(); }
+    public int u16() {
+        return u8() << 8 | u8();
+    }
 
-    public int below(int bound) { return (bound > 256 ? u16() : u8()) % bound; }
+    public int below(int bound) {
+        return (bound > 256 ? u16() : u8()) % bound;
+    }
 
-    public boolean flag() { return below(2) == 1; }
+    public boolean flag() {
+        return below(2) == 1;
+    }
 
-    public <T> T oneOf(T[] choices) { return choices[below(choices.length)]; }
+    public <T> T oneOf(T[] choices) {
+        return choices[below(choices.length)];
+    }
 
     /** Up to {@code most} bytes, behind their length. */
-    public byte[] chunk(int most) { return take(below(most + 1)); }
+    public byte[] chunk(int most) {
+        return take(below(most + 1));
+    }
 
     /** A chunk, filled up with zeros. */
-    public byte[] padded(int length) { return Arrays.copyOf(chunk(length), length); }
+    public byte[] padded(int length) {
+        return Arrays.copyOf(chunk(length), length);
+    }
 
-    public byte[] rest() { return take(bytes.length); }
+    public byte[] rest() {
+        return take(bytes.length);
+    }
 
     /** XORs a few bytes into some place from {@code from} up to {@code to}. */
     public void tamperWith(byte[] victim, int from, int to) {
@@ -38,7 +58,9 @@ public final class Input {
     }
 
     /** From a millisecond to over a minute. */
-    public long pause() { return 1L << below(17); }
+    public long pause() {
+        return 1L << below(17);
+    }
 
     private byte[] take(int most) {
         int start = position;

@@ -1,6 +1,7 @@
 package org.hollowmere.fuzz;
 
 import java.util.Locale;
+import java.util.concurrent.Callable;
 import org.hollowmere.core.garlic.GarlicTarget;
 import org.hollowmere.core.link.LinkTarget;
 import org.hollowmere.core.link.NetworkTarget;
@@ -17,8 +18,6 @@ import org.hollowmere.daemon.bytes.ByteStreamTarget;
 import org.hollowmere.daemon.drop.DropTarget;
 import org.hollowmere.daemon.sam.SamTarget;
 import org.hollowmere.daemon.socks.SocksTarget;
-
-import java.util.concurrent.Callable;
 
 /** Every target. Its corpus is in {@code fuzz/corpus}, under its name. */
 @SuppressWarnings("ImmutableEnumChecker") // A constructor has no state.
@@ -42,7 +41,11 @@ enum Targets {
 
     final Callable<Target> maker;
 
-    Targets(Callable<Target> maker) { this.maker = maker; }
+    Targets(Callable<Target> maker) {
+        this.maker = maker;
+    }
 
-    String fileName() { return name().toLowerCase(Locale.ROOT).replace('_', '-'); }
+    String fileName() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
 }

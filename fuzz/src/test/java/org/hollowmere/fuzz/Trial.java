@@ -2,6 +2,7 @@ package org.hollowmere.fuzz;
 
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ClassLoadingMXBean;
 import java.lang.management.ManagementFactory;
 import org.hollowmere.core.wire.Malformed;
 
@@ -11,6 +12,7 @@ final class Trial implements AutoCloseable {
     private static final long MOST_ALLOCATED = 64 << 20;
 
     private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    private final ClassLoadingMXBean classes = ManagementFactory.getClassLoadingMXBean();
     private final Targets kind;
     private Target target;
     private int served;
@@ -26,6 +28,7 @@ final class Trial implements AutoCloseable {
             target = kind.maker.call();
             served = 1;
         }
+        long loaded = classes.getTotalLoadedClassCount();
         long before = threads.getCurrentThreadAllocatedBytes();
         try {
             target.run(new Input(bytes));
@@ -33,9 +36,13 @@ final class Trial implements AutoCloseable {
             // The right answer to most inputs.
         }
         long allocated = threads.getCurrentThreadAllocatedBytes() - before;
-        if (allocated > MOST_ALLOCATED) throw new AssertionError(allocated + " bytes were allocated");
+        // Jazzer instruments each class as it is loaded, which takes megabytes.
+        if (allocated > MOST_ALLOCATED && classes.getTotalLoadedClassCount() == loaded)
+            throw new AssertionError(allocated + " bytes were allocated");
     }
 
     @Override
-    public void close() throws IOException { target.close(); }
+    public void close() throws IOException {
+        target.close();
+    }
 }

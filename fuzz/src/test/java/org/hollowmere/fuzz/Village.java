@@ -47,13 +47,23 @@ public final class Village {
         for (int i = 0; i < FLOODFILLS; i++) floodfills.add(RouterCard.introduction(seeds.get(i), endpoint(i), crypto));
         for (int i = 0; i < ROUTERS; i++) {
             var config = new RouterConfig(endpoint(i), Internet.PUBLIC, i < FLOODFILLS, 100_000, 64);
-            var setup = new RouterSetup(config, seeds.get(i), floodfills, new byte[0], crypto, random.split(), lineFrom(endpoint(i)), Instruments.NONE);
+            var setup = new RouterSetup(
+                    config,
+                    seeds.get(i),
+                    floodfills,
+                    new byte[0],
+                    crypto,
+                    random.split(),
+                    lineFrom(endpoint(i)),
+                    Instruments.NONE);
             routers.add(Router.start(setup, now, Clock.EPOCH));
             byEndpoint.put(endpoint(i), routers.getLast());
         }
     }
 
-    public static Endpoint endpoint(int subnet) { return Endpoint.ipv4((0x2000 + subnet) << 16 | 1, 7117); }
+    public static Endpoint endpoint(int subnet) {
+        return Endpoint.ipv4((0x2000 + subnet) << 16 | 1, 7117);
+    }
 
     public PacketSink lineFrom(Endpoint from) {
         return (to, packet, length) -> inFlight.add(new Packet(from, to, Arrays.copyOf(packet, length)));
@@ -68,9 +78,13 @@ public final class Village {
         return destination;
     }
 
-    public long now() { return now; }
+    public long now() {
+        return now;
+    }
 
-    public void step() { step(STEP_MILLIS); }
+    public void step() {
+        step(STEP_MILLIS);
+    }
 
     private void step(long millis) {
         now += millis;

@@ -47,7 +47,9 @@ public final class GarlicTarget implements Target, Sessions.Acceptor, Sessions.R
     }
 
     @Override
-    public boolean hasRoom() { return true; }
+    public boolean hasRoom() {
+        return true;
+    }
 
     /** The session is forgotten now and then, so that only the opening key's memory stands against a replay. */
     @Override
@@ -58,5 +60,7 @@ public final class GarlicTarget implements Target, Sessions.Acceptor, Sessions.R
     }
 
     @Override
-    public boolean onGarlic(int counter, WireReader cloves) { return true; }
+    public boolean onGarlic(int counter, WireReader cloves) {
+        return true;
+    }
 }

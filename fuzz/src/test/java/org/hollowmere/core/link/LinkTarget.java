@@ -20,12 +20,17 @@ public final class LinkTarget implements Target {
                 case 1 -> transport(pair.answered.id(), Packets.FROM_DIALLER, in);
                 case 2 -> {
                     long id = in.flag() ? pair.dialled.id() : pair.answered.id();
-                    pair.receive(new WireWriter().u8(in.u8()).i64(id).bytes(in.padded(in.below(200))).toBytes());
+                    pair.receive(new WireWriter()
+                            .u8(in.u8())
+                            .i64(id)
+                            .bytes(in.padded(in.below(200)))
+                            .toBytes());
                 }
                 case 3 -> {
                     byte[] frame = new byte[in.below(Link.MAX_FRAME + 1)];
                     Link.Priority priority = in.oneOf(Link.Priority.values());
-                    for (int count = in.below(8); count >= 0; count--) pair.dialled.send(frame, 0, frame.length, priority, null);
+                    for (int count = in.below(8); count >= 0; count--)
+                        pair.dialled.send(frame, 0, frame.length, priority, null);
                     pair.clock.pass(0);
                 }
                 case 4 -> pair.dialled.hold();
@@ -35,7 +40,8 @@ public final class LinkTarget implements Target {
     }
 
     private void transport(long id, int direction, Input in) {
-        var packet = new WireWriter().u8(Packets.TRANSPORT | direction | in.below(2)).i64(id);
+        var packet =
+                new WireWriter().u8(Packets.TRANSPORT | direction | in.below(2)).i64(id);
         packet.u32((long) in.u8() << 8 * in.below(4));
         pair.receive(packet.bytes(in.chunk(Packets.MAX_SIZE)).zeros(Crypto.TAG).toBytes());
     }

@@ -41,7 +41,9 @@ public final class NetworkTarget implements Target {
     }
 
     @Override
-    public int inputsPerLife() { return 5_000; }
+    public int inputsPerLife() {
+        return 5_000;
+    }
 
     @Override
     public void run(Input in) throws Refused {
@@ -75,7 +77,9 @@ public final class NetworkTarget implements Target {
     }
 
     private void tamperWith(byte[] packet) {
-        int start = packet[0] == Packets.INITIATION ? Packets.INITIATION_SIZE : packet[0] == Packets.RESPONSE ? Packets.RESPONSE_SIZE : 0;
+        int start = packet[0] == Packets.INITIATION
+                ? Packets.INITIATION_SIZE
+                : packet[0] == Packets.RESPONSE ? Packets.RESPONSE_SIZE : 0;
         if (packet.length - start < Packets.MIN_TRANSPORT_SIZE) return;
         int at = start + Packets.CLEAR_SIZE + Packets.PREAMBLE_SIZE;
         if ((packet[start + Packets.CLEAR_SIZE] & Packets.ACK) != 0) at += Packets.ackSize(packet, at);

@@ -36,7 +36,8 @@ final class Pair implements LinkListener {
     /** Lets one flight of packets cross. */
     void exchange() {
         clock.pass(1);
-        for (int waiting = inFlight.size(); waiting > 0; waiting--) inFlight.remove().run();
+        for (int waiting = inFlight.size(); waiting > 0; waiting--)
+            inFlight.remove().run();
     }
 
     /** From now on only the fuzzer speaks. */
@@ -64,6 +65,7 @@ final class Pair implements LinkListener {
             byte[] copy = Arrays.copyOf(packet, length);
             inFlight.add(() -> (to.equals(VICTIM) ? victim : other).receive(self, copy, length));
         };
-        return new Links(crypto, random, clock.timers, clock, Internet.PUBLIC, Seed.generate(random), 100_000, line, this);
+        return new Links(
+                crypto, random, clock.timers, clock, Internet.PUBLIC, Seed.generate(random), 100_000, line, this);
     }
 }

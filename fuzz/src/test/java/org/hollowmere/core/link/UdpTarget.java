@@ -17,11 +17,15 @@ public final class UdpTarget implements Target {
     public UdpTarget() {
         for (int flight = 0; flight < 3; flight++) pair.exchange();
         pair.cut();
-        unanswered = ((Session) Objects.requireNonNull(pair.victim.dialApart(new Contact(pair.other.id(), Pair.OTHER, null)))).id();
+        unanswered = ((Session)
+                        Objects.requireNonNull(pair.victim.dialApart(new Contact(pair.other.id(), Pair.OTHER, null))))
+                .id();
     }
 
     @Override
-    public int inputsPerLife() { return 2_000; }
+    public int inputsPerLife() {
+        return 2_000;
+    }
 
     @Override
     public void run(Input in) {
@@ -30,7 +34,10 @@ public final class UdpTarget implements Target {
         if (knowledge == 4 && packet.length >= Packets.INITIATION_SIZE) {
             crypto.seal(macKey, Packets.id(packet), packet, 0, Packets.MAC_AT, 0);
         } else if (knowledge > 0 && packet.length >= Packets.AFTER_ID) {
-            Bytes.putI64(packet, Packets.ID_AT, knowledge == 1 ? pair.dialled.id() : knowledge == 2 ? pair.answered.id() : unanswered);
+            Bytes.putI64(
+                    packet,
+                    Packets.ID_AT,
+                    knowledge == 1 ? pair.dialled.id() : knowledge == 2 ? pair.answered.id() : unanswered);
         }
         pair.receive(packet);
         pair.clock.pass(1);

@@ -24,7 +24,8 @@ public final class CardTarget implements Target {
                 for (int i = 0; i < question.digests().length; i++) table.digest(question.bucket(i));
             }
             default -> {
-                Sync.Answer answer = Sync.Answer.read(new WireReader(in.rest()), bytes -> RouterCard.read(bytes, crypto));
+                Sync.Answer answer =
+                        Sync.Answer.read(new WireReader(in.rest()), bytes -> RouterCard.read(bytes, crypto));
                 answer.buckets().values().forEach(cards -> cards.forEach(this::file));
                 answer.relays().forEach(this::file);
             }
@@ -33,6 +34,7 @@ public final class CardTarget implements Target {
 
     private void file(RouterCard card) {
         table.put(card);
-        if (!table.closest(table.place(card), 8).getFirst().equals(card)) throw new AssertionError("it is not in its place");
+        if (!table.closest(table.place(card), 8).getFirst().equals(card))
+            throw new AssertionError("it is not in its place");
     }
 }

@@ -29,13 +29,23 @@ public final class RecordTarget implements Target {
             case 1 -> obey(Request.read(new WireReader(in.padded(in.below(Parts.SIZE)))));
             case 2 -> obey(Request.read(Envelope.open(crypto, key, in.rest())));
             case 3 -> {
-                byte[] sealed = new WireWriter().i64(0).bytes(in.rest()).zeros(Crypto.TAG).toBytes();
+                byte[] sealed = new WireWriter()
+                        .i64(0)
+                        .bytes(in.rest())
+                        .zeros(Crypto.TAG)
+                        .toBytes();
                 var home = new Contact(new RouterId(key), Village.endpoint(0), null);
-                if (new ReturnAddress(new Lease(home, 1, 0), key).open(crypto, sealed) instanceof Reply.Relays relays) relays.entries();
+                if (new ReturnAddress(new Lease(home, 1, 0), key).open(crypto, sealed) instanceof Reply.Relays relays)
+                    relays.entries();
             }
             case 4 -> {
-                byte[] ciphertext = new WireWriter().zeros(16 + 8 + Crypto.KEY + Crypto.KEM_PUBLIC - in.below(4)).bytes(in.rest()).zeros(Crypto.TAG).toBytes();
-                new DailyKeys(key, key).decrypt(crypto, new LeaseRecord(new Proof(new BlindedKey(key), 0, 0, key), ciphertext));
+                byte[] ciphertext = new WireWriter()
+                        .zeros(16 + 8 + Crypto.KEY + Crypto.KEM_PUBLIC - in.below(4))
+                        .bytes(in.rest())
+                        .zeros(Crypto.TAG)
+                        .toBytes();
+                new DailyKeys(key, key)
+                        .decrypt(crypto, new LeaseRecord(new Proof(new BlindedKey(key), 0, 0, key), ciphertext));
             }
             default -> {
                 var reassembly = new Reassembly(clock.timers);
@@ -47,7 +57,8 @@ public final class RecordTarget implements Target {
     /** What a floodfill passes on must be what it read. */
     private void obey(Request request) throws Malformed {
         byte[] bytes = request.toBytes();
-        if (!Arrays.equals(bytes, Request.read(new WireReader(bytes)).toBytes())) throw new AssertionError("it changed");
+        if (!Arrays.equals(bytes, Request.read(new WireReader(bytes)).toBytes()))
+            throw new AssertionError("it changed");
         if (request instanceof Request.Store store) new Shelf(essentials, 1).put(store.record());
         if (request instanceof Request.StoreAlias store) new AliasShelf(clock.timers).put(store.slot(), store.entry());
     }

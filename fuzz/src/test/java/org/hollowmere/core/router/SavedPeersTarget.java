@@ -20,7 +20,15 @@ public final class SavedPeersTarget implements Target {
         if (SavedPeers.read(saved).equals(SavedPeers.read(new byte[0]))) return;
         var random = new SplittableRandom(1);
         var config = new RouterConfig(Village.endpoint(0), Internet.PUBLIC, false, 8_000, 64);
-        var setup = new RouterSetup(config, Seed.generate(random), List.of(), saved, new ClearCrypto(), random, (_, _, _) -> {}, Instruments.NONE);
+        var setup = new RouterSetup(
+                config,
+                Seed.generate(random),
+                List.of(),
+                saved,
+                new ClearCrypto(),
+                random,
+                (_, _, _) -> {},
+                Instruments.NONE);
         Router router = Router.start(setup, 0, Clock.EPOCH);
         router.open(Seed.generate(random), true, new Echo());
         router.finishTurn();

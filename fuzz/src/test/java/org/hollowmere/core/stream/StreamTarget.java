@@ -27,7 +27,8 @@ public final class StreamTarget extends Echo implements Target, Resolver, Sessio
     private final Clock clock = new Clock();
     private final OpeningKeys keys = new OpeningKeys(crypto, random, clock.timers, () -> {});
     private final Seed seed = Seed.generate(random);
-    private final Streams victim = new Streams(crypto, random, clock.timers, clock, seed, 1, keys, new StubTunnels(), this, this);
+    private final Streams victim =
+            new Streams(crypto, random, clock.timers, clock, seed, 1, keys, new StubTunnels(), this, this);
     private final Session session;
     private @Nullable Stream stream;
     private @Nullable Answer asker;
@@ -48,7 +49,9 @@ public final class StreamTarget extends Echo implements Target, Resolver, Sessio
                 case 2 -> say(leases(in), List.of());
                 case 3 -> {
                     var frame = new Frame(clock.now() + in.pause(), new Message(new byte[in.below(2_000)]));
-                    say(List.of(), List.of(frame.piece(in.below(4), in.below(Piece.count(Frame.sizeOf(frame.message()))))));
+                    say(
+                            List.of(),
+                            List.of(frame.piece(in.below(4), in.below(Piece.count(Frame.sizeOf(frame.message()))))));
                 }
                 case 4 -> {
                     if (stream != null) trySend(stream, in.below(8_000));
@@ -70,13 +73,19 @@ public final class StreamTarget extends Echo implements Target, Resolver, Sessio
     }
 
     @Override
-    public void resolve(Address address, long newerThan, Answer answer) { asker = answer; }
+    public void resolve(Address address, long newerThan, Answer answer) {
+        asker = answer;
+    }
 
     @Override
-    public boolean hasRoom() { return false; }
+    public boolean hasRoom() {
+        return false;
+    }
 
     @Override
-    public Sessions.Reader accept(Session opened, Address peer, long incarnation) { throw new AssertionError("it has no room"); }
+    public Sessions.Reader accept(Session opened, Address peer, long incarnation) {
+        throw new AssertionError("it has no room");
+    }
 
     private void answerLookup(Input in) {
         Answer answer = asker;
@@ -92,7 +101,8 @@ public final class StreamTarget extends Echo implements Target, Resolver, Sessio
 
     private static List<Lease> leases(Input in) {
         var leases = new ArrayList<Lease>();
-        for (int count = in.below(Cloves.MAX_LEASES); count >= 0; count--) leases.add(StubTunnels.lease(in.below(16), in.below(16), in.below(4)));
+        for (int count = in.below(Cloves.MAX_LEASES); count >= 0; count--)
+            leases.add(StubTunnels.lease(in.below(16), in.below(16), in.below(4)));
         return leases;
     }
 }

@@ -23,19 +23,27 @@ final class StubTunnels implements Tunnels {
     }
 
     @Override
-    public List<Tunnel.Outbound> outbound() { return outbound; }
+    public List<Tunnel.Outbound> outbound() {
+        return outbound;
+    }
 
     @Override
-    public List<Tunnel.Inbound> inbound() { return inbound; }
+    public List<Tunnel.Inbound> inbound() {
+        return inbound;
+    }
 
     @Override
     public void makeWayFor(Contact router) {}
 
     @Override
-    public boolean isCrowded() { return false; }
+    public boolean isCrowded() {
+        return false;
+    }
 
     @Override
-    public boolean canAfford(boolean newStream) { return true; }
+    public boolean canAfford(boolean newStream) {
+        return true;
+    }
 
     private record Stub(int guard) implements Tunnel.Outbound, Tunnel.Inbound {
         @Override
@@ -45,25 +53,39 @@ final class StubTunnels implements Tunnels {
         }
 
         @Override
-        public void post(Contact floodfill, byte[] parcel) { throw new AssertionError("streams do not post"); }
+        public void post(Contact floodfill, byte[] parcel) {
+            throw new AssertionError("streams do not post");
+        }
 
         @Override
-        public boolean hasHop(Contact router) { return is(guard, router) || is(guard + 1, router) || is(guard + 2, router); }
+        public boolean hasHop(Contact router) {
+            return is(guard, router) || is(guard + 1, router) || is(guard + 2, router);
+        }
 
         @Override
-        public boolean hasGuard(Contact router) { return is(guard, router); }
+        public boolean hasGuard(Contact router) {
+            return is(guard, router);
+        }
 
         @Override
-        public Lease lease() { return StubTunnels.lease(guard + 2, guard + 2, guard); }
+        public Lease lease() {
+            return StubTunnels.lease(guard + 2, guard + 2, guard);
+        }
 
         @Override
-        public boolean hasRoom() { return true; }
+        public boolean hasRoom() {
+            return true;
+        }
 
         @Override
-        public long roundTripMillis() { return 200; }
+        public long roundTripMillis() {
+            return 200;
+        }
 
         @Override
-        public boolean isInService() { return true; }
+        public boolean isInService() {
+            return true;
+        }
 
         @Override
         public void suspect() {}

@@ -43,7 +43,16 @@ public final class FrameTarget implements Target, LinkListener {
         village.host(0);
         Endpoint endpoint = Village.endpoint(99);
         clock.pass(village.now());
-        links = new Links(village.crypto, village.random, clock.timers, clock, Internet.PUBLIC, Seed.generate(village.random), 1_000_000, village.lineFrom(endpoint), this);
+        links = new Links(
+                village.crypto,
+                village.random,
+                clock.timers,
+                clock,
+                Internet.PUBLIC,
+                Seed.generate(village.random),
+                1_000_000,
+                village.lineFrom(endpoint),
+                this);
         self = new Contact(links.id(), endpoint, null);
         village.tap = packet -> {
             if (packet.to().equals(endpoint)) links.receive(packet.from(), packet.bytes(), packet.bytes().length);
@@ -51,7 +60,9 @@ public final class FrameTarget implements Target, LinkListener {
     }
 
     @Override
-    public int inputsPerLife() { return 5_000; }
+    public int inputsPerLife() {
+        return 5_000;
+    }
 
     @Override
     public void run(Input in) {
@@ -78,24 +89,37 @@ public final class FrameTarget implements Target, LinkListener {
         return switch (in.below(7)) {
             case 0 -> new WireWriter().bytes(in.chunk(Link.MAX_FRAME));
             case 1 -> TunnelFrame.start(in.u8(), id(in)).bytes(in.chunk(Link.MAX_FRAME));
-            case 2 -> TunnelFrame.start(in.u8(), id(in)).bytes(in.padded(in.oneOf(new Integer[] {BuildAnswer.SIZE, Notice.SIZE, HopCipher.CELL})));
+            case 2 ->
+                TunnelFrame.start(in.u8(), id(in))
+                        .bytes(in.padded(in.oneOf(new Integer[] {BuildAnswer.SIZE, Notice.SIZE, HopCipher.CELL})));
             case 3 -> build(in);
-            case 4 -> TunnelFrame.start(TunnelFrame.CELL, id(in))
-                    .zeros(HopCipher.OUTWARD_PAYLOAD_AT)
-                    .bytes(Arrays.copyOf(naming(in), HopCipher.OUTWARD_PAYLOAD))
-                    .zeros(Crypto.TAG)
-                    .u32(cellNumber++);
+            case 4 ->
+                TunnelFrame.start(TunnelFrame.CELL, id(in))
+                        .zeros(HopCipher.OUTWARD_PAYLOAD_AT)
+                        .bytes(Arrays.copyOf(naming(in), HopCipher.OUTWARD_PAYLOAD))
+                        .zeros(Crypto.TAG)
+                        .u32(cellNumber++);
             case 5 -> new WireWriter().bytes(naming(in));
-            default -> TunnelFrame.start(TunnelFrame.POST, 1).u8(0).u8(1).bytes(victim.id().reveal()).bytes(naming(in)).zeros(Crypto.TAG);
+            default ->
+                TunnelFrame.start(TunnelFrame.POST, 1)
+                        .u8(0)
+                        .u8(1)
+                        .bytes(victim.id().reveal())
+                        .bytes(naming(in))
+                        .zeros(Crypto.TAG);
         };
     }
 
     private WireWriter build(Input in) {
-        var order = new BuildOrder(in.flag(), in.oneOf(RateClass.ALL), clock.now() / 60_000, in.oneOf(new Contact[] {null, self, victim}));
+        var order = new BuildOrder(
+                in.flag(), in.oneOf(RateClass.ALL), clock.now() / 60_000, in.oneOf(new Contact[] {null, self, victim}));
         byte[] note = order.toBytes();
         in.tamperWith(note, 0, note.length);
         return TunnelFrame.start(TunnelFrame.BUILD, note(village.random.nextLong()))
-                .zeros(NOTE_AT).bytes(note).zeros(Crypto.TAG).bytes(Bytes.random(village.random, Crypto.KEY));
+                .zeros(NOTE_AT)
+                .bytes(note)
+                .zeros(Crypto.TAG)
+                .bytes(Bytes.random(village.random, Crypto.KEY));
     }
 
     /** The fuzzer's bytes, mixed with what it could never guess. */
@@ -114,7 +138,9 @@ public final class FrameTarget implements Target, LinkListener {
         return out.toBytes();
     }
 
-    private long id(Input in) { return ids[(idsSeen + ids.length - 1 - in.below(ids.length)) % ids.length]; }
+    private long id(Input in) {
+        return ids[(idsSeen + ids.length - 1 - in.below(ids.length)) % ids.length];
+    }
 
     private long note(long id) {
         ids[idsSeen++ % ids.length] = id;

@@ -14,7 +14,9 @@ public final class ByteStreamTarget implements Target, Host.Listener {
 
     /** Only its scratch buffer, which is dear, matters from one input to the next. */
     @Override
-    public int inputsPerLife() { return 100; }
+    public int inputsPerLife() {
+        return 100;
+    }
 
     @Override
     public void run(Input in) throws Refused, IOException {
@@ -26,7 +28,8 @@ public final class ByteStreamTarget implements Target, Host.Listener {
                 case 0 -> in.oneOf(callers).receive(in.chunk(255));
                 case 1 -> in.oneOf(callers).receive(Arrays.copyOf(in.chunk(16), in.u16()));
                 case 2 -> {
-                    if (!calls.isEmpty() && !calls.element().isOverForWriting()) Splice.answer(desk.newSocket(), calls.remove(), desk);
+                    if (!calls.isEmpty() && !calls.element().isOverForWriting())
+                        Splice.answer(desk.newSocket(), calls.remove(), desk);
                 }
                 case 3 -> in.oneOf(callers).close();
                 default -> desk.clock.pass(in.pause());
@@ -37,5 +40,7 @@ public final class ByteStreamTarget implements Target, Host.Listener {
     }
 
     @Override
-    public void onCall(ByteStream call) { calls.add(call); }
+    public void onCall(ByteStream call) {
+        calls.add(call);
+    }
 }

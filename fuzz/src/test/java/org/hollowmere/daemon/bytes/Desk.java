@@ -51,25 +51,36 @@ public final class Desk implements Reactor, Opener, AutoCloseable {
     }
 
     @Override
-    public long now() { return clock.timers.now(); }
+    public long now() {
+        return clock.timers.now();
+    }
 
     @Override
-    public Timer timer(Runnable action) { return clock.timers.timer(action); }
+    public Timer timer(Runnable action) {
+        return clock.timers.timer(action);
+    }
 
     @Override
-    public Timer after(long delayMillis, Runnable action) { return clock.timers.after(delayMillis, action); }
+    public Timer after(long delayMillis, Runnable action) {
+        return clock.timers.after(delayMillis, action);
+    }
 
     @Override
-    public SelectionKey register(SelectableChannel channel, int interest, RouterLoop.Handler handler) throws IOException {
+    public SelectionKey register(SelectableChannel channel, int interest, RouterLoop.Handler handler)
+            throws IOException {
         keys.add(new Key(channel.configureBlocking(false), handler));
         return keys.getLast();
     }
 
     @Override
-    public boolean isOpen(Seed seed) { return false; }
+    public boolean isOpen(Seed seed) {
+        return false;
+    }
 
     @Override
-    public Destination open(Seed seed, boolean publish, Destination.Listener owner) { return new Nowhere(seed.address(crypto), owner, clock.timers); }
+    public Destination open(Seed seed, boolean publish, Destination.Listener owner) {
+        return new Nowhere(seed.address(crypto), owner, clock.timers);
+    }
 
     @Override
     public void close() throws IOException {
@@ -77,7 +88,9 @@ public final class Desk implements Reactor, Opener, AutoCloseable {
         keys.clear();
     }
 
-    LocalSocket newSocket() throws IOException { return new LocalSocket(ports, new Loopback()); }
+    LocalSocket newSocket() throws IOException {
+        return new LocalSocket(ports, new Loopback());
+    }
 
     private void write(int number, byte[] bytes, Consumer<LocalSocket> accepted) throws IOException {
         Client client = clients.get(number);
@@ -117,18 +130,28 @@ public final class Desk implements Reactor, Opener, AutoCloseable {
         }
 
         @Override
-        public SelectableChannel channel() { return channel; }
+        public SelectableChannel channel() {
+            return channel;
+        }
 
         @Override
-        public Selector selector() { throw new UnsupportedOperationException(); }
+        public Selector selector() {
+            throw new UnsupportedOperationException();
+        }
 
         @Override
-        public int interestOps() { return OP_READ; }
+        public int interestOps() {
+            return OP_READ;
+        }
 
         @Override
-        public SelectionKey interestOps(int interest) { return this; }
+        public SelectionKey interestOps(int interest) {
+            return this;
+        }
 
         @Override
-        public int readyOps() { return OP_READ; }
+        public int readyOps() {
+            return OP_READ;
+        }
     }
 }

@@ -13,11 +13,20 @@ public final class Loopback extends SocketChannel {
     private ByteBuffer input = ByteBuffer.allocate(0);
     private boolean ended;
 
-    Loopback() { super(SelectorProvider.provider()); }
+    Loopback() {
+        super(SelectorProvider.provider());
+    }
 
-    void add(byte[] bytes) { input = ByteBuffer.allocate(input.remaining() + bytes.length).put(input).put(bytes).flip(); }
+    void add(byte[] bytes) {
+        input = ByteBuffer.allocate(input.remaining() + bytes.length)
+                .put(input)
+                .put(bytes)
+                .flip();
+    }
 
-    void end() { ended = true; }
+    void end() {
+        ended = true;
+    }
 
     @Override
     public int read(ByteBuffer into) {
@@ -35,10 +44,14 @@ public final class Loopback extends SocketChannel {
     }
 
     @Override
-    public <T> SocketChannel setOption(SocketOption<T> name, T value) { return this; }
+    public <T> SocketChannel setOption(SocketOption<T> name, T value) {
+        return this;
+    }
 
     @Override
-    public SocketChannel shutdownOutput() { return this; }
+    public SocketChannel shutdownOutput() {
+        return this;
+    }
 
     @Override
     protected void implCloseSelectableChannel() {}
@@ -49,41 +62,67 @@ public final class Loopback extends SocketChannel {
     // The daemon calls none of the rest on a connection that it has accepted.
 
     @Override
-    public long read(ByteBuffer[] into, int offset, int length) { throw new UnsupportedOperationException(); }
+    public long read(ByteBuffer[] into, int offset, int length) {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
-    public long write(ByteBuffer[] from, int offset, int length) { throw new UnsupportedOperationException(); }
+    public long write(ByteBuffer[] from, int offset, int length) {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
-    public SocketChannel bind(SocketAddress local) { throw new UnsupportedOperationException(); }
+    public SocketChannel bind(SocketAddress local) {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
-    public <T> T getOption(SocketOption<T> name) { throw new UnsupportedOperationException(); }
+    public <T> T getOption(SocketOption<T> name) {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
-    public Set<SocketOption<?>> supportedOptions() { throw new UnsupportedOperationException(); }
+    public Set<SocketOption<?>> supportedOptions() {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
-    public SocketChannel shutdownInput() { throw new UnsupportedOperationException(); }
+    public SocketChannel shutdownInput() {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
-    public Socket socket() { throw new UnsupportedOperationException(); }
+    public Socket socket() {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
-    public boolean isConnected() { throw new UnsupportedOperationException(); }
+    public boolean isConnected() {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
-    public boolean isConnectionPending() { throw new UnsupportedOperationException(); }
+    public boolean isConnectionPending() {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
-    public boolean connect(SocketAddress remote) { throw new UnsupportedOperationException(); }
+    public boolean connect(SocketAddress remote) {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
-    public boolean finishConnect() { throw new UnsupportedOperationException(); }
+    public boolean finishConnect() {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
-    public SocketAddress getRemoteAddress() { throw new UnsupportedOperationException(); }
+    public SocketAddress getRemoteAddress() {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
-    public SocketAddress getLocalAddress() { throw new UnsupportedOperationException(); }
+    public SocketAddress getLocalAddress() {
+        throw new UnsupportedOperationException();
+    }
 }

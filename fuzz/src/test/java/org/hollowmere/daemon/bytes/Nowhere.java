@@ -32,28 +32,44 @@ final class Nowhere implements Destination, Aliases {
     }
 
     @Override
-    public Address address() { return address; }
+    public Address address() {
+        return address;
+    }
 
     @Override
-    public End connect(Address peer) { return new End(peer); }
+    public End connect(Address peer) {
+        return new End(peer);
+    }
 
     @Override
-    public boolean isReady() { return !building.isSet(); }
+    public boolean isReady() {
+        return !building.isSet();
+    }
 
     @Override
-    public Aliases aliases() { return this; }
+    public Aliases aliases() {
+        return this;
+    }
 
     @Override
-    public RouterStatus.OfDestination status() { return new RouterStatus.OfDestination(isReady(), 2, 2, 0); }
+    public RouterStatus.OfDestination status() {
+        return new RouterStatus.OfDestination(isReady(), 2, 2, 0);
+    }
 
     @Override
-    public void close() { building.cancel(); }
+    public void close() {
+        building.cancel();
+    }
 
     @Override
-    public void resolve(Address wanted, long newerThan, Resolver.Answer answer) { timers.after(DELAY_MILLIS, () -> answer.onFailed(Reason.NOT_FOUND)); }
+    public void resolve(Address wanted, long newerThan, Resolver.Answer answer) {
+        timers.after(DELAY_MILLIS, () -> answer.onFailed(Reason.NOT_FOUND));
+    }
 
     @Override
-    public void publish(Alias alias, Runnable whenFindable) { timers.after(DELAY_MILLIS, whenFindable); }
+    public void publish(Alias alias, Runnable whenFindable) {
+        timers.after(DELAY_MILLIS, whenFindable);
+    }
 
     @Override
     public void lookUp(Alias alias, Predicate<Address> isNamed, Aliases.Answer answer) {
@@ -67,17 +83,23 @@ final class Nowhere implements Destination, Aliases {
         private long received;
         private boolean ended;
 
-        private End(Address peer) { this.peer = peer; }
+        private End(Address peer) {
+            this.peer = peer;
+        }
 
         void receive(byte[] data) {
             if (!ended) listener.onMessage(this, received++, new Message(data), Timers.NEVER);
         }
 
         @Override
-        public Address peer() { return peer; }
+        public Address peer() {
+            return peer;
+        }
 
         @Override
-        public boolean hasRoom() { return !ended; }
+        public boolean hasRoom() {
+            return !ended;
+        }
 
         @Override
         public long send(Message message) throws Refused {
@@ -89,7 +111,9 @@ final class Nowhere implements Destination, Aliases {
         public void ack(long seq) {}
 
         @Override
-        public void close() { abort(Reason.STREAM_CLOSED); }
+        public void close() {
+            abort(Reason.STREAM_CLOSED);
+        }
 
         @Override
         public void abort(Reason reason) {

@@ -15,7 +15,8 @@ public final class DropTarget implements Target {
         switch (in.below(3)) {
             case 0 -> Answer.read(in.rest());
             case 1 -> {
-                if (Request.read(in.rest()) instanceof Request.Offer offer) check(offer.manifest().harmlessNames());
+                if (Request.read(in.rest()) instanceof Request.Offer offer)
+                    check(offer.manifest().harmlessNames());
             }
             default -> {
                 var names = new ArrayList<String>();
@@ -28,7 +29,10 @@ public final class DropTarget implements Target {
     private static void check(List<String> names) {
         if (Set.copyOf(names).size() < names.size()) throw new AssertionError("two files have one name");
         for (String name : names) {
-            boolean bad = name.isEmpty() || name.startsWith(".") || name.startsWith("-") || name.chars().anyMatch(c -> c < ' ' || c == '/' || c == '\\');
+            boolean bad = name.isEmpty()
+                    || name.startsWith(".")
+                    || name.startsWith("-")
+                    || name.chars().anyMatch(c -> c < ' ' || c == '/' || c == '\\');
             if (bad || name.getBytes(StandardCharsets.UTF_8).length > 255) throw new AssertionError("a harmful name");
         }
     }

@@ -10,7 +10,9 @@ public final class SocksTarget implements Target {
     private final Desk desk = new Desk();
 
     @Override
-    public int inputsPerLife() { return 100; }
+    public int inputsPerLife() {
+        return 100;
+    }
 
     @Override
     public void run(Input in) throws IOException {
