@@ -17,8 +17,8 @@ final class LinkTable {
     static final int CAPACITY = 16_384;
     private static final int SAMPLE = 32;
 
-    /** In the queues of all links together: 40 MB. */
-    static final int MOST_FRAMES = 32_768;
+    /** In the queues of all links together: 60 MB. */
+    static final int MOST_FRAMES = 49_152;
 
     /** A subnet that has dialled us more often than this loses even links that it holds. */
     private static final int SUBNET_SHARE = CAPACITY / 64;
