@@ -42,7 +42,7 @@ public final class LinkTarget implements Target {
     private void transport(long id, int direction, Input in) {
         var packet =
                 new WireWriter().u8(Packets.TRANSPORT | direction | in.below(2)).i64(id);
-        packet.u32((long) in.u8() << 8 * in.below(4));
+        packet.u32((long) in.u8() << (8 * in.below(4)));
         pair.receive(packet.bytes(in.chunk(Packets.MAX_SIZE)).zeros(Crypto.TAG).toBytes());
     }
 }
