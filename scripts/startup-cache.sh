@@ -3,16 +3,18 @@
 
 cache=$root/daemon/target/router.aot
 
-# The JVM accepts a cache only with the very jars that made it; a copy of them will not do.
+# The JVM accepts a cache only with the very jars that made it; a copy of them will not do. Dates are left out:
+# how ls writes them depends on the wall clock, which may be wrong.
 cache_inputs() {
     echo "$JAVA_HOME"
-    LC_ALL=C TZ=UTC ls -lni "$JAVA_HOME/release" "$root"/daemon/jvm/* "$daemon_jar" "$root"/daemon/target/lib/*.jar
+    LC_ALL=C TZ=UTC ls -lni "$JAVA_HOME/release" "$root"/daemon/jvm/* "$daemon_jar" "$root"/daemon/target/lib/*.jar |
+        awk '{ print $1, $6, $NF }'
 }
 
 cache_is_current() {
-    local jar
-    for jar in "$daemon_jar" "$root"/daemon/target/lib/*.jar; do
-        [[ $cache.inputs -nt $jar ]] || return 1
+    local input
+    for input in "$JAVA_HOME/release" "$root"/daemon/jvm/* "$daemon_jar" "$root"/daemon/target/lib/*.jar; do
+        [[ $cache.inputs -nt $input ]] || return 1
     done
     [[ $(<"$cache.inputs") == "$(cache_inputs)" ]]
 }
