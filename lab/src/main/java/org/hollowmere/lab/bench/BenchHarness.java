@@ -12,6 +12,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.router.Instruments;
+import org.hollowmere.core.wire.Internet;
 import org.hollowmere.daemon.node.Deadline;
 import org.hollowmere.daemon.node.Harness;
 import org.hollowmere.daemon.node.RouterLoop;
@@ -64,6 +65,7 @@ final class BenchHarness implements Harness {
     public PacketSink outgoing(PacketSink socket, RouterLoop loop) {
         PacketSink network = (to, packet, length) -> {
             recorder.onPacketSent(length);
+            if (board.router(to) < 0 && Internet.PUBLIC.mayDial(to)) return; // Guests have private addresses.
             long delay = uplink.send(loop.now(), board.router(to), length);
             if (delay == 0) {
                 socket.send(to, packet, length);

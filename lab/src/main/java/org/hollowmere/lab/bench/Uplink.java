@@ -37,8 +37,8 @@ final class Uplink {
         double queued = Math.max(0, busyUntil - (double) now) + 8.0 * (length + IP_AND_UDP_HEADERS) / upKbit;
         if (queued > MAX_QUEUE_MILLIS) return LOST;
         busyUntil = (double) now + queued;
-        if (to < 0) return LOST;
         if (nat) natHoles.put(to, now + NAT_MILLIS);
+        if (to < 0) return Math.round(queued); // A guest: a router that has joined from outside the scenario.
         if (isCutFrom(to) || random.nextInt(Weather.MILLION) < lossPpm(to)) return LOST;
         return Math.round(queued + (double) delayMicros(to) / 1000);
     }

@@ -44,6 +44,10 @@ public final class Fate {
         return number;
     }
 
+    public boolean wasAccepted() {
+        return acceptedAt != NEVER;
+    }
+
     public boolean isFirstContact() {
         return number == 0;
     }

@@ -27,6 +27,9 @@ final class WaitFigures {
     private final BitSet hot = new BitSet();
 
     private final List<Distribution> byInterval;
+    /** Under overload most messages are refused, and the waits of all say no more than that. */
+    private final List<Distribution> acceptedByInterval;
+
     private final Distribution firstToHot = new Distribution();
     private final Distribution firstToOthers = new Distribution();
     private final Distribution followUps = new Distribution();
@@ -49,6 +52,7 @@ final class WaitFigures {
         byInterval = Stream.generate(Distribution::new)
                 .limit(Series.intervalsIn(duration))
                 .toList();
+        acceptedByInterval = byInterval.stream().map(_ -> new Distribution()).toList();
         confirmed = new Series(duration);
         failed = new Series(duration);
         excused = new Series(duration);
@@ -85,6 +89,8 @@ final class WaitFigures {
         (wait == NEVER ? failed : confirmed).add(t, 1);
         if (wait == NEVER) count(reasons, fate);
         byInterval.get((int) (t / Series.INTERVAL_MS)).add(wait);
+        if (fate.wasAccepted())
+            acceptedByInterval.get((int) (t / Series.INTERVAL_MS)).add(wait);
         if (fate.isFirstContact()) (hot.get(conversation.target()) ? firstToHot : firstToOthers).add(wait);
         else followUps.add(wait);
         slowest.add(conversation, fate, wait);
@@ -147,6 +153,10 @@ final class WaitFigures {
         for (int percent : new int[] {50, 99}) {
             ArrayNode values = report.withObject("/series").putArray("wait_p" + percent + "_ms");
             for (Distribution interval : byInterval) values.add(interval.percentile(percent));
+        }
+        for (int percent : new int[] {50, 90}) {
+            ArrayNode values = report.withObject("/series").putArray("accepted_wait_p" + percent + "_ms");
+            for (Distribution interval : acceptedByInterval) values.add(interval.percentile(percent));
         }
         confirmed.writePerSecond(report, "confirmed_per_s");
         failed.writePerSecond(report, "failed_per_s");

@@ -67,6 +67,11 @@ class UplinkTest {
     }
 
     @Test
+    void aGuestIsAnsweredWithoutTheScenariosDelay(@TempDir Path data) throws Exception {
+        assertThat(uplinkOf(0, weather(data, true)).send(0, -1, 100)).isZero();
+    }
+
+    @Test
     void routersGoToTheHostsOfTheirRegion() throws Exception {
         Plan plan = Scenarios.plan("everyday", "routers=100");
         var hosts = new Hosts(List.of("a  asia # east", "", "b"), plan);
