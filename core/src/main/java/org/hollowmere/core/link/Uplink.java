@@ -14,7 +14,7 @@ import org.hollowmere.core.wire.Endpoint;
 final class Uplink {
     private static final int USED_PERCENT = 95;
     private static final int CROWD = 6;
-    private static final long CROWDED_AFTER_MILLIS = 2_000;
+    private static final long CROWDED_AFTER_MILLIS = 500;
     private static final int IPV4_HEADERS = 28;
     private static final int IPV6_HEADERS = 48;
 

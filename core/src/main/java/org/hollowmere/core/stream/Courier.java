@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Gets one stream's pieces, answers and leases to the peer: fills parcels, and tries again until they are heard. */
 final class Courier {
     private static final long NO_ROUTE_RETRY_MILLIS = 1_000;
+    private static final long STUCK_MILLIS = 5_000;
     private static final long LEAST_REST_MILLIS = 250;
 
     /** The stream that a courier works for. */
@@ -76,6 +77,10 @@ final class Courier {
 
     boolean isPeerFull() {
         return flight.isPeerFull();
+    }
+
+    int inFlight() {
+        return flight.awaited();
     }
 
     long peerGoneAt() {
@@ -154,6 +159,7 @@ final class Courier {
         if (flight.expire()) {
             offer.suspect();
             resendIf(true);
+            makeWayIfStuck();
         }
         if (around.now() >= retryAt) retryAt = Timers.NEVER;
         // Pieces that have no route may have arrived all the same, and a question can go where they cannot.
@@ -217,6 +223,11 @@ final class Courier {
         return outbox.hasPiece() && flight.allowsData();
     }
 
+    /** The leases that may be tried can all be dead, while the one that lives is barred. */
+    private void makeWayIfStuck() {
+        if (around.now() - outbox.oldestAcceptedAt() >= STUCK_MILLIS) routes.makeWay();
+    }
+
     private void resendIf(boolean lost) {
         if (lost) edition++;
     }
@@ -242,7 +253,10 @@ final class Courier {
                 return Progress.NO_ROOM;
             }
             case WINDOW -> {}
-            case RESTING -> retryAt = routes.restEndsAt();
+            case RESTING -> {
+                retryAt = routes.restEndsAt();
+                makeWayIfStuck();
+            }
             case NO_LEASE -> {
                 routes.makeWay();
                 // A new peer's leases may be a moment behind its first piece.

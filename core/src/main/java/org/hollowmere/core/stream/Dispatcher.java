@@ -16,6 +16,8 @@ import org.hollowmere.core.tunnel.Tunnel;
  */
 final class Dispatcher {
     private static final int SMALL_BACKLOG = 40;
+    private static final int CROWDED_SMALL_BACKLOG = 5;
+    private static final int LEAST_CROWDED_FLIGHT = 2;
     private static final int LEAST_OVERLOAD = 40;
     private static final long SLOW_WAIT_MILLIS = 250;
     private static final long CONGESTION_LASTS_MILLIS = 3_000;
@@ -96,7 +98,7 @@ final class Dispatcher {
     /** Queues a stream that has {@code backlog} parcels to send. One that is queued already keeps its place. */
     void request(Courier courier, int backlog) {
         Turn old = small.get(courier);
-        if (backlog <= SMALL_BACKLOG) {
+        if (backlog <= (around.tunnels().isCrowded() ? CROWDED_SMALL_BACKLOG : SMALL_BACKLOG)) {
             bulk.remove(courier);
             small.put(courier, new Turn(backlog, old == null ? around.now() : old.since));
             smallBacklog += backlog - (old == null ? 0 : old.backlog);
@@ -152,14 +154,25 @@ final class Dispatcher {
         scheduled = false;
         if (!around.time().isSure() || around.tunnels().inbound().isEmpty()) return;
         serve(answers, 1);
-        serve(small, SMALL_BACKLOG + 1);
-        serve(bulk, 4);
+        boolean crowded = around.tunnels().isCrowded();
+        serve(small, crowded ? 1 : SMALL_BACKLOG + 1);
+        serve(bulk, crowded ? 1 : 4);
+    }
+
+    /** In a crowded network, a destination's transfers together keep about a second of its share in flight. */
+    private boolean mayTransfer() {
+        if (!around.tunnels().isCrowded()) return true;
+        int inFlight = bulk.keySet().stream()
+                .limit(MAX_PASSED_OVER)
+                .mapToInt(Courier::inFlight)
+                .sum();
+        return inFlight < LEAST_CROWDED_FLIGHT + around.tunnels().share();
     }
 
     /** Gives each stream in a lane up to {@code share} parcels at a time, until the lane or the room runs out. */
     private void serve(SequencedMap<Courier, Turn> lane, int share) {
         List<Map.Entry<Courier, Turn>> passedOver = new ArrayList<>(0);
-        while (!lane.isEmpty() && passedOver.size() < MAX_PASSED_OVER && hasRoom()) {
+        while (!lane.isEmpty() && passedOver.size() < MAX_PASSED_OVER && (lane != bulk || mayTransfer()) && hasRoom()) {
             Map.Entry<Courier, Turn> next = lane.firstEntry();
             Courier courier = next.getKey();
             leave(lane, courier);
@@ -172,7 +185,9 @@ final class Dispatcher {
             if (progress == Progress.NO_ROOM) passedOver.add(next);
             else if (progress == Progress.SENT && lane != answers) courier.requestTurn();
             // Finishing one stream's messages before beginning another's keeps the average wait short.
-            if (lane == small && small.containsKey(courier)) small.putFirst(courier, small.get(courier));
+            boolean staysFirst =
+                    lane == small || (lane == bulk && around.tunnels().isCrowded());
+            if (staysFirst && lane.containsKey(courier)) lane.putFirst(courier, lane.get(courier));
             courier.onServed();
         }
         for (Map.Entry<Courier, Turn> entry : passedOver.reversed()) {

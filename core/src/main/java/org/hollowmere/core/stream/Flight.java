@@ -68,6 +68,10 @@ final class Flight {
         return awaited > 0;
     }
 
+    int awaited() {
+        return awaited;
+    }
+
     /** How many tries in a row have gone unanswered. */
     int silence() {
         return silence;

@@ -172,17 +172,23 @@ final class Routes {
         return freeAt == Long.MIN_VALUE ? freeAt : freeAt - (freeAt - outbox.oldestAcceptedAt()) / 1000;
     }
 
-    /** The last resort, when every live gateway is a hop of all our tunnels in some direction. */
+    /** The last resort: has a tunnel replaced, if the anonymity rules bar a lease from all that we have. */
     void makeWay() {
 
         if (around.now() < mayMakeWayAt) return;
+        List<Route> tried = used.stream().filter(this::hasCarriedWhatWaits).toList();
         for (Lease lease : leases) {
             Contact gateway = lease.gateway();
-            boolean blocks = isHopOfAll(around.tunnels().inbound(), gateway)
-                    || isHopOfAll(around.tunnels().outbound(), gateway);
-            if (!blocks || !lease.isLive(around.time())) continue;
+            // No new tunnel helps with a gateway that has been the guard of an earlier try.
+            if (!lease.isLive(around.time()) || tried.stream().anyMatch(route -> route.tunnel.hasGuard(gateway)))
+                continue;
+            List<Tunnel.Outbound> tunnels = around.tunnels().outbound();
+            boolean noWayOut = !tunnels.isEmpty()
+                    && tunnels.stream().noneMatch(tunnel -> isAllowed(tunnel, gateway, Need.WINDOW_AND_ROOM));
+            if (!noWayOut && !isHopOfAll(around.tunnels().inbound(), gateway)) continue;
             mayMakeWayAt = around.now() + MAKE_WAY_EVERY_MILLIS;
-            around.tunnels().makeWayFor(gateway);
+            around.tunnels()
+                    .makeWayFor(gateway, tried.stream().map(Route::gateway).toList());
             return;
         }
     }
@@ -203,9 +209,12 @@ final class Routes {
     private boolean isAllowed(Tunnel.Outbound tunnel, Contact gateway, Need need) {
         if (tunnel.hasHop(gateway)) return false;
         if (need != Need.WINDOW_AND_ROOM) return true;
-        for (Route route : used)
-            if (route.lastPiece >= outbox.oldestAcceptedAt() && wouldLink(route, tunnel, gateway)) return false;
+        for (Route route : used) if (hasCarriedWhatWaits(route) && wouldLink(route, tunnel, gateway)) return false;
         return true;
+    }
+
+    private boolean hasCarriedWhatWaits(Route route) {
+        return route.lastPiece >= outbox.oldestAcceptedAt();
     }
 
     private static boolean wouldLink(Route other, Tunnel.Outbound tunnel, Contact gateway) {

@@ -19,6 +19,10 @@ final class Admission {
 
     private static final long MOST_BACKLOG_MILLIS = 250;
     private static final long MOST_LAG_MILLIS = 200;
+    /** Refusing lightens the load, so a shortage of CPU is over only when the lag has been far lower for a while. */
+    private static final long CALM_LAG_MILLIS = 40;
+
+    private static final int CALM_REPORTS = 5;
 
     private static final class Promised {
         double kbit;
@@ -38,6 +42,7 @@ final class Admission {
     private final Promised total = new Promised();
     private final Map<Long, Promised> byNeighbour = new HashMap<>();
     private long lagMillis;
+    private int calmReportsAwaited;
     private boolean draining;
 
     Admission(Timers timers, int upKbit, LongSupplier backlogMillis) {
@@ -55,7 +60,7 @@ final class Admission {
     @Nullable
     Refusal reserve(long neighbour, RateClass rateClass) {
         if (draining) return Refusal.SHUTTING_DOWN;
-        if (lagMillis > MOST_LAG_MILLIS) return Refusal.CPU;
+        if (calmReportsAwaited > 0) return Refusal.CPU;
         if (total.kbit + rateClass.kbit() > reservableKbit) return Refusal.BANDWIDTH;
         if (backlogMillis.getAsLong() > MOST_BACKLOG_MILLIS) return Refusal.BANDWIDTH;
         if (total.cells + rateClass.window > MOST_CELLS) return Refusal.MEMORY;
@@ -75,6 +80,9 @@ final class Admission {
     /** Smoothed, so that one collection pause does not count as a shortage of CPU. */
     void reportLag(long millis) {
         lagMillis = (lagMillis + Math.min(millis, 2 * MOST_LAG_MILLIS - 1)) / 2;
+        boolean wasShort = calmReportsAwaited > 0;
+        if (lagMillis > (wasShort ? CALM_LAG_MILLIS : MOST_LAG_MILLIS)) calmReportsAwaited = CALM_REPORTS;
+        else if (wasShort) calmReportsAwaited--;
     }
 
     void drain() {

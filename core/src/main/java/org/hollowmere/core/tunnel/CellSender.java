@@ -54,6 +54,10 @@ final class CellSender implements Link.Departure {
         return sent < limit && onLink < MOST_ON_LINK;
     }
 
+    boolean isIdle() {
+        return onLink == 0;
+    }
+
     /** Takes a lent frame, and writes its header. What waits here is bounded by the credit that we gave for it. */
     void send(byte[] frame, int at) {
         if (sent < limit) transmit(frame, at);

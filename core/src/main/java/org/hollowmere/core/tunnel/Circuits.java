@@ -11,6 +11,7 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
@@ -18,7 +19,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What a router's destinations cannot help having in common: its guards, its links to them, and its view of relays. */
 public final class Circuits {
+    /** A tunnel pays for this many tries. With half the network dead one in eight succeeds, before anything is learnt. */
+    private static final int TRIES_PER_TUNNEL = 12;
+
+    private static final long BEHIND_MILLIS = 250;
+
     private final Essentials essentials;
+    private final Links links;
+    /** Each lane has a budget too, but a router that is cut off would spend them all. */
+    private final Allowance tries;
+
     private final Reputation reputation;
     private final PathChooser chooser;
     private final Guards guards;
@@ -28,6 +38,8 @@ public final class Circuits {
 
     public Circuits(Essentials essentials, Internet internet, Links links, RelayList relays) {
         this.essentials = essentials;
+        this.links = links;
+        tries = new Allowance(essentials.timers(), 2, 240);
         reputation = new Reputation(essentials.timers());
         chooser = new PathChooser(essentials.random(), internet, relays, reputation);
         guards = new Guards(essentials, links, chooser);
@@ -76,6 +88,16 @@ public final class Circuits {
         }
     }
 
+    /** Whether another build may be tried now. */
+    boolean mayTry() {
+        return tries.has();
+    }
+
+    /** Whether even prompt frames have a long wait for this router's uplink. */
+    boolean isLineBehind() {
+        return links.backlogMillis() > BEHIND_MILLIS;
+    }
+
     /** Null if no path can be drawn just now. */
     @Nullable
     Circuit build(
@@ -92,6 +114,7 @@ public final class Circuits {
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, (built, result) -> {
             results.merge(result, 1L, Long::sum);
             guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT);
+            if (result == TunnelObserver.BuildResult.BUILT) tries.spend(-TRIES_PER_TUNNEL);
             builder.onBuildEnded(built, result);
         });
         try {
@@ -101,6 +124,7 @@ public final class Circuits {
             for (Contact hop : hops.subList(1, hops.size())) reputation.doubt(hop.id());
             return null;
         }
+        tries.take();
         all.add(circuit);
         byId.put(circuit.id, circuit);
         return circuit;

@@ -112,7 +112,7 @@ final class Guard {
         failuresAt = essentials.now();
     }
 
-    private void probe() {
+    void probe() {
         if (!isDown()) return;
         Link probe = link();
         if (probe != null) probe.send(TunnelFrame.bare(TunnelFrame.NOTHING, 0));

@@ -34,6 +34,7 @@ final class Guards {
     private final PathChooser chooser;
     private final List<Guard> sample = new ArrayList<>();
     private long exchangedAt;
+    private boolean allWereDown;
 
     Guards(Essentials essentials, Links links, PathChooser chooser) {
         this.essentials = essentials;
@@ -78,7 +79,12 @@ final class Guards {
             Guard guard = sample.get(Math.min(i, sample.size() - 1));
             if (rateClass.fits(guard.relay.upKbit()) && !guard.isDown() && !guard.isResting()) usable.add(guard);
         }
+        if (allWereDown && !usable.isEmpty()) {
+            allWereDown = false;
+            sample.forEach(Guard::probe); // Or whichever answered first would displace those before it for minutes.
+        }
         if (!usable.isEmpty() || rateClass != RateClass.CHAT) return usable;
+        allWereDown |= !sample.isEmpty() && sample.stream().allMatch(Guard::isDown);
         // When all seem down, it is more likely our own line that was. Trying them is how we find that it is back.
         return sample.stream().filter(guard -> !guard.isResting()).toList();
     }

@@ -17,6 +17,8 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     private static final long ECHO_GAP_MILLIS = 1_000;
     private static final int ECHO_BURST = 3;
 
+    private static final long CROWDED_NOTICE_EVERY_MILLIS = 4_000;
+
     /** What a relay agreed to. */
     record Terms(Link near, long nearId, boolean inbound, RateClass rateClass, HopCipher cipher) {}
 
@@ -24,6 +26,7 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     final Terms terms;
     private final Timer expiry;
     private long nextEchoAt;
+    private long nextCrowdedNoticeAt = Long.MIN_VALUE;
     private boolean closed;
 
     Hop(Relay relay, Terms terms) {
@@ -81,6 +84,12 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
 
     final void tell(Notice notice) {
         if (mayTell()) terms.near.send(notice.frame(terms.nearId, terms.cipher));
+    }
+
+    final void tellCrowded() {
+        if (relay.timers().now() < nextCrowdedNoticeAt) return;
+        nextCrowdedNoticeAt = relay.timers().now() + CROWDED_NOTICE_EVERY_MILLIS;
+        tell(new Notice(Notice.Kind.CROWDED));
     }
 
     /** Ends the tunnel from here, and tells its owner. */

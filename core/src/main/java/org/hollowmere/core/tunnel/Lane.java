@@ -182,7 +182,7 @@ final class Lane {
             RateClass rateClass = RateClass.ALL[size];
             Guard guard = circuits.guards().choose(rateClass, wanted, relay -> pool.loadOn(relay, this));
             if (guard == null) continue;
-            if (!budget.has()) return false;
+            if (!budget.has() || !circuits.mayTry()) return false;
             Circuit circuit =
                     circuits.build(guard, inbound, rateClass, ownRelays(), pool.relaysInUse(), this::onBuildEnded);
             if (circuit == null) continue;

@@ -44,7 +44,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
 
     @Override
     public boolean hasRoom() {
-        boolean room = packer.cellsWaiting() < ROOM && packer.oldestWaitMillis() < MOST_WAIT_MILLIS;
+        boolean room = hasRoomBelow(ROOM);
         roomAwaited |= !room;
         return room;
     }
@@ -69,10 +69,19 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
         System.arraycopy(Onion.wrap(crypto, layers, payload), 0, frame, TunnelFrame.HEADER, HopCipher.CELL);
         sender.send(frame, 0);
         pool.onCell(this);
-        if (roomAwaited && packer.cellsWaiting() < ROOM / 2 && packer.oldestWaitMillis() < MOST_WAIT_MILLIS) {
-            roomAwaited = false;
-            pool.onRoom();
-        }
+        offerRoom();
+    }
+
+    /** What a tunnel has taken cannot be held back later, so behind a full line it takes one cell at a time. */
+    private boolean hasRoomBelow(int cells) {
+        if (packer.cellsWaiting() == 0 && sender.isIdle()) return true;
+        return packer.cellsWaiting() < cells && packer.oldestWaitMillis() < MOST_WAIT_MILLIS && !pool.isLineBehind();
+    }
+
+    private void offerRoom() {
+        if (!roomAwaited || !hasRoomBelow(ROOM / 2)) return;
+        roomAwaited = false;
+        pool.onRoom();
     }
 
     @Override
@@ -94,6 +103,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     @Override
     public void onDeparted() {
         packer.flushSoon();
+        offerRoom();
     }
 
     @Override

@@ -19,7 +19,8 @@ import org.hollowmere.core.wire.WireReader;
 
 /** Other people's tunnels through this router: it finds the hop that each frame is for. */
 public final class Relay {
-    private static final long CROWDED_NOTICE_EVERY_MILLIS = 8_000;
+    /** A new tunnel must hear soon that the line is crowded: each second of ignorance puts several in the queues. */
+    private static final long CROWDED_ROUND_MILLIS = 500;
 
     private final Essentials essentials;
     private final Links links;
@@ -171,8 +172,8 @@ public final class Relay {
     }
 
     private void tellCrowded() {
-        nextCrowdedNoticeAt = essentials.now() + CROWDED_NOTICE_EVERY_MILLIS;
-        for (Hop hop : hops) hop.tell(new Notice(Notice.Kind.CROWDED));
+        nextCrowdedNoticeAt = essentials.now() + CROWDED_ROUND_MILLIS;
+        for (Hop hop : hops) hop.tellCrowded();
     }
 
     private long neighbour(Link link) {

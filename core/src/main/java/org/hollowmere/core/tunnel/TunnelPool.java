@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
@@ -19,6 +20,7 @@ public final class TunnelPool implements Tunnels {
     private static final double MAKE_WAY_PER_SECOND = 1 / 30.0;
 
     private final Timers timers;
+    private final Circuits circuits;
     private final TunnelObserver observer;
     private final Tunnels.Listener listener;
     private final LongSupplier headroom;
@@ -38,6 +40,7 @@ public final class TunnelPool implements Tunnels {
     /** {@code headroom} says how many more tunnels the router may keep. */
     public TunnelPool(Circuits circuits, LongSupplier headroom, TunnelObserver observer, Tunnels.Listener listener) {
         this.timers = circuits.essentials().timers();
+        this.circuits = circuits;
         this.headroom = headroom;
         this.observer = observer;
         this.listener = listener;
@@ -46,7 +49,7 @@ public final class TunnelPool implements Tunnels {
         tests = new LoopTests(circuits.essentials(), outboundLane, inboundLane, this::isCrowded);
         thrift = new Thrift(timers);
         makingWay = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
-        avoided = new Expiring<>(timers, 30_000, 8);
+        avoided = new Expiring<>(timers, 30_000, 16);
     }
 
     @Override
@@ -60,13 +63,9 @@ public final class TunnelPool implements Tunnels {
     }
 
     @Override
-    public void makeWayFor(Contact router) {
-        for (Lane lane : List.of(outboundLane, inboundLane)) {
-            List<OwnTunnel> inUse = lane.inUse();
-            if (inUse.isEmpty() || !inUse.stream().allMatch(tunnel -> tunnel.hasHop(router))) continue;
-            for (OwnTunnel tunnel : inUse) tunnel.circuit.hopsLike(router).forEach(hop -> avoided.put(hop.id(), true));
-            if (inUse.stream().noneMatch(OwnTunnel::isDue) && makingWay.take()) lane.replace(inUse.getFirst());
-        }
+    public void makeWayFor(Contact router, List<Contact> notAsGuard) {
+        makeWay(outboundLane, router, notAsGuard);
+        makeWay(inboundLane, router, List.of());
     }
 
     @Override
@@ -77,6 +76,11 @@ public final class TunnelPool implements Tunnels {
     @Override
     public boolean canAfford(boolean newStream) {
         return thrift.allows(newStream);
+    }
+
+    @Override
+    public double share() {
+        return thrift.share();
     }
 
     /** Hops come from {@code own} whenever it has any, and until then from the router's sample. */
@@ -114,6 +118,10 @@ public final class TunnelPool implements Tunnels {
 
     void onUnreachable() {
         relays.onUnreachable();
+    }
+
+    boolean isLineBehind() {
+        return circuits.isLineBehind();
     }
 
     int nextNumber() {
@@ -213,6 +221,17 @@ public final class TunnelPool implements Tunnels {
     void onBounce(long target, Bounce bounce) {
         if (bounce == Bounce.BUSY) tests.onBusy(target);
         listener.onBounce(target, bounce);
+    }
+
+    private void makeWay(Lane lane, Contact router, List<Contact> notAsGuard) {
+        List<OwnTunnel> inUse = lane.inUse();
+        Predicate<OwnTunnel> barred =
+                tunnel -> tunnel.hasHop(router) || notAsGuard.stream().anyMatch(tunnel.circuit::hasGuard);
+        if (inUse.isEmpty() || !inUse.stream().allMatch(barred)) return;
+        for (Contact other : notAsGuard) avoided.put(other.id(), true);
+        avoided.put(router.id(), true);
+        for (OwnTunnel tunnel : inUse) tunnel.circuit.hopsLike(router).forEach(hop -> avoided.put(hop.id(), true));
+        if (inUse.stream().noneMatch(OwnTunnel::isDue) && makingWay.take()) lane.replace(inUse.getFirst());
     }
 
     private Lane laneOf(OwnTunnel tunnel) {

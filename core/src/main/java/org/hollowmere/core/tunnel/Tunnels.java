@@ -9,14 +9,20 @@ public interface Tunnels {
 
     List<Tunnel.Inbound> inbound();
 
-    /** Says that {@code router} is a hop of every tunnel in some direction and must be sent to; one will be replaced. */
-    void makeWayFor(Contact router);
+    /**
+     * Says that {@code router} must be sent to, through no first hop that is among {@code notAsGuard}. In a direction where
+     * no tunnel allows that, one will be replaced.
+     */
+    void makeWayFor(Contact router, List<Contact> notAsGuard);
 
     /** Whether relays all round say that their lines are full. Nothing should be sent twice then. */
     boolean isCrowded();
 
     /** False while the network is crowded and we have used our share: another message, or a new stream, must wait. */
     boolean canAfford(boolean newStream);
+
+    /** Our share of a crowded network, in cells a second. */
+    double share();
 
     interface Listener {
         void onParcel(byte[] parcel);

@@ -28,6 +28,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
 
     final List<LeaseSet> published = new ArrayList<>();
     final List<Long> deliveredAt = new ArrayList<>();
+    final Set<Stream> openStreams = new LinkedHashSet<>();
     int answersFromCache;
 
     private final Town town;
@@ -97,7 +98,9 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     public void onRoom(Stream stream) {}
 
     @Override
-    public void onClosed(Stream stream, Reason reason) {}
+    public void onClosed(Stream stream, Reason reason) {
+        openStreams.remove(stream);
+    }
 
     @Override
     public void onReady() {}

@@ -56,6 +56,13 @@ public final class Machine implements Town.Resident, Instruments {
     }
 
     public App host(Seed keys) {
+        App app = open(keys);
+        town.runUntil(app.destination()::isReady);
+        return app;
+    }
+
+    /** A new destination that has no tunnels yet. */
+    App open(Seed keys) {
         var app = new App(town, keys);
         nextObserver = app;
         try {
@@ -63,7 +70,6 @@ public final class Machine implements Town.Resident, Instruments {
         } catch (Refused refused) {
             throw new AssertionError(refused);
         }
-        town.runUntil(app.destination()::isReady);
         return app;
     }
 
@@ -91,7 +97,7 @@ public final class Machine implements Town.Resident, Instruments {
 
     private Router start(byte[] savedPeers) {
         var setup = new RouterSetup(
-                new RouterConfig(endpoint, Internet.PUBLIC, floodfill, 100_000, RouterConfig.DEFAULT_MAX_TUNNELS),
+                new RouterConfig(endpoint, Internet.PUBLIC, floodfill, town.upKbit, RouterConfig.DEFAULT_MAX_TUNNELS),
                 seed,
                 bootstrap,
                 savedPeers,

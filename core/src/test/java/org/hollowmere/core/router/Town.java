@@ -3,9 +3,11 @@ package org.hollowmere.core.router;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -26,6 +28,10 @@ public final class Town {
     public final List<Machine> floodfills = new ArrayList<>();
     public final List<Machine> relays = new ArrayList<>();
 
+    final int upKbit;
+    /** Nothing that these send arrives, and they hear nothing. */
+    final Set<Endpoint> cutOff = new HashSet<>();
+
     private final Map<Endpoint, Resident> residents = new LinkedHashMap<>();
     private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();
     private Consumer<Packet> tap = _ -> {};
@@ -43,6 +49,11 @@ public final class Town {
 
     /** A network that has had time to form. */
     public Town(int floodfillCount, int relayCount) {
+        this(floodfillCount, relayCount, 100_000);
+    }
+
+    Town(int floodfillCount, int relayCount, int upKbit) {
+        this.upKbit = upKbit;
         List<Seed> seeds = new ArrayList<>();
         List<RouterCard> cards = new ArrayList<>();
         while (seeds.size() < floodfillCount) {
@@ -83,7 +94,7 @@ public final class Town {
     public void send(Endpoint from, Endpoint to, byte[] bytes, int length) {
         var packet = new Packet(now, from, to, Arrays.copyOf(bytes, length));
         tap.accept(packet);
-        inFlight.add(packet);
+        if (!cutOff.contains(from) && !cutOff.contains(to)) inFlight.add(packet);
     }
 
     public long now() {

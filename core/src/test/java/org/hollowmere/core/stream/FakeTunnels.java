@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.tunnel.Bounce;
@@ -190,10 +191,17 @@ final class FakeTunnels implements Tunnels {
     }
 
     @Override
-    public void makeWayFor(Contact router) {
+    public double share() {
+        throw new AssertionError("this network is never crowded");
+    }
+
+    @Override
+    public void makeWayFor(Contact router, List<Contact> notAsGuard) {
+        Predicate<Path> barred = path -> path.hasHop(router)
+                || (path instanceof Out out && notAsGuard.stream().anyMatch(out::hasGuard));
         for (List<? extends Path> paths : List.of(outs, ins)) {
             Path first = paths.getFirst();
-            if (paths.stream().allMatch(path -> path.hasHop(router))) world.after(1_000, () -> replace(first));
+            if (paths.stream().allMatch(barred)) world.after(1_000, () -> replace(first));
         }
     }
 

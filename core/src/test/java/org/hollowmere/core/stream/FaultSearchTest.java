@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.stream.Ledger.Letter;
 import org.hollowmere.core.stream.World.Wire;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,21 +63,17 @@ class FaultSearchTest {
         return streams.contains(letter.stream) || streams.contains(farEnd);
     }
 
-    /** Whether every route that is left would show one relay both ends of this message. Tiny networks allow that. */
+    /**
+     * Whether every gateway that the peer has was the guard of an earlier try, so that no tunnel of ours, old or new, could
+     * reach it without showing one relay both ends of this message. Tiny networks allow that.
+     */
     private static boolean isWalledIn(World world, Letter letter) {
         Site to = requireNonNull(world.sites.get(letter.stream.peer()));
         List<Wire> tries = world.sentBy(letter.from, letter.acceptedAt).stream()
                 .filter(parcel -> to.equals(parcel.to()))
                 .toList();
-        for (FakeTunnels.Out out : letter.from.tunnels().outs) {
-            for (FakeTunnels.In in : to.tunnels().ins) {
-                RouterId gateway = in.hops.getLast();
-                boolean links = tries.stream()
-                        .anyMatch(tried -> tried.tunnel().hasGuard(gateway) || out.hasGuard(tried.gateway()));
-                if (!links && !out.hasHop(gateway) && !out.dead && !in.dead) return false;
-            }
-        }
-        return true;
+        return to.tunnels().ins.stream()
+                .allMatch(in -> tries.stream().anyMatch(tried -> tried.tunnel().hasGuard(in.hops.getLast())));
     }
 
     private static World hostile(long seed, double worstLoss) {

@@ -48,7 +48,7 @@ class LoadTest {
         List<Stream> streams = new ArrayList<>();
         for (int i = 0; i < 20; i++) {
             streams.add(alice.app().connect(bob.address));
-            alice.turn(() -> alice.app().trySend(streams.getLast(), 100));
+            alice.app().send(streams.getLast(), 100);
             world.run(4_000);
         }
         long before = world.ledger.delivered();

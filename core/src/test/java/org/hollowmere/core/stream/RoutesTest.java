@@ -7,6 +7,8 @@ import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.stream.Ledger.Letter;
 import org.hollowmere.core.stream.World.Wire;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where parcels go, and how many. Every time here is virtual, and every tunnel takes 200 ms. */
 class RoutesTest {
@@ -138,6 +140,31 @@ class RoutesTest {
     void aTunnelIsReplacedWhenNothingElseWillDo() {
         alice.tunnels().outs.forEach(out -> bob.tunnels().ins.forEach(in -> out.hops.add(in.hops.getLast())));
         assertThat(send(100).delivered).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTunnelIsReplacedWhenEveryGuardHasBeenTheGatewayOfAnEarlierTry(boolean aDeadLeaseStaysOpen) {
+        List<FakeTunnels.In> tried = List.copyOf(bob.tunnels().ins);
+        tried.forEach(in -> in.dead = true);
+        Letter letter = alice.app().send(stream, 100);
+        world.run(1_000);
+        List.copyOf(alice.tunnels().outs).forEach(alice.tunnels()::replace);
+        List<FakeTunnels.Out> outs = alice.tunnels().outs;
+        outs.getFirst().hops.set(0, tried.getFirst().hops.getLast());
+        if (!aDeadLeaseStaysOpen)
+            outs.getLast().hops.set(0, tried.getLast().hops.getLast());
+        tried.forEach(bob.tunnels()::replace);
+        if (aDeadLeaseStaysOpen)
+            bob.tunnels().ins.forEach(in -> outs.getLast().hops.add(in.hops.getLast()));
+        world.run(30_000);
+
+        assertThat(letter.delivered).isTrue();
+        List<Wire> tries = world.sentBy(alice, 0).stream()
+                .filter(parcel -> parcel.at() < letter.handedAt)
+                .toList();
+        assertThat(tries.getLast().tunnel().hops.getFirst())
+                .isNotIn(tried.stream().map(in -> in.hops.getLast()).toList());
     }
 
     private Letter send(int size) {

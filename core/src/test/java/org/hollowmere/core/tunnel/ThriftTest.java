@@ -32,6 +32,33 @@ class ThriftTest {
         assertThat(thrift.isOn()).isFalse();
     }
 
+    @Test
+    void whatWasUsualMayGoOnButNotWhatHasJustBegun() {
+        send(10, 40);
+        send(500, 5);
+        crowd();
+        assertThat(thrift.allows(true)).isTrue();
+        assertThat(thrift.share()).isBetween(10.0, 15.0);
+    }
+
+    @Test
+    void aHabitFadesInANetworkThatStaysCrowded() {
+        send(10, 40);
+        for (int round = 0; round < 400; round++) {
+            crowd();
+            send(10, 4);
+        }
+        crowd();
+        assertThat(thrift.share()).isEqualTo(1);
+    }
+
+    private void send(int cellsPerSecond, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            for (int cell = 0; cell < cellsPerSecond; cell++) thrift.onCellSent();
+            timers.advance(timers.now() + 1_000);
+        }
+    }
+
     private void crowd() {
         for (int tunnel = 0; tunnel < 3; tunnel++) thrift.onCrowded(tunnel, 1);
     }

@@ -1,0 +1,66 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Twenty routers on thin lines. Seven destinations chat, and seventy new ones try to send far more than fits. */
+class OverloadTest {
+    private final Town town = new Town(4, 16, 2_000);
+    private final List<Machine> hosts = town.relays.subList(0, 7);
+    private final List<App> talkers = hosts.stream().map(Machine::host).toList();
+    private final List<App> crowd = new ArrayList<>();
+
+    @Test
+    void aCrowdOfNewcomersDoesNotSilenceThoseWhoWereThere() {
+        run(15);
+        long before = run(20) / 20;
+
+        for (Machine host : hosts) for (int i = 0; i < 10; i++) crowd.add(host.open(Seed.generate(town.random)));
+        long during = run(45) / 45;
+        long transfers = delivered(crowd);
+        crowd.forEach(app -> app.destination().close());
+        crowd.clear();
+        run(15);
+        long after = run(10) / 10;
+        assertThat(during).isGreaterThan(before * 3 / 4);
+        assertThat(transfers).as("the crowd gets what is left").isGreaterThan(70);
+        assertThat(after).isGreaterThan(before * 9 / 10);
+    }
+
+    /** Says how many of the talkers' messages were confirmed. */
+    private long run(int seconds) {
+        long before = delivered(talkers);
+        for (int tick = 0; tick < 5 * seconds; tick++) {
+            send(talkers.get(tick % talkers.size()), talkers, 6, 150);
+            for (App app : crowd) if (app.openStreams.size() < 4) send(app, crowd, 1, 32_768);
+            town.run(200);
+        }
+        return delivered(talkers) - before;
+    }
+
+    private void send(App from, List<App> among, int messages, int size) {
+        App to = among.get(town.random.nextInt(among.size()));
+        if (to.equals(from)
+                || !from.destination().isReady()
+                || !to.destination().isReady()) return;
+        try {
+            Stream stream = from.connect(to);
+            from.openStreams.add(stream);
+            for (int i = 0; i < messages && stream.hasRoom(); i++) stream.send(new Message(new byte[size]));
+            stream.close();
+        } catch (Refused _) {
+            // Explicit, and so allowed; it is one that is not confirmed.
+        }
+    }
+
+    private static long delivered(List<App> apps) {
+        return apps.stream().mapToLong(app -> app.deliveredAt.size()).sum();
+    }
+}

@@ -1,0 +1,27 @@
+package org.hollowmere.core.tunnel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.hollowmere.core.time.Timers;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+    private final Admission admission = new Admission(new Timers(0), 100_000, () -> 0);
+
+    @Test
+    void onePauseIsNoShortageOfCpu() {
+        admission.reportLag(5_000);
+        assertThat(admission.reserve(1, RateClass.CHAT)).isNull();
+    }
+
+    @Test
+    void aRelayThatIsShortOfCpuRefusesUntilItHasBeenCalmForAWhile() {
+        for (int second = 0; second < 2; second++) admission.reportLag(400);
+        for (int second = 0; second < 60; second++) {
+            admission.reportLag(second % 4 == 0 ? 150 : 0);
+            assertThat(admission.reserve(1, RateClass.CHAT)).isEqualTo(Refusal.CPU);
+        }
+        for (int second = 0; second < 5; second++) admission.reportLag(10);
+        assertThat(admission.reserve(1, RateClass.CHAT)).isNull();
+    }
+}
