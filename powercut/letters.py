@@ -1,0 +1,48 @@
+"""The letters, the record of what became of them, and the verdict on that record."""
+
+import base64
+import collections
+import hashlib
+import json
+
+
+def body(key, attempt):
+    """Each try at a key differs, so that a later one cannot hide the loss of one that was confirmed."""
+    noise = hashlib.shake_128(f"{key} {attempt}".encode())
+    return base64.b64encode(f"{key} {attempt} ".encode() + noise.digest(8 * noise.digest(1)[0])).decode()
+
+
+def identify(data):
+    key, attempt, _ = base64.b64decode(data).split(b" ", 2)
+    return key.decode(), int(attempt)
+
+
+def note(what, mailbox, key, attempt, **more):
+    print(json.dumps(dict(what=what, mailbox=mailbox, key=key, attempt=attempt, **more)), flush=True)
+
+
+def judge(paths):
+    lines = collections.defaultdict(lambda: collections.defaultdict(list))
+    for path in paths:
+        for line in map(json.loads, path.read_text().splitlines()):
+            lines[line["what"]][line["mailbox"], line["key"]].append(line)
+    confirmed, unknown, stored = lines["confirmed"], lines["unknown"], lines["stored"]
+
+    def first(records, letter):
+        return min((line["attempt"] for line in records.get(letter, [])), default=float("inf"))
+
+    wrong = {
+        "lost": [letter for letter in confirmed if first(stored, letter) > first(confirmed, letter)],
+        "stored_twice": [letter for letter, copies in stored.items() if len({copy["at"] for copy in copies}) > 1],
+        "damaged": [letter for letter, copies in stored.items() if not all(copy["intact"] for copy in copies)],
+        "unsettled": [letter for letter in {*unknown, *stored} if letter not in confirmed],
+    }
+    figures = {
+        "confirmed": len(confirmed),
+        "confirmed_again": sum(len(receipts) > 1 for receipts in confirmed.values()),
+        "unknown_at_first": len(unknown),
+        "stored_without_a_receipt": sum(first(stored, letter) < first(confirmed, letter) for letter in stored),
+        "stored": len(stored),
+    }
+    print(json.dumps(figures | {name: len(found) for name, found in wrong.items()}))
+    return bool(confirmed) and not any(wrong.values())
