@@ -33,7 +33,12 @@ final class StubTunnels implements Tunnels {
     }
 
     @Override
-    public void makeWayFor(Contact router) {}
+    public void makeWayFor(Contact router, List<Contact> notAsGuard) {}
+
+    @Override
+    public double share() {
+        return 1;
+    }
 
     @Override
     public boolean isCrowded() {
