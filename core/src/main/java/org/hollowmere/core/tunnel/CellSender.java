@@ -42,9 +42,13 @@ final class CellSender implements Link.Departure {
     private int onLink;
 
     CellSender(Timers timers, Link link, long hopId, RateClass rateClass, Listener listener) {
+        this(timers, link, hopId, rateClass, rateClass.reservation(timers), listener);
+    }
+
+    CellSender(Timers timers, Link link, long hopId, RateClass rateClass, Allowance reservation, Listener listener) {
         this.link = link;
         this.hopId = hopId;
-        this.reservation = rateClass.reservation(timers);
+        this.reservation = reservation;
         this.listener = listener;
         this.stall = timers.timer(listener::onStalled);
         this.limit = rateClass.burst;

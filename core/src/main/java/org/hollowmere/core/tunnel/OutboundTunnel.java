@@ -3,6 +3,7 @@ package org.hollowmere.core.tunnel;
 import java.util.ArrayList;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
@@ -15,6 +16,12 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     /** A tunnel whose queue has stood this long has no room, however short the queue is. */
     private static final long MOST_WAIT_MILLIS = 300;
 
+    /**
+     * What goes first on our own line, whatever the relays have reserved. A transfer's reservations can add up to more
+     * than a home line has, and would starve every other destination on it.
+     */
+    private static final double PROMPT_CELLS_PER_SECOND = 10;
+
     private final Crypto crypto;
     private final CellSender sender;
     private final CellPacker packer;
@@ -23,7 +30,8 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     OutboundTunnel(TunnelPool pool, Circuit circuit, int number, Essentials essentials) {
         super(pool, circuit, number, essentials);
         crypto = essentials.crypto();
-        sender = new CellSender(essentials.timers(), circuit.link, circuit.id, circuit.rateClass, this);
+        var prompt = new Allowance(essentials.timers(), PROMPT_CELLS_PER_SECOND, ROOM);
+        sender = new CellSender(essentials.timers(), circuit.link, circuit.id, circuit.rateClass, prompt, this);
         packer = new CellPacker(essentials.timers(), sender, HopCipher.OUTWARD_PAYLOAD, this::emit);
     }
 
