@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Frames to use again, so that forwarding allocates nothing. What goes unused is handed back to the collector. */
 final class FramePool {
-    private static final int MAX_SIZE = 4096;
+    private static final int MAX_SIZE = 16_384;
     private static final long TRIM_MILLIS = 2_000;
 
     private @Nullable Frame top;

@@ -1,7 +1,6 @@
 package org.hollowmere.core.tunnel;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timer;
@@ -28,6 +27,13 @@ final class CellSender implements Link.Departure {
         void onCredit();
 
         void onStalled();
+
+        /** Room for a cell that must wait for credit. */
+        default byte[] lendFrame() {
+            return new byte[FRAME];
+        }
+
+        default void takeBack(byte[] frame) {}
     }
 
     private final Link link;
@@ -64,8 +70,12 @@ final class CellSender implements Link.Departure {
 
     /** Takes a lent frame, and writes its header. What waits here is bounded by the credit that we gave for it. */
     void send(byte[] frame, int at) {
-        if (sent < limit) transmit(frame, at);
-        else waiting.add(Arrays.copyOfRange(frame, at, at + FRAME));
+        if (sent < limit) {
+            transmit(frame, at);
+        } else {
+            waiting.add(listener.lendFrame());
+            System.arraycopy(frame, at, waiting.getLast(), 0, FRAME);
+        }
     }
 
     void onCredit(WireReader in) throws Malformed {
@@ -75,7 +85,10 @@ final class CellSender implements Link.Departure {
         lastCredit = number;
         limit = newLimit;
         if (sent < limit) stall.cancel();
-        while (sent < limit && !waiting.isEmpty()) transmit(waiting.remove(), 0);
+        while (sent < limit && !waiting.isEmpty()) {
+            transmit(waiting.element(), 0);
+            listener.takeBack(waiting.remove());
+        }
         watchForStall();
         listener.onCredit();
     }

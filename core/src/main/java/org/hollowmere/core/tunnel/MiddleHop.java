@@ -115,6 +115,16 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     }
 
     @Override
+    public byte[] lendFrame() {
+        return relay.spareFrames.take();
+    }
+
+    @Override
+    public void takeBack(byte[] frame) {
+        relay.spareFrames.give(frame);
+    }
+
+    @Override
     void onEcho() {
         far.send(TunnelFrame.bare(TunnelFrame.ECHO, farId));
     }

@@ -22,6 +22,8 @@ public final class Relay {
     /** A new tunnel must hear soon that the line is crowded: each second of ignorance puts several in the queues. */
     private static final long CROWDED_ROUND_MILLIS = 500;
 
+    final SpareFrames spareFrames;
+
     private final Essentials essentials;
     private final Links links;
     private final Internet internet;
@@ -53,6 +55,7 @@ public final class Relay {
         this.links = links;
         this.courier = courier;
         this.instruments = instruments;
+        spareFrames = new SpareFrames(essentials.timers());
         admission = new Admission(essentials.timers(), upKbit, links::backlogMillis);
         desk = new BuildDesk(essentials, identity, links, courier, admission, instruments, this);
     }
