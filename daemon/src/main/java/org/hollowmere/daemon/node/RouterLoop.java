@@ -27,9 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RouterLoop implements Executor, Reactor {
     private static final Logger LOG = LoggerFactory.getLogger("router");
-    /** Enough to share packets between cells, and few enough that timers and applications are not starved. */
-    private static final int PACKETS_PER_TURN = 128;
-
     private static final int TASKS_PER_TURN = 1024;
 
     /** Serves a channel that is ready. If it throws, the channel is closed. */
@@ -172,7 +169,9 @@ public final class RouterLoop implements Executor, Reactor {
         beginTurn();
         if (lag.sample(due, now())) router.reportLag(lag.take(now()));
         for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++) guard(tasks.remove());
-        return finishTurn();
+        long next = finishTurn();
+        socket.flush();
+        return next;
     }
 
     private void beginTurn() {
@@ -219,7 +218,7 @@ public final class RouterLoop implements Executor, Reactor {
 
     private void receive(PacketSink incoming) {
         try {
-            if (!socket.drain(incoming, PACKETS_PER_TURN)) lag.onPacketsLeft();
+            if (!socket.drain(incoming)) lag.onPacketsLeft();
         } catch (IOException e) {
             LOG.debug("The UDP socket reported an error: {}", e.getMessage());
         } catch (RuntimeException e) {

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.node;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.ValueLayout;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,13 +15,17 @@ import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
-/** The router's one UDP socket. */
+/** The router's one UDP socket. On Linux it changes to {@link Batches} once it is busy; a quiet one spares the memory. */
 public final class UdpSocket implements PacketSink, Closeable {
     /** A few thousand packets, to ride out a collection or a busy core. The kernel may grant less. */
     private static final int KERNEL_BUFFER = 4 << 20;
 
     private static final int MAX_PACKET = 2048;
     private static final int REMEMBERED_PEERS = 1024;
+
+    private static final int FULL_TURNS_WHEN_BUSY = 100;
+    private static final boolean CAN_BATCH =
+            System.getProperty("os.name").equals("Linux") && ValueLayout.ADDRESS.byteSize() == Long.BYTES;
 
     private record Peer(Endpoint endpoint, InetSocketAddress address) {}
 
@@ -31,6 +36,8 @@ public final class UdpSocket implements PacketSink, Closeable {
     // Two caches, so that addresses are not converted for each packet. A collision replaces the older entry.
     private final @Nullable Peer[] senders = new Peer[REMEMBERED_PEERS];
     private final @Nullable Peer[] receivers = new Peer[REMEMBERED_PEERS];
+    private @Nullable Batches batches;
+    private long fullTurns;
     private long unsent;
 
     private UdpSocket(DatagramChannel channel) {
@@ -65,6 +72,10 @@ public final class UdpSocket implements PacketSink, Closeable {
     /** A packet that the kernel will not take is counted and dropped; links repair that like any other loss. */
     @Override
     public void send(Endpoint to, byte[] bytes, int length) {
+        if (batches != null && channel.isOpen()) {
+            batches.send(to, bytes, length);
+            return;
+        }
         try {
             if (channel.send(out.clear().put(bytes, 0, length).flip(), addressOf(to)) == 0) unsent++;
         } catch (IOException | UnsupportedAddressTypeException _) {
@@ -72,14 +83,28 @@ public final class UdpSocket implements PacketSink, Closeable {
         }
     }
 
-    /** Hands over the packets that are waiting, but no more than {@code most}, and says whether that was all. */
-    boolean drain(PacketSink router, int most) throws IOException {
-        for (int i = 0; i < most; i++) {
+    /** Hands over the packets that are waiting, but no more than one turn's, and says whether that was all. */
+    boolean drain(PacketSink router) throws IOException {
+        if (batches != null) return batches.drain(router, packet) < Messages.COUNT;
+        for (int i = 0; i < Messages.COUNT; i++) {
             if (!(channel.receive(in.clear()) instanceof InetSocketAddress from)) return true;
             in.get(0, packet, 0, in.position());
             router.send(sender(from), packet, in.position());
         }
+        if (++fullTurns == FULL_TURNS_WHEN_BUSY) startBatching();
         return false;
+    }
+
+    /** Says whether it could. */
+    boolean startBatching() throws IOException {
+        var own = (InetSocketAddress) channel.getLocalAddress();
+        if (CAN_BATCH) batches = Batches.of(endpointOf(own), own.getAddress() instanceof Inet4Address, () -> unsent++);
+        return batches != null;
+    }
+
+    /** Ends a turn: nothing that was sent waits here any longer. */
+    void flush() {
+        if (batches != null && channel.isOpen()) batches.flush();
     }
 
     DatagramChannel channel() {

@@ -1,0 +1,112 @@
+package org.hollowmere.daemon.node;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.File;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.Objects;
+import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a non-blocking UDP socket's packets many to a system call, and without the address object that the JDK makes
+ * for each. For 64-bit Linux only: elsewhere this class must not be loaded.
+ */
+final class Batches {
+    private static final MethodHandle RECEIVE = libc("recvmmsg", JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG);
+    private static final MethodHandle SEND = libc("sendmmsg", JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT);
+    private static final MethodHandle NAME_OF = libc("getsockname", JAVA_INT, JAVA_LONG, ADDRESS);
+    private static final MethodHandle OPTION_OF = libc("getsockopt", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
+    private static final int IPPROTO_UDP = 17;
+    private static final int UDP_CORK = 1;
+
+    private final int descriptor;
+    private final Messages in;
+    private final Messages out;
+    private final Runnable onUnsent;
+    private int waiting;
+
+    private Batches(int descriptor, boolean ipv4, Runnable onUnsent) {
+        this.descriptor = descriptor;
+        this.in = new Messages(ipv4);
+        this.out = new Messages(ipv4);
+        this.onUnsent = onUnsent;
+    }
+
+    /** The JDK does not tell a channel's descriptor, so this looks for the UDP socket that is bound to {@code own}. */
+    static @Nullable Batches of(Endpoint own, boolean ipv4, Runnable onUnsent) {
+        var names = new Messages(ipv4);
+        for (String open : Objects.requireNonNullElse(new File("/proc/self/fd").list(), new String[0])) {
+            int descriptor = Integer.parseInt(open);
+            if (isUdp(descriptor, names.addressPointer(0)) && names.sender(0).equals(own))
+                return new Batches(descriptor, ipv4, onUnsent);
+        }
+        return null;
+    }
+
+    /** The packet leaves at the next {@link #flush}, or sooner. */
+    void send(Endpoint to, byte[] packet, int length) {
+        if (!out.put(waiting, to, packet, length)) onUnsent.run();
+        else if (++waiting == Messages.COUNT) flush();
+    }
+
+    void flush() {
+        try {
+            for (int next = 0; next < waiting; ) {
+                int sent = (int) SEND.invokeExact(descriptor, out.pointer(next), waiting - next, 0);
+                if (sent <= 0) onUnsent.run(); // The first was refused; those behind it still get their chance.
+                next += Math.max(1, sent);
+            }
+        } catch (Throwable cause) {
+            throw broken(cause);
+        }
+        waiting = 0;
+    }
+
+    /** Hands over one batch, through {@code packet}, and returns its size. */
+    int drain(PacketSink router, byte[] packet) {
+        int count;
+        try {
+            count = (int) RECEIVE.invokeExact(descriptor, in.pointer(0), Messages.COUNT, 0, 0L);
+        } catch (Throwable cause) {
+            throw broken(cause);
+        }
+        for (int i = 0; i < count; i++) router.send(in.sender(i), packet, in.get(i, packet));
+        return Math.max(0, count);
+    }
+
+    /** If it is, its address is written to {@code name}. Only a UDP socket has UDP's options. */
+    private static boolean isUdp(int descriptor, long name) {
+        try {
+            return (int) OPTION_OF.invokeExact(descriptor, IPPROTO_UDP, UDP_CORK, cell(0), cell(Integer.BYTES)) == 0
+                    && (int) NAME_OF.invokeExact(descriptor, name, cell(Messages.ADDRESS_SIZE)) == 0;
+        } catch (Throwable cause) {
+            throw broken(cause);
+        }
+    }
+
+    private static MemorySegment cell(int value) {
+        return MemorySegment.ofArray(new int[] {value});
+    }
+
+    private static Error broken(Throwable cause) {
+        return cause instanceof Error error ? error : new LinkageError("a call into libc failed", cause);
+    }
+
+    /** None of them blocks, so they need not leave the JVM's state. */
+    @SuppressWarnings("restricted")
+    private static MethodHandle libc(String name, MemoryLayout... parameters) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name),
+                FunctionDescriptor.of(JAVA_INT, parameters),
+                Linker.Option.critical(true));
+    }
+}
