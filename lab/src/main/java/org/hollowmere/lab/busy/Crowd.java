@@ -22,7 +22,7 @@ import org.hollowmere.daemon.node.UdpSocket;
 
 /** Many peers of the router that is measured, each with a UDP socket on loopback, sharing a few threads. */
 final class Crowd implements AutoCloseable {
-    static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
+    private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
     private static final int PACKETS_PER_TURN = 128;
     private static final int KERNEL_BUFFER = 4 << 20;
 
@@ -53,6 +53,12 @@ final class Crowd implements AutoCloseable {
         return DatagramChannel.open(StandardProtocolFamily.INET)
                 .setOption(StandardSocketOptions.SO_RCVBUF, KERNEL_BUFFER)
                 .bind(new InetSocketAddress(LOOPBACK, 0));
+    }
+
+    static InetSocketAddress freeAddress() throws IOException {
+        try (DatagramChannel free = bindAnywhere()) {
+            return (InetSocketAddress) free.getLocalAddress();
+        }
     }
 
     /** Before {@link #start} only. The member's first turn comes {@code delayMillis} from now. */

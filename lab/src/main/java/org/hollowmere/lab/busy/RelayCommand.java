@@ -6,7 +6,6 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
@@ -48,13 +47,11 @@ final class RelayCommand implements Callable<Integer> {
     }
 
     private double relay() throws IOException, InterruptedException, Malformed, Problem {
-        InetSocketAddress listen;
-        try (DatagramChannel free = Crowd.bindAnywhere()) {
-            listen = (InetSocketAddress) free.getLocalAddress();
-        }
-        try (var scratch = new Scratch()) {
-            Path nobody = Files.createFile(scratch.resolve("bootstrap"));
-            try (var daemon = Daemon.start(Settings.testnet(scratch.resolve("relay"), listen, nobody, true, UP_KBIT));
+        InetSocketAddress listen = Crowd.freeAddress();
+        try (var scratch = new Scratch();
+                var village = new Village(8, 22, 1)) {
+            Path cards = village.writeBootstrap(scratch.resolve("bootstrap"));
+            try (var daemon = Daemon.start(Settings.testnet(scratch.resolve("relay"), listen, cards, false, UP_KBIT));
                     var crowd = new Crowd(threads)) {
                 Contact relay = RouterCard.introduction(
                                 daemon.directory().routerIdentity(), UdpSocket.endpointOf(listen), new SodiumCrypto())

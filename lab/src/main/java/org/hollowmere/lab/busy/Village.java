@@ -1,0 +1,86 @@
+package org.hollowmere.lab.busy;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.core.router.Instruments;
+import org.hollowmere.core.router.Router;
+import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.core.router.RouterSetup;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.node.KeystreamRandom;
+import org.jspecify.annotations.Nullable;
+
+/** A network of whole routers in one {@link Crowd}, for the measured router to join. */
+final class Village implements AutoCloseable {
+    private static final int INTRODUCERS = 8;
+    private static final int UP_KBIT = 100_000;
+    private static final long JOIN_GAP_MILLIS = 40;
+    private static final long SETTLE_MILLIS = 10_000;
+
+    private final List<RouterCard> introducers = new ArrayList<>();
+    private final Crowd crowd;
+
+    /** Returns once it has formed. */
+    Village(int floodfills, int others, int threads) throws IOException, InterruptedException, Malformed {
+        crowd = new Crowd(threads);
+        for (int i = 0; i < floodfills + others; i++) {
+            boolean floodfill = i < floodfills;
+            crowd.add(i * JOIN_GAP_MILLIS, (crypto, at, network) -> new Resident(crypto, at, network, floodfill));
+        }
+        crowd.start();
+        Thread.sleep((floodfills + others) * JOIN_GAP_MILLIS + SETTLE_MILLIS);
+    }
+
+    Path writeBootstrap(Path file) throws IOException {
+        return Files.write(
+                file, introducers.stream().map(RouterCard::revealText).toList());
+    }
+
+    @Override
+    public void close() throws IOException {
+        crowd.close();
+    }
+
+    /** Its router starts at its first turn. */
+    private final class Resident implements Crowd.Member {
+        private final RouterSetup setup;
+        private @Nullable Router router;
+
+        Resident(Crypto crypto, Endpoint endpoint, PacketSink network, boolean floodfill) {
+            var random = new KeystreamRandom(crypto);
+            Seed identity = Seed.generate(random);
+            var config =
+                    new RouterConfig(endpoint, Internet.TESTNET, floodfill, UP_KBIT, RouterConfig.DEFAULT_MAX_TUNNELS);
+            if (introducers.size() < INTRODUCERS) introducers.add(RouterCard.introduction(identity, endpoint, crypto));
+            setup = new RouterSetup(
+                    config, identity, introducers, new byte[0], crypto, random, network, Instruments.NONE);
+        }
+
+        @Override
+        public void advance(long now) {
+            if (router == null) router = Router.start(setup, now, System.currentTimeMillis());
+            router.advance(now, System.currentTimeMillis());
+        }
+
+        @Override
+        public void receive(Endpoint from, byte[] packet, int length) {
+            requireNonNull(router).receive(from, packet, length);
+        }
+
+        @Override
+        public long finishTurn() {
+            return requireNonNull(router).finishTurn();
+        }
+    }
+}
