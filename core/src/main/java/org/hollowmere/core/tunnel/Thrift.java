@@ -12,10 +12,9 @@ final class Thrift {
     /** Longer than a crowded relay leaves between notices. */
     private static final long NOTICE_COUNTS_MILLIS = 6_000;
     /** One crowded relay is no crowded network, and one or two lying ones must not be able to throttle us. */
-    private static final int TUNNELS_TO_BEGIN = 3;
+    private static final int CROWDED_TUNNELS = 3;
 
-    private static final int TUNNELS_TO_CONTINUE = 2;
-    private static final double DOUBLES_EVERY_MILLIS = 12_000;
+    private static final double DOUBLES_EVERY_MILLIS = 6_000;
     private static final long LASTS_MILLIS = 20_000;
     private static final double OVER_HABIT = 1.25;
     private static final double MOST_HABIT = 30;
@@ -51,7 +50,7 @@ final class Thrift {
         long now = timers.now();
         noticedAt.values().removeIf(at -> at < now - NOTICE_COUNTS_MILLIS);
         noticedAt.put(tunnel, now);
-        if (noticedAt.size() < (isOn() ? TUNNELS_TO_CONTINUE : TUNNELS_TO_BEGIN)) return;
+        if (noticedAt.size() < CROWDED_TUNNELS) return;
         if (isOn()) {
             cells = balance();
         } else {
