@@ -29,5 +29,5 @@ failed, and three restarted destinations were never reached. With eight, 29 fail
 itself up would be cheaper, but a floodfill can recognise the owner's reply lease and be honest with it alone. The price is one more cell for each renewal, about 9
 packets a second. It also made overloaded small networks worse, which the fault search showed at once.
 
-**The hot destination itself** takes larger tunnels, and up to 16 each way, as its load grows. The large classes are asked only of relays that claim eight times their
+**The hot destination itself** takes larger tunnels, and up to 16 each way, as its load grows. The largest class is asked only of relays that claim eight times its
 rate, so never of a home line. One destination took 2,000 messages a second at 4,000 simulated routers with a p99 of 1,271 ms and no failure (`338a148`).

@@ -28,4 +28,4 @@ guard that kills a tunnel a little less. The next thing to try is to wait for th
 closed. I2P does not do that. The figures above are with `INBOUND_LINGER_MILLIS` raised to ten minutes in that commit, so that only deaths count.
 
 Senders do the rest: a bounce or silence moves a stream to another gateway, a second silence looks up again, and peers in a conversation are sent new leases.
-An address that nobody hosts fails as `not_found` in about 1.2 s (p99 3 to 5 s in `hostile`), for six to eight small requests.
+An address that nobody hosts fails as `not_found` in about 1.2 s (p99 3 to 5 s in `hostile`), for six to eight requests.
