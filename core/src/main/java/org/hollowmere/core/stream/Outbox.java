@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages that a stream has accepted and that have no outcome yet, and which of their pieces to send next. */
 final class Outbox {
-    /** Leaves two seconds for the news to reach the application. */
-    static final long FAIL_AFTER_MILLIS = Stream.OUTCOME_WITHIN_MILLIS - 2_000;
+    /** Leaves time for the news to reach the application, which took five seconds on a machine that was out of CPU. */
+    static final long FAIL_AFTER_MILLIS = Stream.OUTCOME_WITHIN_MILLIS - 8_000;
 
     /** Even with the worst error in both clocks, a message is not handed over after its time has run out here. */
     static final long HAND_OVER_WITHIN_MILLIS = FAIL_AFTER_MILLIS - 2 * NetworkTime.MAX_ERROR_MILLIS - 1_000;

@@ -73,7 +73,8 @@ final class Echoes {
 
     private void send() {
         sentAt = timers.now();
-        timeout.after(2 * roundTrip + (tunnel.pool.isCrowded() ? CROWDED_SLACK_MILLIS : SLACK_MILLIS));
+        timeout.after(2 * roundTrip
+                + (tunnel.pool.isCrowded() ? CROWDED_SLACK_MILLIS : SLACK_MILLIS << tunnel.pool.slowness()));
         tunnel.askForEcho();
     }
 
@@ -82,6 +83,7 @@ final class Echoes {
         if (heard > 0 && ++misses < MISSES_TO_CONDEMN) {
             send();
         } else {
+            tunnel.pool.onSilentTunnel();
             tunnel.circuit.blame();
             tunnel.onLost();
         }

@@ -26,6 +26,7 @@ final class Guard {
     private boolean down;
     private long downSince;
     private long restingUntil = Long.MIN_VALUE;
+    private long distrustedUntil = Long.MIN_VALUE;
     private int strikes;
     private double failures;
     private long failuresAt;
@@ -62,7 +63,7 @@ final class Guard {
     }
 
     boolean isResting() {
-        return essentials.now() < restingUntil;
+        return essentials.now() < restingUntil || isDistrusted();
     }
 
     /** It refused a build. */
@@ -91,7 +92,16 @@ final class Guard {
     void onTunnelCarriedNothing() {
         if (++strikes < MOST_STRIKES) return;
         strikes = MOST_STRIKES - 1;
-        rest(LONGEST_RETRY_MILLIS);
+        distrustedUntil = essentials.now() + LONGEST_RETRY_MILLIS;
+    }
+
+    boolean isDistrusted() {
+        return essentials.now() < distrustedUntil;
+    }
+
+    void forgive() {
+        strikes = 0;
+        distrustedUntil = Long.MIN_VALUE;
     }
 
     void onFailed(Link failed) {

@@ -19,6 +19,9 @@ final class Guards {
     /** So that a destination's four tunnels need share no relay. */
     private static final int IN_USE = 4;
 
+    /** When so many seem to carry nothing, it is our own machine or the whole network that is slow. */
+    private static final int MOST_DISTRUSTED = 6;
+
     private static final int MOST_IN_USE = 16;
     /** Once the sample is full, one guard may be exchanged in this time, and only one that has been down as long. */
     private static final long EXCHANGE_EVERY_MILLIS = 600_000;
@@ -74,6 +77,8 @@ final class Guards {
     }
 
     private List<Guard> inUse(RateClass rateClass, int wanted) {
+        long distrusted = sample.stream().filter(Guard::isDistrusted).count();
+        if (distrusted >= Math.min(MOST_DISTRUSTED, sample.size())) sample.forEach(Guard::forgive);
         var usable = new ArrayList<Guard>();
         for (int i = 0; usable.size() < wanted && (i < sample.size() || add(rateClass)); i++) {
             Guard guard = sample.get(Math.min(i, sample.size() - 1));

@@ -34,6 +34,7 @@ public final class TunnelPool implements Tunnels {
     private List<Tunnel.Inbound> inbound = List.of();
     private RelayList relays = List::of;
     private int numbers;
+    private int silentInARow;
     private boolean changeDue;
     private boolean closed;
 
@@ -170,7 +171,17 @@ public final class TunnelPool implements Tunnels {
         });
     }
 
+    void onSilentTunnel() {
+        silentInARow++;
+    }
+
+    /** From 0 to 3. Many silent tunnels in a row are more likely late than dead, and replacing them would make all later. */
+    int slowness() {
+        return Math.min(silentInARow / 4, 3);
+    }
+
     void onProven(OwnTunnel tunnel) {
+        silentInARow /= 2;
         laneOf(tunnel).onProven(tunnel);
     }
 
