@@ -165,10 +165,20 @@ class OutcomesTest {
     void aReceiverThatWakesTooLateHandsNothingOverWhateverTheClocksSay() {
         alice.clockError = 3_000;
         bob.clockError = -3_000;
-        bob.freeze(57_001);
+        bob.freeze(51_001);
         Letter letter = sendAndRun(100, 70_000);
         assertThat(letter.handedAt).isEqualTo(Ledger.NOT_YET);
         assertFailed(letter, Outcome.NOT_DELIVERED, Reason.TIMEOUT);
+    }
+
+    @Test
+    void aReceiverThatWakesAfterTheSenderGaveUpHandsNothingOver() {
+        alice.clockError = 3_000;
+        bob.clockError = -3_000;
+        bob.freeze(57_001);
+        Letter letter = sendAndRun(100, 70_000);
+        assertThat(letter.handedAt).isEqualTo(Ledger.NOT_YET);
+        assertFailed(letter, Outcome.UNKNOWN, Reason.TIMEOUT);
     }
 
     @Test
