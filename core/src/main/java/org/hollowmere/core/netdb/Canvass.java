@@ -17,10 +17,12 @@ final class Canvass {
     private final List<RouterCard> homes;
     private final int[] timesAsked;
     private final BitSet denied = new BitSet();
+    private final Predicate<RouterCard> wasSilent;
     private int frontsAsked;
     private boolean lapsed;
 
-    Canvass(FloodfillTable table, BlindedKey key, RandomGenerator random) {
+    Canvass(FloodfillTable table, BlindedKey key, RandomGenerator random, Predicate<RouterCard> wasSilent) {
+        this.wasSilent = wasSilent;
         homes = table.closest(key.revealPrefix(), FARTHEST);
         timesAsked = new int[homes.size()];
         Collections.shuffle(homes.subList(0, Math.min(NEAREST, homes.size())), random);
@@ -31,7 +33,7 @@ final class Canvass {
     RouterCard next(Predicate<RouterCard> reachable, boolean throughFront, boolean mayRepeat) {
         if (throughFront && !homes.isEmpty()) {
             RouterCard home = homes.get(frontsAsked++ % Math.min(NEAREST, homes.size()));
-            if (reachable.test(home)) return home;
+            if (!wasSilent.test(home) && reachable.test(home)) return home;
         }
         int best = -1;
         for (int rank = 0; rank < homes.size(); rank++) {
@@ -71,7 +73,8 @@ final class Canvass {
         return lapsed ? Lookups.Failure.LAPSED : Lookups.Failure.NOT_FOUND;
     }
 
+    /** Silence in an earlier lookup counts as one in this. */
     private int turn(int rank) {
-        return rank + NEAREST * timesAsked[rank];
+        return rank + NEAREST * Math.max(timesAsked[rank], wasSilent.test(homes.get(rank)) ? 1 : 0);
     }
 }

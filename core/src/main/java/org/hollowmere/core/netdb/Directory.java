@@ -6,9 +6,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Allowance;
+import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.tunnel.RelayList;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,8 @@ final class Directory {
     private final Runnable onProgress;
     private final Timer next;
     private final BitSet unfilled = new BitSet();
+    private final Expiring<Long, Boolean> lostNeighbours;
+    private final Allowance alarms;
     private final long startedAt;
     private @Nullable Contact lastAnswered;
     private long interval = FIRST_INTERVAL_MILLIS;
@@ -70,6 +75,8 @@ final class Directory {
         this.onProgress = onProgress;
         this.startedAt = essentials.now();
         this.next = essentials.timers().after(0, this::round);
+        this.lostNeighbours = new Expiring<>(essentials.timers(), 5_000, 3);
+        this.alarms = new Allowance(essentials.timers(), 1.0 / INTERVAL_MILLIS * 1000, 1);
         unfilled.set(0, SLICES);
     }
 
@@ -107,6 +114,14 @@ final class Directory {
         hearsay.onAnnounced(card);
     }
 
+    /** When several neighbours die together, the table and the relays are probably out of date too. */
+    void onNeighbourLost(Endpoint neighbour) {
+        lostNeighbours.put(table.place(neighbour), true);
+        if (!lostNeighbours.isFull() || !alarms.take()) return;
+        interval = Math.min(interval, FLOODFILL_INTERVAL_MILLIS);
+        next.noLaterThan(essentials.now() + essentials.jitter(interval));
+    }
+
     private void round() {
         if (!isCaughtUp()) {
             catchUp();
@@ -125,22 +140,21 @@ final class Directory {
         interval = Math.min(interval * 3 / 2, longest);
     }
 
+    /** When it is late, most peers are probably dead, so all are asked however few slices are missing. */
     private void catchUp() {
         List<Contact> peers = peers(SLICES);
-        int asked = 0;
-        for (int slice = unfilled.nextSetBit(0);
-                slice >= 0 && !peers.isEmpty();
-                slice = unfilled.nextSetBit(slice + 1)) {
-            int width = FloodfillTable.BUCKETS / SLICES;
-            boolean late = essentials.now() - startedAt > 4 * COLD_START_MILLIS;
-            ask(
-                    late && lastAnswered != null && essentials.random().nextBoolean()
-                            ? lastAnswered
-                            : peers.get(asked % peers.size()),
-                    slice * width,
-                    width,
-                    asked < 2);
-            asked++;
+        if (peers.isEmpty()) return;
+        int[] slices = unfilled.stream().toArray();
+        int width = FloodfillTable.BUCKETS / SLICES;
+        boolean late = essentials.now() - startedAt > 4 * COLD_START_MILLIS;
+        for (int i = 0; i < Math.max(slices.length, late ? peers.size() : 0); i++) {
+            Contact peer = late
+                            && i < slices.length
+                            && lastAnswered != null
+                            && essentials.random().nextBoolean()
+                    ? lastAnswered
+                    : peers.get(i % peers.size());
+            ask(peer, slices[i % slices.length] * width, width, i < 2);
         }
     }
 

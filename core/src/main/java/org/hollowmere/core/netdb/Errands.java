@@ -1,6 +1,7 @@
 package org.hollowmere.core.netdb;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
@@ -34,16 +35,22 @@ public final class Errands {
     private final Essentials essentials;
     private final Tunnels tunnels;
     private final Allowance retries;
+    private final Allowance jamPasses;
     private final Expiring<Long, Awaited> awaited;
     /** Converting a key costs more than all the rest of a renewal, and renewals go to the same few floodfills. */
     private final Expiring<RouterId, byte[]> homeKeys;
+
+    /** By prefix of identity. It only changes whom we ask first, so an endpoint gains nothing by inventing bounces. */
+    private final Expiring<Long, Boolean> silent;
 
     public Errands(Essentials essentials, Tunnels tunnels) {
         this.essentials = essentials;
         this.tunnels = tunnels;
         retries = new Allowance(essentials.timers(), 6, 120);
+        jamPasses = new Allowance(essentials.timers(), 1, 3);
         awaited = new Expiring<>(essentials.timers(), 15_000, 4096);
         homeKeys = new Expiring<>(essentials.timers(), 600_000, 16);
+        silent = new Expiring<>(essentials.timers(), 30_000, 32);
     }
 
     /** False if the parcel is no floodfill's reply. */
@@ -67,6 +74,8 @@ public final class Errands {
     @Nullable
     Way way(int turn, RouterCard... floodfills) {
         Tunnel.Outbound out = pick(tunnels.outbound(), turn, floodfills);
+        if (out != null && out.isJammed())
+            out = Objects.requireNonNullElse(pick(tunnels.outbound(), turn + 1, floodfills), out);
         Tunnel.Inbound in = pick(tunnels.inbound(), turn + turn / 2, floodfills);
         return out == null || in == null ? null : new Way(out, in);
     }
@@ -75,9 +84,26 @@ public final class Errands {
         return tunnels.isCrowded();
     }
 
+    /** Requests that join a jam make it longer. A few still do, or streams that keep it up would shut lookups out. */
+    boolean mayAsk() {
+        return !tunnels.outbound().stream().allMatch(Tunnel.Outbound::isJammed) || jamPasses.take();
+    }
+
+    boolean wasSilent(RouterCard floodfill) {
+        return silent.has(floodfill.id().revealPrefix());
+    }
+
+    void onSilent(long floodfill) {
+        silent.put(floodfill, true);
+    }
+
+    void onHeard(RouterCard floodfill) {
+        silent.remove(floodfill.id().revealPrefix());
+    }
+
     /** A budget for asking again, so that floodfills that are slow to answer are not asked all the more. */
     boolean mayRetry() {
-        return retries.take();
+        return retries.has() && mayAsk() && retries.take();
     }
 
     ReturnAddress awaitReply(Way way, Consumer<Reply> listener) {

@@ -8,6 +8,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.core.tunnel.Bounce;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.tunnel.Lease;
 import org.hollowmere.core.wire.Malformed;
@@ -55,6 +56,12 @@ public final class Lookups {
     public void lookUp(Address address, long newerThan, Listener listener) {
         var waiter = new Waiter(newerThan, essentials.now(), listener);
         essentials.timers().defer(() -> begin(address, waiter));
+    }
+
+    public void onBounce(long target, Bounce bounce) {
+        if (bounce != Bounce.UNREACHABLE) return;
+        errands.onSilent(target);
+        for (Pending lookup : pending.values()) lookup.search.onUnreachable(target);
     }
 
     public void close() {
@@ -112,15 +119,20 @@ public final class Lookups {
 
         @Override
         public Search.Use onRecord(LeaseRecord record, boolean othersAwaited) {
-            Known found = read(record);
-            if (found == null || usable(found) == null) return Search.Use.USELESS;
-            Known cached = cache.get(address);
-            Known newest =
-                    cached != null && usable(cached) != null && cached.proof.isNewerThan(found.proof) ? cached : found;
-            cache.put(address, newest);
+            Known newest = keep(record);
+            if (newest == null) return Search.Use.USELESS;
             heard = true;
             boolean isNews = waiters.stream().anyMatch(waiter -> newest.proof.version() > waiter.newerThan);
             return (isNews || !othersAwaited) && settle() ? Search.Use.ENOUGH : Search.Use.WAIT_FOR_NEWER;
+        }
+
+        /** Behind long queues every answer may be late, so it serves the next lookup. */
+        @Override
+        public void onLateRecord(LeaseRecord record) {
+            if (heard || keep(record) == null) return;
+            heard = true;
+            Pending next = pending.get(address);
+            if (next != null) next.heard = true;
         }
 
         @Override
@@ -141,6 +153,17 @@ public final class Lookups {
             if (settle()) return;
             pending.remove(address);
             for (Waiter waiter : waiters) waiter.listener.onFailed(failure);
+        }
+
+        /** Null if the record is of no use; otherwise the newest that is now known. */
+        private @Nullable Known keep(LeaseRecord record) {
+            Known found = read(record);
+            if (found == null || usable(found) == null) return null;
+            Known cached = cache.get(address);
+            Known newest =
+                    cached != null && usable(cached) != null && cached.proof.isNewerThan(found.proof) ? cached : found;
+            cache.put(address, newest);
+            return newest;
         }
 
         private @Nullable Known read(LeaseRecord record) {

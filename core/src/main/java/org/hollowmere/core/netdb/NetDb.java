@@ -91,8 +91,9 @@ public final class NetDb {
         }
     }
 
-    public void onClosed(Link link) {
+    public void onClosed(Link link, boolean failed) {
         calls.onClosed(link);
+        if (failed && link.isProven()) directory.onNeighbourLost(link.endpoint());
     }
 
     public void onClockParted() {

@@ -32,11 +32,15 @@ final class Search {
     interface Listener {
         Use onRecord(LeaseRecord record, boolean othersAwaited);
 
+        void onLateRecord(LeaseRecord record);
+
         /** Asks it to make do with what it has heard; true if it could. */
         boolean settle();
 
         void onFailed(Lookups.Failure failure);
     }
+
+    private record Ask(Errands.Way way, RouterCard floodfill) {}
 
     private final Essentials essentials;
     private final FloodfillTable table;
@@ -44,7 +48,7 @@ final class Search {
     private final BlindedKey key;
     private final Listener listener;
     private final Canvass canvass;
-    private final List<Errands.Way> unanswered = new ArrayList<>(AT_ONCE);
+    private final List<Ask> unanswered = new ArrayList<>(AT_ONCE);
     private final Timer timer;
     private final long startedAt;
     private int asks;
@@ -60,7 +64,7 @@ final class Search {
         this.listener = listener;
         this.startedAt = essentials.now();
         this.timer = essentials.timers().timer(this::round);
-        this.canvass = new Canvass(table, key, essentials.random());
+        this.canvass = new Canvass(table, key, essentials.random(), errands::wasSilent);
     }
 
     void round() {
@@ -71,24 +75,32 @@ final class Search {
         else askAgain();
     }
 
+    void onUnreachable(long floodfill) {
+        if (unanswered.removeIf(ask -> ask.floodfill.id().revealPrefix() == floodfill) && unanswered.isEmpty())
+            timer.noLaterThan(essentials.now() + SLACK_MILLIS / 4);
+    }
+
     void stop() {
         over = true;
         timer.cancel();
     }
 
     private void askAgain() {
-        if (rounds > 1) unanswered.forEach(Errands.Way::suspect);
+        for (Ask ask : unanswered) {
+            if (rounds > 1) ask.way.suspect();
+            errands.onSilent(ask.floodfill.id().revealPrefix());
+        }
         unanswered.clear();
         boolean crowded = errands.isCrowded();
         int count = crowded ? 1 : AT_ONCE + Math.min(rounds / 2, 2);
         long patience = 0;
-        for (int i = 0; i < count && (rounds == 0 || errands.mayRetry()); i++) {
+        for (int i = 0; i < count && (rounds == 0 ? errands.mayAsk() : errands.mayRetry()); i++) {
             // In a storm many lookups of a hot key come this far, so even now only every other ask goes to a home.
             boolean throughFront = table.size() >= FRONTS_FROM && (rounds < ROUNDS_THROUGH_FRONTS || i % 2 == 1);
             patience = Math.max(patience, ask(throughFront, true));
         }
         if (patience > 0) rounds++;
-        timer.after(patience + (crowded ? CROWDED_SLACK_MILLIS : SLACK_MILLIS));
+        timer.after(patience + (crowded && patience > 0 ? CROWDED_SLACK_MILLIS : SLACK_MILLIS));
     }
 
     /** Says how long the reply should take, or 0 if nobody could be asked. */
@@ -100,18 +112,26 @@ final class Search {
         Errands.Way way = Objects.requireNonNull(errands.way(asks++, front, home));
         boolean direct = front.equals(home);
         if (direct) canvass.onAsked(home);
-        unanswered.add(way);
-        ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(way, direct ? home : null, reply));
+        var ask = new Ask(way, front);
+        unanswered.add(ask);
+        ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(ask, direct ? home : null, reply));
         errands.send(way, front, new Request.Lookup(key, table.place(home), replyTo));
         return Math.max(1, way.expectedMillis());
     }
 
     /** {@code home} is null if a front was asked: its "not found" may not be the home's, so it does not count. */
-    private void onReply(Errands.Way way, @Nullable RouterCard home, Reply reply) {
-        if (over) return;
-        unanswered.remove(way);
-        if (reply instanceof Reply.Found(LeaseRecord record)
-                && record.proof().key().equals(key)) {
+    private void onReply(Ask ask, @Nullable RouterCard home, Reply reply) {
+        errands.onHeard(ask.floodfill);
+        LeaseRecord record = reply instanceof Reply.Found(LeaseRecord found)
+                        && found.proof().key().equals(key)
+                ? found
+                : null;
+        if (over) {
+            if (record != null) listener.onLateRecord(record);
+            return;
+        }
+        unanswered.remove(ask);
+        if (record != null) {
             Use use = listener.onRecord(record, !unanswered.isEmpty());
             if (use == Use.ENOUGH) stop();
             if (use != Use.USELESS) return;

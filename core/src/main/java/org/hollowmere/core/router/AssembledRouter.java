@@ -111,7 +111,7 @@ final class AssembledRouter implements Router, LinkListener {
     public void onClosed(Link link, boolean failed) {
         if (failed) circuits.onFailed(link);
         relay.onClosed(link, failed);
-        netDb.onClosed(link);
+        netDb.onClosed(link, failed);
     }
 
     @Override

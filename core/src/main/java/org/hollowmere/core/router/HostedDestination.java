@@ -166,6 +166,7 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
     public void onBounce(long target, Bounce bounce) {
         if (closed) return;
         if (publisher != null) publisher.onBounce(target, bounce);
+        lookups.onBounce(target, bounce);
         streams.onBounce(target, bounce);
     }
 

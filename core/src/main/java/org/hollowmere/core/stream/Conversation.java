@@ -37,6 +37,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     private long incarnation;
     private long version = NO_VERSION;
     private boolean knownToListener = true;
+    private boolean givenATurn;
     private boolean wantsRoom;
     private boolean closing;
     private boolean ended;
@@ -84,7 +85,9 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
         }
         if (!hasRoom()) throw new Refused(Reason.NO_CAPACITY);
         wake();
-        return outbox.add(message);
+        long seq = outbox.add(message);
+        if (givenATurn && seq > 0) host.waitingList().onFollowUp();
+        return seq;
     }
 
     @Override
@@ -118,6 +121,19 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     @Override
     public void onFound(LeaseSet found) {
         lookups.onAnswer();
+        learn(found);
+        host.roster().onFound(peer, found);
+    }
+
+    void markGivenATurn() {
+        givenATurn = true;
+    }
+
+    boolean hasSession() {
+        return courier != null;
+    }
+
+    void learn(LeaseSet found) {
         if (ended) return;
         wake();
         if (courier == null || (found.incarnation() != incarnation && !courier.hasSpoken())) {
@@ -127,6 +143,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
             host.sessions().pay(courier.session(), found);
             courier.onLookedUp(found.leases());
         } else if (version == NO_VERSION ? around.now() - began > STALE_LOOKUP_MILLIS : found.version() > version) {
+            host.waitingList().onRestarted(peer);
             end(Reason.PEER_RESTARTED, NOT_KNOWN, false);
         }
     }
@@ -165,7 +182,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     boolean destinationHasRoom() {
         return outbox.destinationHasMemory()
                 && !host.dispatcher().isOverloaded()
-                && around.tunnels().canAfford(false);
+                && (isJustAdmitted() || around.tunnels().canAfford(false));
     }
 
     /** Tells the listener of room, if it was refused some and there now is. */
@@ -182,6 +199,11 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
         timer.cancel();
         if (courier != null) host.sessions().forget(courier.session());
         host.roster().remove(this);
+    }
+
+    /** Admitting a stream would mean nothing if its first message then had to wait. */
+    private boolean isJustAdmitted() {
+        return around.now() == began && courier == null && outbox.isEmpty();
     }
 
     private boolean onCloves(Courier carrier, int counter, Cloves cloves) throws Malformed {

@@ -22,6 +22,7 @@ final class Dispatcher {
     private static final long SLOW_WAIT_MILLIS = 250;
     private static final long CONGESTION_LASTS_MILLIS = 3_000;
     private static final long STARVED_WAIT_MILLIS = 1_000;
+    private static final long STANDING_WAIT_MILLIS = 4_000;
     private static final long SLOT_MILLIS = 100;
     private static final int MAX_RECENT_SENDS = 1024;
     private static final int MAX_PASSED_OVER = 64;
@@ -52,6 +53,7 @@ final class Dispatcher {
     private final Timer nextSlot;
     private int smallBacklog;
     private boolean scheduled;
+    private boolean tailServed;
     private long congestedUntil = Long.MIN_VALUE;
     private long starvedUntil = Long.MIN_VALUE;
     private long slotEnds = Long.MIN_VALUE;
@@ -173,7 +175,7 @@ final class Dispatcher {
     private void serve(SequencedMap<Courier, Turn> lane, int share) {
         List<Map.Entry<Courier, Turn>> passedOver = new ArrayList<>(0);
         while (!lane.isEmpty() && passedOver.size() < MAX_PASSED_OVER && (lane != bulk || mayTransfer()) && hasRoom()) {
-            Map.Entry<Courier, Turn> next = lane.firstEntry();
+            Map.Entry<Courier, Turn> next = lane == small && isNewestsTurn() ? lane.lastEntry() : lane.firstEntry();
             Courier courier = next.getKey();
             leave(lane, courier);
             long waited = lane == bulk ? 0 : around.now() - next.getValue().since;
@@ -194,6 +196,13 @@ final class Dispatcher {
             lane.putFirst(entry.getKey(), entry.getValue());
             smallBacklog += entry.getValue().backlog;
         }
+    }
+
+    /** Behind a queue that never empties everything would be served too late, so every other turn goes to its tail. */
+    private boolean isNewestsTurn() {
+        if (around.now() - small.firstEntry().getValue().since < STANDING_WAIT_MILLIS) return false;
+        tailServed = !tailServed;
+        return tailServed;
     }
 
     private void leave(Map<Courier, Turn> lane, Courier courier) {

@@ -10,5 +10,6 @@ record Host(
         StreamListener listener,
         Dispatcher dispatcher,
         Roster roster,
+        WaitingList waitingList,
         Memory sending,
         Memory receiving) {}

@@ -2,6 +2,9 @@ package org.hollowmere.core.stream;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 
@@ -19,9 +22,11 @@ final class Roster {
     private final LinkedHashSet<Conversation> open = new LinkedHashSet<>(2);
     private final LinkedHashSet<Conversation> lingering = new LinkedHashSet<>(2);
     private final LinkedHashSet<Conversation> awaitingRoom = new LinkedHashSet<>(2);
+    private final Expiring<Address, Long> incarnations;
     private final Timer roomCheck;
 
     Roster(Timers timers) {
+        this.incarnations = new Expiring<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
         this.roomCheck = timers.timer(this::offerRoom);
     }
 
@@ -35,6 +40,14 @@ final class Roster {
 
     void add(Conversation stream) {
         open.add(stream);
+    }
+
+    /** One stream's lookup that shows a restart saves the others to that peer from finding out by silence. */
+    void onFound(Address peer, LeaseSet found) {
+        Long before = incarnations.get(peer);
+        incarnations.put(peer, found.incarnation());
+        if (before == null || before == found.incarnation()) return;
+        for (Conversation stream : open()) if (stream.peer().equals(peer) && stream.hasSession()) stream.learn(found);
     }
 
     void awaitRoom(Conversation stream) {

@@ -39,6 +39,7 @@ public final class Streams implements Tunnels.Listener {
                 listener,
                 new Dispatcher(around),
                 new Roster(timers),
+                new WaitingList(around),
                 new Memory(),
                 new Memory());
         this.review = timers.timer(this::reviewRoutes);
@@ -47,10 +48,12 @@ public final class Streams implements Tunnels.Listener {
     /** A new stream. Nothing is looked up or sent until its first message. */
     public Stream connect(Address peer) throws Refused {
         if (closed) throw new Refused(Reason.STREAM_CLOSED);
-        if (count() >= Roster.MAX_OPEN || !host.around().tunnels().canAfford(true)) {
-            throw new Refused(Reason.NO_CAPACITY);
-        }
-        return add(peer);
+        if (count() >= Roster.MAX_OPEN) throw new Refused(Reason.NO_CAPACITY);
+        WaitingList.Verdict verdict = host.waitingList().ask(peer);
+        if (verdict == WaitingList.Verdict.REFUSED) throw new Refused(Reason.NO_CAPACITY);
+        Conversation stream = add(peer);
+        if (verdict == WaitingList.Verdict.GIVEN_A_TURN) stream.markGivenATurn();
+        return stream;
     }
 
     /** How many streams are open. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
@@ -79,6 +80,7 @@ public final class Circuits {
                 RateClass.CHAT,
                 List.of(),
                 Set.of(),
+                _ -> false,
                 (circuit, _) -> essentials.timers().after(Hop.LIFETIME_MILLIS, circuit::close));
     }
 
@@ -106,11 +108,14 @@ public final class Circuits {
             RateClass rateClass,
             List<RelayList.Entry> own,
             Set<RouterId> inUse,
+            Predicate<Contact> isFarEnd,
             Circuit.Builder builder) {
         List<Contact> hops =
                 essentials.time().isSure() ? chooser.pathFrom(guard.contact(), rateClass, own, inUse) : null;
         Link link = hops == null ? null : guard.link();
         if (hops == null || link == null) return null;
+        // Two leases at one gateway are barred together, and die together.
+        if (isFarEnd.test(hops.getLast())) hops = List.of(hops.get(0), hops.get(2), hops.get(1));
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, (built, result) -> {
             results.merge(result, 1L, Long::sum);
             guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT);

@@ -45,8 +45,8 @@ final class Echoes {
     }
 
     void check() {
-        if (!timeout.isSet() && timers.now() - aliveAt >= (tunnel.pool.isCrowded() ? CROWDED_REST_MILLIS : REST_MILLIS))
-            send();
+        if (!timeout.isSet()
+                && timers.now() - aliveAt >= (tunnel.pool.excusesDelay() ? CROWDED_REST_MILLIS : REST_MILLIS)) send();
     }
 
     void onEcho() {
@@ -74,7 +74,8 @@ final class Echoes {
     private void send() {
         sentAt = timers.now();
         timeout.after(2 * roundTrip
-                + (tunnel.pool.isCrowded() ? CROWDED_SLACK_MILLIS : SLACK_MILLIS << tunnel.pool.slowness()));
+                + (tunnel.pool.excusesDelay() ? CROWDED_SLACK_MILLIS : SLACK_MILLIS << tunnel.pool.slowness()));
+
         tunnel.askForEcho();
     }
 

@@ -16,17 +16,20 @@ final class GatewayHop extends Hop implements CellSender.Listener, RelayInstrume
     private final CellSender sender;
     private final CellPacker packer;
     private final Allowance reservation;
+    private final Pace pace;
 
     GatewayHop(Relay relay, Terms terms, long leaseId) {
         super(relay, terms);
         this.leaseId = leaseId;
         sender = new CellSender(relay.timers(), terms.near(), terms.nearId(), terms.rateClass(), this);
         packer = new CellPacker(relay.timers(), sender, HopCipher.INWARD_PAYLOAD, this::emit);
+        pace = new Pace(relay.timers().now());
         reservation = terms.rateClass().reservation(relay.timers());
     }
 
     /** False if the tunnel is busy. What is reserved always gets in: it drains at that rate, or the tunnel stalls and ends. */
     boolean offer(byte[] parcel, int at, int length) {
+        watchPace();
         boolean reserved = reservation.take();
         boolean mayBorrow =
                 packer.oldestWaitMillis() < MOST_WAIT_MILLIS && packer.cellsWaiting() < terms.rateClass().window;
@@ -51,6 +54,13 @@ final class GatewayHop extends Hop implements CellSender.Listener, RelayInstrume
         Arrays.fill(frame, TunnelFrame.HEADER, TunnelFrame.HEADER + HopCipher.INWARD_PAYLOAD_AT, (byte) 0);
         terms.cipher().startInward(frame, TunnelFrame.HEADER, HopCipher.CELL);
         sender.send(frame, 0);
+        pace.onCell();
+        watchPace();
+    }
+
+    /** The owner cannot see this queue, so it is told. */
+    private void watchPace() {
+        if (pace.hasCrawled(relay.timers().now(), !sender.hasRoom())) tell(new Notice(Notice.Kind.CRAWLING));
     }
 
     @Override
@@ -71,11 +81,13 @@ final class GatewayHop extends Hop implements CellSender.Listener, RelayInstrume
 
     @Override
     public void onCredit() {
+        watchPace();
         packer.flushSoon();
     }
 
     @Override
     public void onDeparted() {
+        watchPace();
         packer.flushSoon();
     }
 

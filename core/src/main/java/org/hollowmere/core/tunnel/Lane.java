@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timer;
 
@@ -20,6 +22,7 @@ final class Lane {
     private static final long OVERDUE_MILLIS = 1_700;
     private static final int MOST_AT_ONCE = 6;
     private static final int STRANDED_AFTER = 6;
+    private static final int SHARES_RELAYS_AFTER = 3;
 
     private final TunnelPool pool;
     private final Circuits circuits;
@@ -183,8 +186,8 @@ final class Lane {
             Guard guard = circuits.guards().choose(rateClass, wanted, relay -> pool.loadOn(relay, this));
             if (guard == null) continue;
             if (!budget.has() || !circuits.mayTry()) return false;
-            Circuit circuit =
-                    circuits.build(guard, inbound, rateClass, ownRelays(), pool.relaysInUse(), this::onBuildEnded);
+            Circuit circuit = circuits.build(
+                    guard, inbound, rateClass, ownRelays(), relaysToSpare(), this::hasFarEnd, this::onBuildEnded);
             if (circuit == null) continue;
             budget.take();
             int number = pool.nextNumber();
@@ -193,6 +196,16 @@ final class Lane {
             return true;
         }
         return false;
+    }
+
+    /** In a small network, the relays that no tunnel has may be just those that do not work. */
+    private Set<RouterId> relaysToSpare() {
+        return pool.relaysInUse(this, failuresInARow < SHARES_RELAYS_AFTER);
+    }
+
+    private boolean hasFarEnd(Contact relay) {
+        return TunnelPool.circuitsOf(this).stream()
+                .anyMatch(circuit -> circuit.hops.getLast().id().equals(relay.id()));
     }
 
     /** They are refreshed through tunnels, so a lane that cannot get one with them falls back on the router's. */

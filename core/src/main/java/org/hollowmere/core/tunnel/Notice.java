@@ -19,7 +19,9 @@ record Notice(Kind kind, long target) {
         LEAVING,
         ECHO,
         /** This hop has had more to send than its line can carry for a while. */
-        CROWDED
+        CROWDED,
+        /** The gateway has long had more than the tunnel takes, though it takes little. */
+        CRAWLING
     }
 
     Notice(Kind kind) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.time.Allowance;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
@@ -22,9 +23,13 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
      */
     private static final double PROMPT_CELLS_PER_SECOND = 10;
 
+    private static final long JAMMED_MILLIS = 700;
+
     private final Crypto crypto;
     private final CellSender sender;
     private final CellPacker packer;
+    private final Timers timers;
+    private final Pace pace;
     private boolean roomAwaited;
 
     OutboundTunnel(TunnelPool pool, Circuit circuit, int number, Essentials essentials) {
@@ -32,6 +37,9 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
         crypto = essentials.crypto();
         var prompt = new Allowance(essentials.timers(), PROMPT_CELLS_PER_SECOND, ROOM);
         sender = new CellSender(essentials.timers(), circuit.link, circuit.id, circuit.rateClass, prompt, this);
+
+        timers = essentials.timers();
+        pace = new Pace(timers.now());
         packer = new CellPacker(essentials.timers(), sender, HopCipher.OUTWARD_PAYLOAD, this::emit);
     }
 
@@ -54,7 +62,13 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     public boolean hasRoom() {
         boolean room = hasRoomBelow(ROOM);
         roomAwaited |= !room;
+        watchPace(); // One that has stopped gives no other occasion.
         return room;
+    }
+
+    @Override
+    public boolean isJammed() {
+        return packer.oldestWaitMillis() >= JAMMED_MILLIS;
     }
 
     private void add(Delivery delivery) {
@@ -77,6 +91,8 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
         System.arraycopy(Onion.wrap(crypto, layers, payload), 0, frame, TunnelFrame.HEADER, HopCipher.CELL);
         sender.send(frame, 0);
         pool.onCell(this);
+        pace.onCell();
+        watchPace();
         offerRoom();
     }
 
@@ -84,6 +100,11 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     private boolean hasRoomBelow(int cells) {
         if (packer.cellsWaiting() == 0 && sender.isIdle()) return true;
         return packer.cellsWaiting() < cells && packer.oldestWaitMillis() < MOST_WAIT_MILLIS && !pool.isLineBehind();
+    }
+
+    private void watchPace() {
+        if (pace.hasCrawled(timers.now(), !sender.hasRoom() || packer.oldestWaitMillis() >= MOST_WAIT_MILLIS))
+            pool.onCrawling(this);
     }
 
     private void offerRoom() {
@@ -105,11 +126,13 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     @Override
     public void onCredit() {
         echoes.onAlive();
+        watchPace();
         packer.flushSoon();
     }
 
     @Override
     public void onDeparted() {
+        watchPace();
         packer.flushSoon();
         offerRoom();
     }

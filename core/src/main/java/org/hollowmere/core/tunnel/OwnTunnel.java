@@ -63,6 +63,7 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
         switch (notice.kind()) {
             case ECHO -> echoes.onEcho();
             case CROWDED -> pool.onCrowded(this);
+            case CRAWLING -> pool.onCrawling(this);
             case LEAVING -> pool.replaceNow(this);
             default -> {
                 // A gateway was given nothing to deliver, so it could only be fishing for a reaction.

@@ -12,7 +12,13 @@ final class Reputation {
     /** Not nothing: in a small network the relay that just failed may be the only one left to try. */
     private static final double SHUNNED = 0.001;
 
-    private record Standing(double weight, long shunnedUntil) {}
+    /** Many that fail have only restarted, so they regain this much by degrees: too little to matter where others work. */
+    private static final double LONG_SHUNNED = 0.03;
+
+    private static final double REGAINS_DOUBLE_IN_MILLIS = 4_000;
+    private static final double MOST_DOUBTED = 0.01;
+
+    private record Standing(double weight, long shunnedAt, long shunnedUntil) {}
 
     private final Timers timers;
     private final Expiring<RouterId, Standing> standings;
@@ -25,17 +31,19 @@ final class Reputation {
     double weight(RouterId relay) {
         Standing standing = standings.get(relay);
         if (standing == null) return 1;
-        return timers.now() < standing.shunnedUntil ? SHUNNED : standing.weight;
+        if (timers.now() >= standing.shunnedUntil) return standing.weight;
+        double regained = SHUNNED * StrictMath.pow(2, (timers.now() - standing.shunnedAt) / REGAINS_DOUBLE_IN_MILLIS);
+        return Math.min(standing.weight, Math.min(regained, LONG_SHUNNED));
     }
 
     void shun(RouterId relay, long millis) {
         Standing old = standings.get(relay);
-        standings.put(relay, new Standing(old == null ? 1 : old.weight, timers.now() + millis));
+        standings.put(relay, new Standing(old == null ? 1 : old.weight, timers.now(), timers.now() + millis));
     }
 
     /** The relay had a part in a failure that may not have been its fault. */
     void doubt(RouterId relay) {
-        Standing old = Objects.requireNonNullElse(standings.get(relay), new Standing(1, Long.MIN_VALUE));
-        standings.put(relay, new Standing(Math.max(0.05, old.weight * 0.6), old.shunnedUntil));
+        Standing old = Objects.requireNonNullElse(standings.get(relay), new Standing(1, 0, Long.MIN_VALUE));
+        standings.put(relay, new Standing(Math.max(MOST_DOUBTED, old.weight * 0.6), old.shunnedAt, old.shunnedUntil));
     }
 }

@@ -16,6 +16,7 @@ final class Thrift {
 
     private static final double DOUBLES_EVERY_MILLIS = 6_000;
     private static final long LASTS_MILLIS = 20_000;
+    private static final long EXCUSES_MILLIS = 10_000;
     private static final double OVER_HABIT = 1.25;
     private static final double MOST_HABIT = 30;
     /** The network may have shrunk, or the habit have been too much for it. */
@@ -44,6 +45,11 @@ final class Thrift {
 
     boolean isOn() {
         return timers.now() < onUntil;
+    }
+
+    /** Thrift outlasts the crowd, but a late answer is excused only while relays still complain. */
+    boolean excusesDelay() {
+        return isOn() && timers.now() - crowdedAt < EXCUSES_MILLIS;
     }
 
     void onCrowded(int tunnel, double reservedCellsPerSecond) {

@@ -29,6 +29,9 @@ public interface Tunnel {
         /** Whether the first hop would take a cell now. If not, parcels wait here, up to a bound, and are then lost. */
         boolean hasRoom();
 
+        /** Whether it is so far behind that even what does not wait for room should stay out. */
+        boolean isJammed();
+
         /** Whether {@code router} is the first hop, the one that knows who we are. */
         boolean hasGuard(Contact router);
     }

@@ -18,6 +18,8 @@ public final class TunnelPool implements Tunnels {
     public static final int LEAST_TUNNELS = 2 * Demand.LEAST_TUNNELS;
     /** A peer chooses its gateways, so it must not be able to make us rebuild at will, and draw new hops until it is one. */
     private static final double MAKE_WAY_PER_SECOND = 1 / 30.0;
+    /** Where all lines are full, moving only adds builds. */
+    private static final double MOVES_PER_SECOND = 1 / 60.0;
 
     private final Timers timers;
     private final Circuits circuits;
@@ -28,7 +30,9 @@ public final class TunnelPool implements Tunnels {
     private final Lane inboundLane;
     private final LoopTests tests;
     private final Thrift thrift;
-    private final Allowance makingWay;
+    private final Allowance makingWayOut;
+    private final Allowance makingWayIn;
+    private final Allowance moves;
     private final Expiring<RouterId, Boolean> avoided;
     private List<Tunnel.Outbound> outbound = List.of();
     private List<Tunnel.Inbound> inbound = List.of();
@@ -47,9 +51,11 @@ public final class TunnelPool implements Tunnels {
         this.listener = listener;
         outboundLane = new Lane(this, circuits, observer, false);
         inboundLane = new Lane(this, circuits, observer, true);
-        tests = new LoopTests(circuits.essentials(), outboundLane, inboundLane, this::isCrowded);
+        tests = new LoopTests(circuits.essentials(), outboundLane, inboundLane, this::excusesDelay);
         thrift = new Thrift(timers);
-        makingWay = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
+        makingWayOut = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
+        makingWayIn = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
+        moves = new Allowance(timers, MOVES_PER_SECOND, 3);
         avoided = new Expiring<>(timers, 30_000, 16);
     }
 
@@ -65,8 +71,8 @@ public final class TunnelPool implements Tunnels {
 
     @Override
     public void makeWayFor(Contact router, List<Contact> notAsGuard) {
-        makeWay(outboundLane, router, notAsGuard);
-        makeWay(inboundLane, router, List.of());
+        makeWay(outboundLane, makingWayOut, router, notAsGuard);
+        makeWay(inboundLane, makingWayIn, router, List.of());
     }
 
     @Override
@@ -125,6 +131,10 @@ public final class TunnelPool implements Tunnels {
         return circuits.isLineBehind();
     }
 
+    boolean excusesDelay() {
+        return thrift.excusesDelay();
+    }
+
     int nextNumber() {
         return numbers++;
     }
@@ -133,10 +143,11 @@ public final class TunnelPool implements Tunnels {
         return (int) headroom.getAsLong();
     }
 
-    Set<RouterId> relaysInUse() {
+    /** Those that a new tunnel should do without: the hops of {@code lane}, and perhaps those of the other. */
+    Set<RouterId> relaysInUse(Lane lane, boolean inBothLanes) {
         var relays = new HashSet<RouterId>(avoided.keys());
-        for (Lane lane : List.of(outboundLane, inboundLane)) {
-            for (Circuit circuit : circuitsOf(lane)) circuit.hops.forEach(hop -> relays.add(hop.id()));
+        for (Lane each : inBothLanes ? List.of(outboundLane, inboundLane) : List.of(lane)) {
+            for (Circuit circuit : circuitsOf(each)) circuit.hops.forEach(hop -> relays.add(hop.id()));
         }
         return relays;
     }
@@ -153,7 +164,7 @@ public final class TunnelPool implements Tunnels {
     }
 
     /** Those that are here to stay, or may be soon. */
-    private static List<Circuit> circuitsOf(Lane lane) {
+    static List<Circuit> circuitsOf(Lane lane) {
         var circuits = new ArrayList<>(lane.building());
         for (OwnTunnel tunnel : lane.serving()) {
             if (!tunnel.isDue()) circuits.add(tunnel.circuit);
@@ -198,6 +209,11 @@ public final class TunnelPool implements Tunnels {
         laneOf(tunnel).replace(tunnel);
     }
 
+    /** It counts against the guard like any early end, or a guard could slow each path that it did not like. */
+    void onCrawling(OwnTunnel tunnel) {
+        if (tunnel.isInService() && !tunnel.isDue() && !isLineBehind() && moves.take()) replaceNow(tunnel);
+    }
+
     void onLost(OwnTunnel tunnel) {
         if (tunnel.isInService() && !tunnel.isDue()) tunnel.circuit.guard.onTunnelCutShort();
         laneOf(tunnel).onLost(tunnel);
@@ -234,7 +250,7 @@ public final class TunnelPool implements Tunnels {
         listener.onBounce(target, bounce);
     }
 
-    private void makeWay(Lane lane, Contact router, List<Contact> notAsGuard) {
+    private void makeWay(Lane lane, Allowance budget, Contact router, List<Contact> notAsGuard) {
         List<OwnTunnel> inUse = lane.inUse();
         Predicate<OwnTunnel> barred =
                 tunnel -> tunnel.hasHop(router) || notAsGuard.stream().anyMatch(tunnel.circuit::hasGuard);
@@ -242,7 +258,7 @@ public final class TunnelPool implements Tunnels {
         for (Contact other : notAsGuard) avoided.put(other.id(), true);
         avoided.put(router.id(), true);
         for (OwnTunnel tunnel : inUse) tunnel.circuit.hopsLike(router).forEach(hop -> avoided.put(hop.id(), true));
-        if (inUse.stream().noneMatch(OwnTunnel::isDue) && makingWay.take()) lane.replace(inUse.getFirst());
+        if (inUse.stream().noneMatch(OwnTunnel::isDue) && budget.take()) lane.replace(inUse.getFirst());
     }
 
     private Lane laneOf(OwnTunnel tunnel) {

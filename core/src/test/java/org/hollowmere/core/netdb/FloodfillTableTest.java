@@ -54,7 +54,7 @@ class FloodfillTableTest {
         fill(table, 100);
         var key = new BlindedKey(Bytes.random(random, Id.SIZE));
         List<RouterCard> nearest = table.closest(key.revealPrefix(), 24);
-        var canvass = new Canvass(table, key, random);
+        var canvass = new Canvass(table, key, random, _ -> false);
         for (RouterCard home : nearest.subList(3, 24)) canvass.onDenied(home, false);
         assertThat(canvass.isDeniedByEnough()).isFalse();
         assertThat(canvass.isDeniedByAllWhoAnswer()).isFalse();

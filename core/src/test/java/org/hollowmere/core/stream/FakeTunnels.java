@@ -29,6 +29,7 @@ final class FakeTunnels implements Tunnels {
     private final Site site;
     private double uplinkFreeAt;
 
+    boolean inDebt;
     private boolean closed;
 
     abstract class Path implements Tunnel {
@@ -81,6 +82,11 @@ final class FakeTunnels implements Tunnels {
             boolean room = hasShortQueue(QUEUE_PARCELS);
             roomAwaited |= !room;
             return room;
+        }
+
+        @Override
+        public boolean isJammed() {
+            return false;
         }
 
         private boolean hasShortQueue(int most) {
@@ -187,7 +193,7 @@ final class FakeTunnels implements Tunnels {
 
     @Override
     public boolean canAfford(boolean newStream) {
-        return true;
+        return !inDebt;
     }
 
     @Override

@@ -135,6 +135,15 @@ class OutcomesTest {
     }
 
     @Test
+    void oneStreamsLookupTellsTheOthersOfARestart() {
+        sendAndRun(100, 3_000);
+        bob.restart();
+        alice.app().send(alice.app().connect(bob.address), 100);
+        world.run(world.lookupMillis + 1);
+        assertThat(alice.app().closedFor(stream)).isEqualTo(Reason.PEER_RESTARTED);
+    }
+
+    @Test
     void aRestartBeforeAnythingLeftCostsNothing() {
         alice.tunnels().outs.forEach(out -> bob.tunnels().ins.forEach(in -> out.hops.add(in.hops.getLast())));
         world.lookupMillis = 200;
