@@ -78,6 +78,11 @@ final class StubTunnels implements Tunnels {
         }
 
         @Override
+        public boolean isJammed() {
+            return false;
+        }
+
+        @Override
         public boolean hasRoom() {
             return true;
         }
