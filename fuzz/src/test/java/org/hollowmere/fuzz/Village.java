@@ -21,10 +21,10 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 
-/** The smallest network in which destinations work: whole routers, in virtual time, with {@link ClearCrypto}. */
+/** A small network: whole routers, in virtual time, with {@link ClearCrypto}. */
 public final class Village {
-    private static final int FLOODFILLS = 3;
-    private static final int ROUTERS = 9;
+    private static final int FLOODFILLS = 5;
+    private static final int ROUTERS = 12;
     private static final long STEP_MILLIS = 25;
 
     public final Crypto crypto = new ClearCrypto();
