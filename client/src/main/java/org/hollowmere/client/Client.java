@@ -52,7 +52,9 @@ public final class Client implements Closeable {
         return await(request("open", "name", name)).text("address");
     }
 
-    /** Like {@link #open}, but the destination stays up without us, and keeps its messages until we acknowledge them. */
+    /**
+     * Like {@link #open}, but the destination stays up without us, and keeps its messages until we acknowledge them.
+     */
     public String openMailbox(String name) throws IOException {
         return await(request("open", "name", name, "mailbox", true)).text("address");
     }

@@ -76,7 +76,8 @@ class ClientTest {
     }
 
     private void say(String... lines) throws IOException {
-        for (String line : lines)
+        for (String line : lines) {
             Channels.newOutputStream(router).write((line.replace('\'', '"') + "\n").getBytes(UTF_8));
+        }
     }
 }

@@ -176,14 +176,18 @@ public final class Daemon implements AutoCloseable {
         }
     }
 
-    /** A floodfill may start knowing nobody, as the first of a new network must. Any other router would wait for ever. */
+    /**
+     * A floodfill may start knowing nobody, as the first of a new network must. Any other router would wait for ever.
+     */
     private static List<RouterCard> bootstrap(Settings settings, Internet internet, boolean hasPeers, Crypto crypto)
             throws Problem {
         List<RouterCard> cards =
                 settings.bootstrap() == null ? List.of() : BootstrapFile.read(settings.bootstrap(), crypto);
         if (hasPeers
                 || cards.stream()
-                        .anyMatch(card -> internet.mayDial(card.contact().endpoint()))) return cards;
+                        .anyMatch(card -> internet.mayDial(card.contact().endpoint()))) {
+            return cards;
+        }
         if (!cards.isEmpty()) {
             throw new Problem(
                     "Every card in the bootstrap file names a private address.",

@@ -91,8 +91,9 @@ class DeliveryIT {
             }
             Thread.sleep(50);
         }
-        for (int i = 0; i < accepted.size(); i++)
+        for (int i = 0; i < accepted.size(); i++) {
             assertThat(Client.await(accepted.get(i))).isEqualTo(i / STREAMS);
+        }
     }
 
     private int read(int me) throws IOException {

@@ -7,8 +7,9 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 
 /**
- * No protection at all, so that the fuzzer can write at every layer. Nothing is encrypted. A tag names its key and nonce
- * but does not cover the text, and one of all zeros opens under any key. A signature is good if its first byte is even.
+ * No protection at all, so that the fuzzer can write at every layer. Nothing is encrypted. A tag names its key and
+ * nonce but does not cover the text, and one of all zeros opens under any key. A signature is good if its first byte is
+ * even.
  */
 public final class ClearCrypto implements Crypto {
     private static final long ODD = 0x9e3779b97f4a7c15L;

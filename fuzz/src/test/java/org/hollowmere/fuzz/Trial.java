@@ -37,8 +37,9 @@ final class Trial implements AutoCloseable {
         }
         long allocated = threads.getCurrentThreadAllocatedBytes() - before;
         // Jazzer instruments each class as it is loaded, which takes megabytes.
-        if (allocated > MOST_ALLOCATED && classes.getTotalLoadedClassCount() == loaded)
+        if (allocated > MOST_ALLOCATED && classes.getTotalLoadedClassCount() == loaded) {
             throw new AssertionError(allocated + " bytes were allocated");
+        }
     }
 
     @Override

@@ -121,8 +121,9 @@ public final class Sessions {
         }
         WireReader cloves = entry.session.open(parcel);
         int counter = Envelope.number(parcel);
-        if (cloves != null && entry.reader.onGarlic(counter, cloves))
+        if (cloves != null && entry.reader.onGarlic(counter, cloves)) {
             entry.session.received().add(counter);
+        }
     }
 
     private void onOpeningPart(long tag, byte[] parcel) throws Malformed {

@@ -10,7 +10,9 @@ import org.hollowmere.core.time.Timers;
  */
 final class Toll {
     private static final int PER_SECOND = 2_000;
-    /** An opening that leads to nothing is forgotten in a minute, so this many cannot fill the last few thousand places. */
+    /**
+     * An opening that leads to nothing is forgotten in a minute, so this many cannot fill the last few thousand places.
+     */
     private static final int PER_SECOND_WHEN_CROWDED = 50;
 
     private static final int LEAST_EFFORT = 10;

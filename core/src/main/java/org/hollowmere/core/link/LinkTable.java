@@ -12,7 +12,9 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
 
-/** A router's live links. When it is full, a new link takes the place of the least deserving of a few, or is refused. */
+/**
+ * A router's live links. When it is full, a new link takes the place of the least deserving of a few, or is refused.
+ */
 final class LinkTable {
     static final int CAPACITY = 16_384;
     private static final int SAMPLE = 32;
@@ -104,7 +106,8 @@ final class LinkTable {
 
     /**
      * Each link's queue is bounded by whoever fills it, but a stranger can have many links and acknowledge nothing.
-     * Links are closed until a quarter of the room is free: unproven diallers' first, then those with the longest queues.
+     * Links are closed until a quarter of the room is free: unproven diallers' first, then those with the longest
+     * queues.
      */
     void shed(FramePool frames) {
         if (frames.lent() <= MOST_FRAMES) return;

@@ -7,7 +7,9 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** The state of a Noise_NK_25519_ChaChaPoly_SHA256 handshake. Each step makes a new one, so a forgery spoils nothing. */
+/**
+ * The state of a Noise_NK_25519_ChaChaPoly_SHA256 handshake. Each step makes a new one, so a forgery spoils nothing.
+ */
 final class Noise {
     /** What a message adds to its payload: an ephemeral key and a tag. */
     static final int OVERHEAD = Crypto.KEY + Crypto.TAG;

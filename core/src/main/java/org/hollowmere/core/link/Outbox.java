@@ -7,7 +7,9 @@ import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/** A link's frames from {@link Link#send} until they are acknowledged: waiting, in flight, and waiting again if lost. */
+/**
+ * A link's frames from {@link Link#send} until they are acknowledged: waiting, in flight, and waiting again if lost.
+ */
 final class Outbox {
     private static final int MAX_RTT_MILLIS = 5_000;
     private static final int MAX_ATTEMPTS = 32;
@@ -34,7 +36,9 @@ final class Outbox {
         return count;
     }
 
-    /** Whether some frame never gets through, though other packets do: the path drops big ones, or the neighbour lies. */
+    /**
+     * Whether some frame never gets through, though other packets do: the path drops big ones, or the neighbour lies.
+     */
     boolean isFutile() {
         return futile;
     }

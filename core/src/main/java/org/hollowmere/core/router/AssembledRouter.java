@@ -117,8 +117,9 @@ final class AssembledRouter implements Router, LinkListener {
     @Override
     public Destination open(Seed keys, boolean publish, Destination.Listener listener) throws Refused {
         Address address = keys.address(setup.crypto());
-        if (destinations.containsKey(address) || tunnelHeadroom() < TunnelPool.LEAST_TUNNELS)
+        if (destinations.containsKey(address) || tunnelHeadroom() < TunnelPool.LEAST_TUNNELS) {
             throw new Refused(Reason.NO_CAPACITY);
+        }
         var host = new HostedDestination.Host(
                 essentials, circuits, netDb.floodfills(), netDb::scoutFor, this::tunnelHeadroom, closed -> {
                     destinations.remove(closed.address());
@@ -179,8 +180,9 @@ final class AssembledRouter implements Router, LinkListener {
     public List<Map<String, Object>> relayRecords() {
         var records = new ArrayList<>(relay.records());
         records.addAll(netDb.records());
-        for (Endpoint neighbour : links.neighbours())
+        for (Endpoint neighbour : links.neighbours()) {
             records.add(new TreeMap<>(Map.of("kind", "link", "address", Relay.describe(neighbour))));
+        }
         return records;
     }
 
@@ -195,14 +197,16 @@ final class AssembledRouter implements Router, LinkListener {
 
     private void shareOutSpares() {
         boolean spares = destinations.size() == 1 && tunnelHeadroom() >= 2 * SPARES_WHEN_ALONE;
-        for (HostedDestination destination : destinations.values())
+        for (HostedDestination destination : destinations.values()) {
             destination.pool().keepSpares(spares ? SPARES_WHEN_ALONE : 0);
+        }
     }
 
     private long tunnelHeadroom() {
         long claimed = 0;
-        for (HostedDestination destination : destinations.values())
+        for (HostedDestination destination : destinations.values()) {
             claimed += destination.pool().claimed();
+        }
         return setup.config().maxTunnels() - claimed;
     }
 }

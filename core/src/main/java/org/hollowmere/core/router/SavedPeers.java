@@ -19,8 +19,9 @@ record SavedPeers(List<RelayList.Entry> guards, List<Contact> peers, Reachabilit
             var in = new WireReader(bytes);
             if (in.u8() != VERSION) return NONE;
             var guards = new ArrayList<RelayList.Entry>();
-            for (int count = in.u8(); count > 0; count--)
+            for (int count = in.u8(); count > 0; count--) {
                 guards.add(new RelayList.Entry(Contact.read(in), (int) in.u32()));
+            }
             var peers = new ArrayList<Contact>();
             for (int count = in.u8(); count > 0; count--) peers.add(Contact.read(in));
             return in.end(new SavedPeers(guards, peers, in.oneOf(Reachability.values())));
@@ -31,8 +32,9 @@ record SavedPeers(List<RelayList.Entry> guards, List<Contact> peers, Reachabilit
 
     byte[] toBytes() {
         var out = new WireWriter().u8(VERSION).u8(guards.size());
-        for (RelayList.Entry guard : guards)
+        for (RelayList.Entry guard : guards) {
             guard.contact().withoutEarlyKey().write(out).u32(guard.upKbit());
+        }
         out.u8(peers.size());
         for (Contact peer : peers) peer.write(out);
         return out.u8(reachability.ordinal()).toBytes();

@@ -49,7 +49,8 @@ class AddressTest {
     }
 
     private void assertCaught(String mistyped) {
-        if (!mistyped.equals(text))
+        if (!mistyped.equals(text)) {
             assertThatThrownBy(() -> Address.parse(mistyped)).isInstanceOf(Malformed.class);
+        }
     }
 }

@@ -196,8 +196,9 @@ class SessionsTest {
             var parcels = new ArrayList<>(session.opening(random));
             parcels.add(session.seal(CLOVES));
             for (byte[] parcel : parcels) {
-                for (int at = 0; at < parcel.length; at += 8)
+                for (int at = 0; at < parcel.length; at += 8) {
                     assertThat(seen.add(Bytes.i64(parcel, at))).isTrue();
+                }
             }
         }
     }

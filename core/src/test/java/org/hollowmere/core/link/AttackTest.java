@@ -97,8 +97,9 @@ class AttackTest {
         b.lastHeardOn().send(Node.frame(0, 4)); // So the link fails while its initiation is still fresh.
         for (int second = 0; second < 200; second++) {
             if (second == 180) b.restart();
-            for (Packet packet : recorded)
+            for (Packet packet : recorded) {
                 network.inject(second % 2 == 0 ? a.endpoint : VICTIM, b.endpoint, packet.bytes());
+            }
             network.run(1_000);
         }
         assertThat(b.closings).first().isEqualTo(true);

@@ -27,8 +27,9 @@ class WindowsTest {
             assertThat(ReplayWindow.acknowledges(ack, 0, window.newest() - number))
                     .isTrue();
             int age = random.nextInt(300);
-            if (ReplayWindow.acknowledges(ack, 0, age))
+            if (ReplayWindow.acknowledges(ack, 0, age)) {
                 assertThat(seen.contains(window.newest() - age)).isTrue();
+            }
         }
     }
 

@@ -59,8 +59,9 @@ class CaptureTest {
     @Test
     void theWireShowsNoRoutersIdentityAndNoLease() {
         var names = new Pieces();
-        for (Machine machine : machines)
+        for (Machine machine : machines) {
             names.add(machine.seed.reveal()).add(machine.contact().id().reveal());
+        }
         for (LeaseSet leaseSet : journalist.published) {
             for (Lease lease : leaseSet.leases()) names.add(Bytes.of(lease.id()));
         }
@@ -95,8 +96,9 @@ class CaptureTest {
         App stolen = town.relays.getLast().host(journalist.keys);
         town.run(1_000);
         relayed.clear();
-        for (Town.Packet packet : recording)
+        for (Town.Packet packet : recording) {
             town.send(packet.from(), packet.to(), packet.bytes(), packet.bytes().length);
+        }
         town.run(100);
         assertThat(relayed).hasSizeLessThan(10); // The new destination's own upkeep, at most.
         town.run(5_000);

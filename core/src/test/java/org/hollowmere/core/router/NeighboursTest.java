@@ -82,8 +82,9 @@ class NeighboursTest {
     @Test
     void aRecordThatADestinationFetchesDoesNotAppearOnItsRoutersShelf() throws Refused {
         App stranger = prober;
-        while (stranger.homes.stream().anyMatch(home -> home.endpoint().equals(shared.endpoint)))
+        while (stranger.homes.stream().anyMatch(home -> home.endpoint().equals(shared.endpoint))) {
             stranger = town.relays.getLast().host();
+        }
         town.run(1_000);
         int held = shared.router().status().storedRecords();
         first.tell(stranger, new byte[1]);

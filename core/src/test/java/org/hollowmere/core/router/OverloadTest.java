@@ -49,7 +49,9 @@ class OverloadTest {
         App to = among.get(town.random.nextInt(among.size()));
         if (to.equals(from)
                 || !from.destination().isReady()
-                || !to.destination().isReady()) return;
+                || !to.destination().isReady()) {
+            return;
+        }
         try {
             Stream stream = from.connect(to);
             from.openStreams.add(stream);

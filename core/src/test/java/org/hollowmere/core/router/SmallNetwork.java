@@ -75,16 +75,18 @@ final class SmallNetwork {
     }
 
     void runUntil(BooleanSupplier done) {
-        for (long end = now + PATIENCE_MILLIS; !done.getAsBoolean(); step())
+        for (long end = now + PATIENCE_MILLIS; !done.getAsBoolean(); step()) {
             assertThat(now).isLessThan(end);
+        }
     }
 
     private void step() {
         routers.values().forEach(Router::finishTurn);
         now += STEP_MILLIS;
         routers.values().forEach(router -> router.advance(now, startedAt + now));
-        for (int waiting = packets.size(); waiting > 0; waiting--)
+        for (int waiting = packets.size(); waiting > 0; waiting--) {
             packets.remove().run();
+        }
     }
 
     private void post(Endpoint from, Endpoint to, byte[] packet) {

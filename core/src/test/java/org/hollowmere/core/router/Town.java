@@ -60,9 +60,10 @@ public final class Town {
             seeds.add(Seed.generate(random));
             cards.add(RouterCard.introduction(seeds.getLast(), newSubnet(), crypto));
         }
-        for (int i = 0; i < floodfillCount; i++)
+        for (int i = 0; i < floodfillCount; i++) {
             floodfills.add(
                     new Machine(this, seeds.get(i), cards.get(i).contact().endpoint(), true, cards));
+        }
         while (relays.size() < relayCount) relays.add(join(cards));
         run(30_000);
     }

@@ -46,8 +46,9 @@ public final class Advice {
             return "No router from the bootstrap file or the saved peers has answered yet; still trying. Check that they are"
                     + " running and that UDP is not blocked, or get fresh cards.";
         }
-        if (!status.clockSure())
+        if (!status.clockSure()) {
             return "Too few routers have answered to agree on the time. A network needs about ten.";
+        }
         return "Only %d relays and %d floodfills are known so far. A network needs about ten routers, four of them floodfills."
                 .formatted(status.knownRelays(), status.knownFloodfills());
     }

@@ -14,7 +14,9 @@ import org.hollowmere.daemon.node.Deadline;
 import org.hollowmere.daemon.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
-/** A destination that lives as long as its connection. Messages go straight to the socket, and only its acks confirm. */
+/**
+ * A destination that lives as long as its connection. Messages go straight to the socket, and only its acks confirm.
+ */
 final class DirectTenant implements Tenant, Destination.Listener {
     private final RouterLoop loop;
     private final Opening opening;

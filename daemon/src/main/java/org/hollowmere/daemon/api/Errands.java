@@ -23,7 +23,9 @@ import org.hollowmere.daemon.node.Destinations;
 import org.hollowmere.daemon.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
-/** Lookups and pings. They need tunnels too, so a connection gets a throwaway destination for them when it first asks. */
+/**
+ * Lookups and pings. They need tunnels too, so a connection gets a throwaway destination for them when it first asks.
+ */
 final class Errands implements Destination.Listener {
     private static final int MAX_WAITING = 1024;
     private static final long PATIENCE_MILLIS = 30_000;

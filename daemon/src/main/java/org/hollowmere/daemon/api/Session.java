@@ -90,8 +90,9 @@ final class Session {
         boolean mailbox = request.flag("mailbox", false);
         boolean publish = request.flag("publish", true);
         String name = request.has("name") ? name(request) : null;
-        if (mailbox && (name == null || !publish))
+        if (mailbox && (name == null || !publish)) {
             throw Rejection.badRequest("A mailbox needs a name, and must publish.");
+        }
 
         var attempt = new Opening(request.reply(), services.loop(), this::vacate);
         opening = attempt;

@@ -69,8 +69,9 @@ final class Datagrams {
     private Way use(Stream stream) {
         Way way = quietestFirst.get(stream);
         if (way == null) {
-            if (quietestFirst.size() == MAX_STREAMS)
+            if (quietestFirst.size() == MAX_STREAMS) {
                 close(quietestFirst.firstEntry().getKey());
+            }
             way = new Way(reactor.timer(() -> close(stream)));
         }
         way.idle.after(IDLE_MILLIS);

@@ -22,8 +22,9 @@ public record Name(Id id) {
     /** Labels in front, as in {@code www.ADDRESS}, are the site's own business. */
     public static Name parse(String text) throws Malformed {
         String name = normal(text);
-        if (!name.endsWith(ALIAS_SUFFIX))
+        if (!name.endsWith(ALIAS_SUFFIX)) {
             return new Name(Address.parse(lastLabel(name, Address.SUFFIX) + Address.SUFFIX));
+        }
         byte[] hash = Base32.decode(lastLabel(name, ALIAS_SUFFIX));
         if (hash.length != Id.SIZE) throw new Malformed("not the hash of a destination");
         return new Name(new Alias(hash));

@@ -16,8 +16,9 @@ final class Converters {
         int colon = text.lastIndexOf(':');
         try {
             int port = Integer.parseInt(text.substring(colon + 1));
-            if (colon > 0 && port > 0)
+            if (colon > 0 && port > 0) {
                 return new InetSocketAddress(InetAddress.ofLiteral(text.substring(0, colon)), port);
+            }
         } catch (IllegalArgumentException _) {
             // Reported below, like every other way of being wrong.
         }

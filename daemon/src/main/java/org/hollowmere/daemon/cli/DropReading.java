@@ -127,10 +127,11 @@ abstract class DropReading implements Callable<Integer> {
             line.putAll(Json.object("bytes", manifest.size(), "files", describe(manifest)));
             var text = new StringBuilder(
                     String.join("  ", drop.name(), submission.id(), at.toString(), summary(manifest)));
-            if (!complete)
+            if (!complete) {
                 text.append(" (unfinished: ")
                         .append(ProgressBar.size(submission.received()))
                         .append(" so far)");
+            }
             manifest.harmlessNames().forEach(file -> text.append("\n    ").append(file));
             output.show(line, text.toString());
         }

@@ -4,7 +4,9 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 
-/** Counters' rates over time, drawn in SVG so that the page needs no script. {@code scale} turns a rate into the unit. */
+/**
+ * Counters' rates over time, drawn in SVG so that the page needs no script. {@code scale} turns a rate into the unit.
+ */
 record Chart(String title, String unit, double scale, List<Line> lines) {
     private static final int LEFT = 46;
     private static final int RIGHT = 440;

@@ -32,7 +32,9 @@ final class Clerk {
     private final Counter counter;
     private final Map<String, Long> acks = new HashMap<>();
     private final Map<String, Answer> answers = new HashMap<>();
-    /** Streams with a note that found no room. It has had its receipt, so it stays in the mailbox, which bounds this. */
+    /**
+     * Streams with a note that found no room. It has had its receipt, so it stays in the mailbox, which bounds this.
+     */
     private final Set<String> held = new HashSet<>();
 
     private boolean warned;

@@ -62,8 +62,9 @@ public final class Drops implements AutoCloseable {
                 addresses.put(name, address);
             }
         } catch (Problem | IOException | InterruptedException e) {
-            if (!first.completeExceptionally(e))
+            if (!first.completeExceptionally(e)) {
                 LoggerFactory.getLogger("drop").warn("A drop is shut: {}", e.getMessage());
+            }
         } finally {
             addresses.remove(name);
         }

@@ -28,8 +28,9 @@ public record Manifest(List<Entry> files) {
 
     byte[] toBytes() {
         WireWriter out = new WireWriter().u16(files.size());
-        for (Entry file : files)
+        for (Entry file : files) {
             out.blob(file.name.getBytes(UTF_8)).i64(file.size).bytes(file.sha256);
+        }
         return out.toBytes();
     }
 

@@ -19,8 +19,8 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.daemon.store.PrivateFiles;
 
 /**
- * One source's files at a drop: a folder with a {@code manifest}, and the bytes so far in {@code partial}, which becomes
- * {@code content} once it is checked and synced. No name of the source's choosing is used here.
+ * One source's files at a drop: a folder with a {@code manifest}, and the bytes so far in {@code partial}, which
+ * becomes {@code content} once it is checked and synced. No name of the source's choosing is used here.
  */
 public record Submission(Path folder) {
     private static final String MANIFEST = "manifest";

@@ -27,7 +27,10 @@ public final class Upload {
         void onInterrupted(String reason);
     }
 
-    /** Why there is no receipt: a reason as {@link Watcher#onInterrupted} gives them, {@code peer_full} or {@code garbled}. */
+    /**
+     * Why there is no receipt: a reason as {@link Watcher#onInterrupted} gives them, {@code peer_full} or
+     * {@code garbled}.
+     */
     public static final class Failure extends Exception {
         private static final long serialVersionUID = 1;
 

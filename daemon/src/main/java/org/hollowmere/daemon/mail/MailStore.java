@@ -116,8 +116,9 @@ final class MailStore implements AutoCloseable {
         try {
             transaction(() -> {
                 try (PreparedStatement delete = database.prepareStatement("DELETE " + ACKNOWLEDGED)) {
-                    for (Ack ack : acks)
+                    for (Ack ack : acks) {
                         bind(delete, ack.stream, ack.seq, shownUpTo).executeUpdate();
+                    }
                 }
             });
         } catch (SQLException perhapsFull) {

@@ -78,8 +78,9 @@ public final class Mailboxes {
     private void restore(String name) {
         open(name, _ -> {}, failure -> {
             report(name, new Problem("The mailbox " + name + " is offline.", describe(failure)));
-            if (!(failure instanceof Problem problem) || MailFile.mayPass(problem))
+            if (!(failure instanceof Problem problem) || MailFile.mayPass(problem)) {
                 loop.after(RETRY_MILLIS, () -> restore(name));
+            }
         });
     }
 
@@ -104,14 +105,16 @@ public final class Mailboxes {
             String name, Mailbox.Contents contents, Consumer<Mailbox> onOpen, Consumer<Exception> onFailure) {
         Mailbox mailbox = online.get(name);
         try {
-            if (mailbox != null) discard(contents.store());
-            else
+            if (mailbox != null) {
+                discard(contents.store());
+            } else {
                 mailbox = new Mailbox(
                         loop,
                         clerk,
                         contents,
                         unsynced.share(32 << 20),
                         failure -> onTrouble(name, contents.store(), failure));
+            }
         } catch (Refused e) {
             discard(contents.store());
             onFailure.accept(e);

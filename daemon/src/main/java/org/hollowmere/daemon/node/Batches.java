@@ -45,8 +45,9 @@ final class Batches {
         var names = new Messages(ipv4);
         for (String open : Objects.requireNonNullElse(new File("/proc/self/fd").list(), new String[0])) {
             int descriptor = Integer.parseInt(open);
-            if (isUdp(descriptor, names.addressPointer(0)) && names.sender(0).equals(own))
+            if (isUdp(descriptor, names.addressPointer(0)) && names.sender(0).equals(own)) {
                 return new Batches(descriptor, ipv4, onUnsent);
+            }
         }
         return null;
     }

@@ -3,7 +3,8 @@ package org.hollowmere.daemon.node;
 /**
  * How late the router's thread keeps its appointments. A mean, since one pause of the collector is not a shortage of
  * CPU, while a thread that is short of it is late for everything. Timers alone would miss a flood, which
- * leaves them on time while packets wait in the kernel, so a socket that cannot be emptied counts as an appointment too.
+ * leaves them on time while packets wait in the kernel, so a socket that cannot be emptied counts as an appointment
+ * too.
  */
 final class LagMeter {
     private static final long PERIOD_MILLIS = 1000;

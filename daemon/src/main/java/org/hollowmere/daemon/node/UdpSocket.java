@@ -15,7 +15,9 @@ import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
-/** The router's one UDP socket. On Linux it changes to {@link Batches} once it is busy; a quiet one spares the memory. */
+/**
+ * The router's one UDP socket. On Linux it changes to {@link Batches} once it is busy; a quiet one spares the memory.
+ */
 public final class UdpSocket implements PacketSink, Closeable {
     /** A few thousand packets, to ride out a collection or a busy core. The kernel may grant less. */
     private static final int KERNEL_BUFFER = 4 << 20;

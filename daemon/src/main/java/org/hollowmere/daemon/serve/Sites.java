@@ -65,8 +65,9 @@ public final class Sites {
         }
 
         private void announce() {
-            if (site.offers.contains(this))
+            if (site.offers.contains(this)) {
                 whenReady.accept(site.host.destination().address());
+            }
         }
     }
 

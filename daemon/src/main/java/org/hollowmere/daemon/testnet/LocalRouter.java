@@ -40,8 +40,9 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
 
     /** Starts it in a session of its own, where there is a way to, so that it outlives this terminal. */
     public void start(List<String> moreOptions) throws Problem {
-        if (process().isPresent())
+        if (process().isPresent()) {
             throw new Problem("Router " + index + " is running already.", "Nothing was changed.");
+        }
         var command = new ArrayList<String>();
         if (Files.isExecutable(SETSID)) command.add(SETSID.toString());
         command.addAll(List.of(launcher().toString(), "router", "--testnet", "--data", data.toString()));

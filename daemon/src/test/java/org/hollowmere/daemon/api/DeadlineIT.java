@@ -59,8 +59,9 @@ class DeadlineIT {
 
             var kinds = new ArrayList<>();
             slow.say("{'id':1,'op':'status'}");
-            for (Map<String, Object> line = slow.hear(); !line.containsKey("id"); line = slow.hear())
+            for (Map<String, Object> line = slow.hear(); !line.containsKey("id"); line = slow.hear()) {
                 kinds.add(line.get("event"));
+            }
             assertThat(kinds).contains("withdrawn").doesNotContain("message");
         }
     }

@@ -117,8 +117,9 @@ class OutboxTest {
         var fate = new Fate();
         outbox.addMessage("s", "x", 0, DATA, fate);
 
-        for (socket.room = 1; !outbox.flush(socket, scratch); socket.room = 1)
+        for (socket.room = 1; !outbox.flush(socket, scratch); socket.room = 1) {
             assertThat(fate.heard).isEmpty();
+        }
 
         assertThat(fate.heard).containsExactly("done");
         assertThat(socket.lines().getFirst())

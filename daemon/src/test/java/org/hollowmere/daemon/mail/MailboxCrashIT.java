@@ -54,7 +54,9 @@ class MailboxCrashIT {
         assertThat(readAll()).isEqualTo(LongStream.range(0, attempted).boxed().toList());
     }
 
-    /** Keeps letters in flight, on a new stream whenever one fails, and returns with the last of them still unsettled. */
+    /**
+     * Keeps letters in flight, on a new stream whenever one fails, and returns with the last of them still unsettled.
+     */
     private void sendUntil(Client source, String address, long target, long limit) throws IOException {
         while (confirmed < target) {
             String stream = "s" + streams++;
@@ -69,8 +71,9 @@ class MailboxCrashIT {
                 // A stream to the mailbox's earlier life may take its whole minute to fail; the key makes it safe not
                 // to wait.
                 Event event = source.poll(Duration.ofSeconds(3));
-                if (event instanceof Event.Delivered(String label, long seq) && label.equals(stream))
+                if (event instanceof Event.Delivered(String label, long seq) && label.equals(stream)) {
                     confirmed = first + seq + 1;
+                }
                 open = event != null
                         && !(event instanceof Event.Closed closed
                                 && closed.stream().equals(stream));

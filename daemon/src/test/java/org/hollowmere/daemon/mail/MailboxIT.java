@@ -33,8 +33,9 @@ class MailboxIT {
         String address = create(10);
         try (Client source = NETWORK.connect(SENDER)) {
             source.openThrowaway();
-            for (String key : List.of("a", "b", "a", "c"))
+            for (String key : List.of("a", "b", "a", "c")) {
                 Client.await(source.send("s", address, Probe.make(key.charAt(0), 50), key));
+            }
             for (int seq = 0; seq < 4; seq++) assertThat(source.next()).isEqualTo(new Event.Delivered("s", seq));
 
             String stream;
@@ -167,8 +168,9 @@ class MailboxIT {
     private static List<Event.Message> take(Client reader, int count) throws IOException {
         var messages = new ArrayList<Event.Message>();
         while (messages.size() < count) messages.add(Events.next(reader, Event.Message.class));
-        for (Event event; (event = reader.poll(Duration.ofMillis(500))) != null; )
+        for (Event event; (event = reader.poll(Duration.ofMillis(500))) != null; ) {
             assertThat(event).isInstanceOf(Event.Published.class);
+        }
         return messages;
     }
 }

@@ -17,8 +17,9 @@ class KeystreamRandomTest {
             for (int length = 8; length < 5000; length += 27) {
                 assertThat(seen.add(random.nextLong())).isTrue();
                 byte[] bytes = Bytes.random(random, length);
-                for (int at = 0; at + 8 <= length; at += 8)
+                for (int at = 0; at + 8 <= length; at += 8) {
                     assertThat(seen.add(Bytes.i64(bytes, at))).isTrue();
+                }
             }
         }
     }

@@ -9,8 +9,9 @@ class LagMeterTest {
 
     @Test
     void onePauseIsNotAShortage() {
-        for (long now = 0; now < 800; now += 10)
+        for (long now = 0; now < 800; now += 10) {
             assertThat(meter.sample(now, now)).isFalse();
+        }
         assertThat(meter.sample(800, 1000)).isTrue();
 
         assertThat(meter.take(1000)).isLessThan(5);

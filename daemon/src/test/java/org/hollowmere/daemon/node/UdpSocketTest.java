@@ -66,8 +66,9 @@ class UdpSocketTest {
 
     private static List<Packet> receive(UdpSocket socket, int count) throws IOException {
         var packets = new ArrayList<Packet>();
-        while (packets.size() < count && !Thread.interrupted())
+        while (packets.size() < count && !Thread.interrupted()) {
             socket.drain((from, bytes, length) -> packets.add(packet(from, bytes, length)));
+        }
         return packets;
     }
 

@@ -27,8 +27,9 @@ class SamDatagramTest {
     SamDatagramTest() throws IOException {
         bench.reactor.register(udp, SelectionKey.OP_READ, _ -> {
             var packet = ByteBuffer.allocate(1 << 16);
-            if (udp.receive(packet) != null)
+            if (udp.receive(packet) != null) {
                 forwarded.add(US_ASCII.decode(packet.flip()).toString());
+            }
         });
     }
 

@@ -29,8 +29,9 @@ public final class LinkTarget implements Target {
                 case 3 -> {
                     byte[] frame = new byte[in.below(Link.MAX_FRAME + 1)];
                     Link.Priority priority = in.oneOf(Link.Priority.values());
-                    for (int count = in.below(8); count >= 0; count--)
+                    for (int count = in.below(8); count >= 0; count--) {
                         pair.dialled.send(frame, 0, frame.length, priority, null);
+                    }
                     pair.clock.pass(0);
                 }
                 case 4 -> pair.dialled.hold();

@@ -19,8 +19,9 @@ import org.hollowmere.fuzz.Village;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A working network in which anyone may lie. The fuzzer names a type of frame, and changes the next one that crosses any
- * link, at whichever layer its bytes fall. So owners of tunnels, readers of records and both ends of a stream are reached.
+ * A working network in which anyone may lie. The fuzzer names a type of frame, and changes the next one that crosses
+ * any link, at whichever layer its bytes fall. So owners of tunnels, readers of records and both ends of a stream are
+ * reached.
  */
 public final class NetworkTarget implements Target {
     private static final int FRAME_TYPES = 19;

@@ -36,8 +36,9 @@ final class Pair implements LinkListener {
     /** Lets one flight of packets cross. */
     void exchange() {
         clock.pass(1);
-        for (int waiting = inFlight.size(); waiting > 0; waiting--)
+        for (int waiting = inFlight.size(); waiting > 0; waiting--) {
             inFlight.remove().run();
+        }
     }
 
     /** From now on only the fuzzer speaks. */

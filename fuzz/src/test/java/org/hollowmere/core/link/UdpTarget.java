@@ -7,7 +7,9 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.fuzz.Input;
 import org.hollowmere.fuzz.Target;
 
-/** Packets from someone who has no keys, under the real cryptography. They may have seen a link's id, and the router's. */
+/**
+ * Packets from someone who has no keys, under the real cryptography. They may have seen a link's id, and the router's.
+ */
 public final class UdpTarget implements Target {
     private final Crypto crypto = new SodiumCrypto();
     private final Pair pair = new Pair(crypto);

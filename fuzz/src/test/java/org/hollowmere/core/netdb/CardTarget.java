@@ -34,7 +34,8 @@ public final class CardTarget implements Target {
 
     private void file(RouterCard card) {
         table.put(card);
-        if (!table.closest(table.place(card), 8).getFirst().equals(card))
+        if (!table.closest(table.place(card), 8).getFirst().equals(card)) {
             throw new AssertionError("it is not in its place");
+        }
     }
 }

@@ -35,8 +35,9 @@ public final class RecordTarget implements Target {
                         .zeros(Crypto.TAG)
                         .toBytes();
                 var home = new Contact(new RouterId(key), Village.endpoint(0), null);
-                if (new ReturnAddress(new Lease(home, 1, 0), key).open(crypto, sealed) instanceof Reply.Relays relays)
+                if (new ReturnAddress(new Lease(home, 1, 0), key).open(crypto, sealed) instanceof Reply.Relays relays) {
                     relays.entries();
+                }
             }
             case 4 -> {
                 byte[] ciphertext = new WireWriter()
@@ -57,8 +58,9 @@ public final class RecordTarget implements Target {
     /** What a floodfill passes on must be what it read. */
     private void obey(Request request) throws Malformed {
         byte[] bytes = request.toBytes();
-        if (!Arrays.equals(bytes, Request.read(new WireReader(bytes)).toBytes()))
+        if (!Arrays.equals(bytes, Request.read(new WireReader(bytes)).toBytes())) {
             throw new AssertionError("it changed");
+        }
         if (request instanceof Request.Store store) new Shelf(essentials, 1).put(store.record());
         if (request instanceof Request.StoreAlias store) new AliasShelf(clock.timers).put(store.slot(), store.entry());
     }

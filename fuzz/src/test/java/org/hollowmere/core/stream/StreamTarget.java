@@ -101,8 +101,9 @@ public final class StreamTarget extends Echo implements Target, Resolver, Sessio
 
     private static List<Lease> leases(Input in) {
         var leases = new ArrayList<Lease>();
-        for (int count = in.below(Cloves.MAX_LEASES); count >= 0; count--)
+        for (int count = in.below(Cloves.MAX_LEASES); count >= 0; count--) {
             leases.add(StubTunnels.lease(in.below(16), in.below(16), in.below(4)));
+        }
         return leases;
     }
 }

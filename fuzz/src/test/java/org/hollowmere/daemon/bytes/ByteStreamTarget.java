@@ -28,8 +28,9 @@ public final class ByteStreamTarget implements Target, Host.Listener {
                 case 0 -> in.oneOf(callers).receive(in.chunk(255));
                 case 1 -> in.oneOf(callers).receive(Arrays.copyOf(in.chunk(16), in.u16()));
                 case 2 -> {
-                    if (!calls.isEmpty() && !calls.element().isOverForWriting())
+                    if (!calls.isEmpty() && !calls.element().isOverForWriting()) {
                         Splice.answer(desk.newSocket(), calls.remove(), desk);
+                    }
                 }
                 case 3 -> in.oneOf(callers).close();
                 default -> desk.clock.pass(in.pause());

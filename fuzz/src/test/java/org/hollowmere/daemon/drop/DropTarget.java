@@ -15,8 +15,9 @@ public final class DropTarget implements Target {
         switch (in.below(3)) {
             case 0 -> Answer.read(in.rest());
             case 1 -> {
-                if (Request.read(in.rest()) instanceof Request.Offer offer)
+                if (Request.read(in.rest()) instanceof Request.Offer offer) {
                     check(offer.manifest().harmlessNames());
+                }
             }
             default -> {
                 var names = new ArrayList<String>();

@@ -16,7 +16,9 @@ import org.hollowmere.lab.scenario.Itinerary;
 import org.hollowmere.lab.scenario.Payloads;
 import org.jspecify.annotations.Nullable;
 
-/** The program behind one destination. It connects whenever its router is up, and checks and acknowledges what comes. */
+/**
+ * The program behind one destination. It connects whenever its router is up, and checks and acknowledges what comes.
+ */
 final class Application {
     private static final long RETRY_MILLIS = 100;
 

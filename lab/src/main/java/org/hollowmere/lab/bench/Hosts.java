@@ -14,8 +14,8 @@ import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.Scenario;
 
 /**
- * The machines of a benchmark, and which runs which router. Every machine works out the same from the same lines: a name
- * or an IPv4 address, and perhaps a region, whose routers then go only to such machines.
+ * The machines of a benchmark, and which runs which router. Every machine works out the same from the same lines: a
+ * name or an IPv4 address, and perhaps a region, whose routers then go only to such machines.
  */
 final class Hosts {
     private static final int FIRST_PORT = 10_000;

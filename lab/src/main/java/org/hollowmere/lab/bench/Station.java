@@ -99,8 +99,9 @@ final class Station {
                 if (running) fleet.freeze(planned.index(), true);
             }
             case Change.Wake _ -> {
-                if (pausedBy.remove(fault.event()) && pausedBy.isEmpty() && running)
+                if (pausedBy.remove(fault.event()) && pausedBy.isEmpty() && running) {
                     fleet.freeze(planned.index(), false);
+                }
             }
             default -> {}
         }

@@ -53,8 +53,9 @@ public final class Timeline {
         Table destinations = network.of(Kind.DESTINATION);
         hosts = new int[destinations.size() == 0 ? 0 : destinations.who(destinations.size() - 1) + 1];
         int host = Kind.DESTINATION.column("router");
-        for (int row = 0; row < destinations.size(); row++)
+        for (int row = 0; row < destinations.size(); row++) {
             hosts[destinations.who(row)] = destinations.getInt(row, host);
+        }
 
         upBySecond = new int[(int) (end / 1000) + 1];
         Arrays.parallelSetAll(upBySecond, this::countUp);

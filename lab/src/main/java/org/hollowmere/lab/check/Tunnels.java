@@ -75,8 +75,9 @@ public final class Tunnels {
             int number = started.getInt(row, TUNNEL);
             int[] hops = {started.getInt(row, GUARD), started.getInt(row, GUARD + 1), started.getInt(row, GUARD + 2)};
             long brokenAt = NEVER;
-            for (int hop : hops)
+            for (int hop : hops) {
                 if (hop != HistoryWriter.NOBODY) brokenAt = Math.min(brokenAt, timeline.nextDeath(hop, t));
+            }
             long orphanedAt = timeline.nextDeath(timeline.hostOf(owner), t);
             int endedRow = rowOf(ended, owner, number, t, orphanedAt);
             boolean built = endedRow >= 0 && ended.get(endedRow, RESULT) == BuildResult.BUILT.ordinal();

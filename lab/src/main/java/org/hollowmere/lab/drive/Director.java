@@ -67,8 +67,9 @@ public final class Director {
         }
         while (!cues.isEmpty() && cues.element().fault().at() < end) {
             Cue cue = cues.remove();
-            if (applies(cue.fault()))
+            if (applies(cue.fault())) {
                 deal(cue.fault(), cue.order() >= plan.faults().size());
+            }
         }
     }
 
@@ -127,7 +128,9 @@ public final class Director {
         }
     }
 
-    /** If an event picks most of the network, it is the rest that are on the small side, from its first cut to its last. */
+    /**
+     * If an event picks most of the network, it is the rest that are on the small side, from its first cut to its last.
+     */
     private void recordCut(Fault fault, long t) {
         BitSet side = routersOf(picked, fault);
         if (2 * side.cardinality() <= up.cardinality()) {

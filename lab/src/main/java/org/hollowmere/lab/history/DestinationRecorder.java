@@ -63,8 +63,9 @@ final class DestinationRecorder implements Instruments.OfDestination {
         long now = now();
         paths.removeIf(path -> path.forgetAt < now);
         int[] hops = {NOBODY, NOBODY, NOBODY};
-        for (int i = 0; i < contacts.size(); i++)
+        for (int i = 0; i < contacts.size(); i++) {
             hops[i] = names.router(contacts.get(i).endpoint());
+        }
         paths.add(new Path(tunnel, hops));
         history.add(Kind.BUILD_STARTED, destination, now, tunnel, bit(inbound), hops[0], hops[1], hops[2]);
     }

@@ -49,8 +49,9 @@ public final class History {
         spools.parallelStream().forEach(spool -> distribute(spool, parts));
         List.copyOf(parts.keySet()).parallelStream().forEach(part -> {
             var events = new Events();
-            for (Varints rows : Objects.requireNonNull(parts.remove(part)))
+            for (Varints rows : Objects.requireNonNull(parts.remove(part))) {
                 Spool.decode(rows.view(), new long[16], events::add);
+            }
             events.sort();
             try {
                 JsonLines.write(events, directory.resolve(part.fileName()));

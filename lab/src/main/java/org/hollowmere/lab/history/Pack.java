@@ -14,8 +14,9 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
- * One machine's events, squeezed for the journey to the machine that checks them. Each column is stored as its difference
- * from whatever predicts it best, one byte plane at a time, deflated. Only the build that wrote a pack can read it.
+ * One machine's events, squeezed for the journey to the machine that checks them. Each column is stored as its
+ * difference from whatever predicts it best, one byte plane at a time, deflated. Only the build that wrote a pack can
+ * read it.
  */
 public final class Pack {
     public static final String SUFFIX = ".pack";

@@ -149,9 +149,11 @@ final class Chart {
         for (int i = 0; i < line.xs.length; i++) {
             double x = x(Math.min(xMax, line.xs[i]));
             boolean finite = Double.isFinite(line.ys[i]);
-            if (finite)
+            if (finite) {
                 path.append(joined ? "L" : "M").append(px(x)).append(' ').append(px(y(line.ys[i])));
-            else text(x, TOP + 4, "middle", colour, "×");
+            } else {
+                text(x, TOP + 4, "middle", colour, "×");
+            }
             if (finite && line.xs.length <= FEW_POINTS) {
                 svg.append("<circle cx='%s' cy='%s' r='2.5' fill='%s'/>".formatted(px(x), px(y(line.ys[i])), colour));
             }

@@ -120,8 +120,9 @@ final class Page {
 
     private Chart chart(String title, String... namesAndSeries) {
         Chart chart = Chart.overTime(title, report);
-        for (int i = 0; i < namesAndSeries.length; i += 2)
+        for (int i = 0; i < namesAndSeries.length; i += 2) {
             chart.series(namesAndSeries[i], report, namesAndSeries[i + 1]);
+        }
         return chart;
     }
 

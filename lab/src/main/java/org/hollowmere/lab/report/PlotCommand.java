@@ -66,8 +66,9 @@ public final class PlotCommand implements Callable<Integer> {
                 ? Chart.overTime(heading, groups.values().iterator().next().getFirst())
                 : new Chart(heading, across);
         groups.forEach((label, reports) -> {
-            for (String figure : figures)
+            for (String figure : figures) {
                 draw(chart, figures.size() == 1 ? label : label + ": " + figure, figure, reports);
+            }
         });
         levels.forEach(chart::level);
         Files.writeString(out, chart.toSvg());

@@ -7,7 +7,9 @@ import java.util.function.IntPredicate;
 import org.hollowmere.lab.history.Recorder;
 import org.hollowmere.lab.history.Table;
 
-/** A sum for each interval of the traffic. What falls before or after the traffic is left out. Threads may share one. */
+/**
+ * A sum for each interval of the traffic. What falls before or after the traffic is left out. Threads may share one.
+ */
 final class Series {
     static final int INTERVAL_MS = Recorder.INTERVAL_MS;
     static final int PER_MINUTE = 60_000 / INTERVAL_MS;

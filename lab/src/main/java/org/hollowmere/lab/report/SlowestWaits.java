@@ -144,7 +144,9 @@ final class SlowestWaits {
         return 0;
     }
 
-    /** Whether a tunnel of the owner's was broken in that span; or, if not {@code broken}, sound but given up as lost. */
+    /**
+     * Whether a tunnel of the owner's was broken in that span; or, if not {@code broken}, sound but given up as lost.
+     */
     private boolean hadBadTunnel(int owner, long from, long to, boolean broken) {
         for (Tunnels.Life life : badTunnels.get(owner)) {
             if (life.brokeInService() != broken) continue;

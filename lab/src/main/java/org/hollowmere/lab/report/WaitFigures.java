@@ -89,8 +89,9 @@ final class WaitFigures {
         (wait == NEVER ? failed : confirmed).add(t, 1);
         if (wait == NEVER) count(reasons, fate);
         byInterval.get((int) (t / Series.INTERVAL_MS)).add(wait);
-        if (fate.wasAccepted())
+        if (fate.wasAccepted()) {
             acceptedByInterval.get((int) (t / Series.INTERVAL_MS)).add(wait);
+        }
         if (fate.isFirstContact()) (hot.get(conversation.target()) ? firstToHot : firstToOthers).add(wait);
         else followUps.add(wait);
         slowest.add(conversation, fate, wait);

@@ -6,8 +6,8 @@ import java.util.random.RandomGenerator;
 import org.hollowmere.lab.scenario.Scenario.Network;
 
 /**
- * The waits that propagation alone would cost, in milliseconds: one try over uniformly random three-hop tunnels, with no
- * loss, queues, handshakes or computing. That is 7 links out and 7 back, and for a first contact 8 more to ask a
+ * The waits that propagation alone would cost, in milliseconds: one try over uniformly random three-hop tunnels, with
+ * no loss, queues, handshakes or computing. That is 7 links out and 7 back, and for a first contact 8 more to ask a
  * floodfill through the sender's own tunnels.
  */
 public record Floor(Percentiles all, Percentiles firstContact, Percentiles followUp) {

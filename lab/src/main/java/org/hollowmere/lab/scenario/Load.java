@@ -117,8 +117,9 @@ final class Load {
     private double hotShare(long at) {
         double share = traffic.hotShare();
         for (Surge surge : scenario.surges()) {
-            if (surge.covers(at - scenario.warmupMillis()))
+            if (surge.covers(at - scenario.warmupMillis())) {
                 share = surge.hotShare().orElse(share);
+            }
         }
         return share;
     }

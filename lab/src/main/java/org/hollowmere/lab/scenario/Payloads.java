@@ -3,8 +3,8 @@ package org.hollowmere.lab.scenario;
 import org.hollowmere.core.wire.Bytes;
 
 /**
- * The bytes of messages. Each begins with its conversation and index, and the rest follows from those, its size, its two
- * ends and the seed, so a receiver can check every byte with no word from the sender.
+ * The bytes of messages. Each begins with its conversation and index, and the rest follows from those, its size, its
+ * two ends and the seed, so a receiver can check every byte with no word from the sender.
  */
 public record Payloads(long seed) {
     /** A smaller size in a scenario is raised to this, the label and four bytes that check it. */

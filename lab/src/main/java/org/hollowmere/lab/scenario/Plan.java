@@ -117,8 +117,9 @@ public final class Plan {
     }
 
     /**
-     * The faults of a late event, in order, given the routers that hold the hot leases at its time. The rest of the plan
-     * does not know of them, so a driver skips an onset on a router that is down, and the end of an onset that it skipped.
+     * The faults of a late event, in order, given the routers that hold the hot leases at its time. The rest of the
+     * plan does not know of them, so a driver skips an onset on a router that is down, and the end of an onset that it
+     * skipped.
      */
     public List<Fault> resolve(Event event, List<Integer> hotFloodfills) {
         List<Fault> resolved = new ArrayList<>();
@@ -138,7 +139,9 @@ public final class Plan {
         return itinerary;
     }
 
-    /** The probes that follow a fault, if it is a restart. Only those of late events are not in an itinerary already. */
+    /**
+     * The probes that follow a fault, if it is a restart. Only those of late events are not in an itinerary already.
+     */
     public List<Conversation> probesAfter(Fault fault) {
         return probes.after(fault);
     }

@@ -20,7 +20,9 @@ final class Planner {
     private static final int BOOTSTRAP_FLOODFILLS = 20;
     /** Floodfills start first, and the others within this time, so that their timers are not in step. */
     private static final long LEAST_SPREAD_MILLIS = 2_000;
-    /** Or at this rate: every newcomer downloads the floodfill table, and one machine must hold all that is in flight. */
+    /**
+     * Or at this rate: every newcomer downloads the floodfill table, and one machine must hold all that is in flight.
+     */
     private static final int STARTS_PER_MILLI = 2;
 
     private record Step(long at, int order, Runnable action) {}
@@ -44,8 +46,9 @@ final class Planner {
         addFirstRouters();
         scheduleChurn();
         for (Event event : scenario.events()) {
-            if (event.at() < scenario.durationMillis())
+            if (event.at() < scenario.durationMillis()) {
                 schedule(scenario.warmupMillis() + event.at(), () -> play(event));
+            }
         }
         while (!steps.isEmpty()) steps.remove().action().run();
     }

@@ -13,7 +13,9 @@ import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.history.Names;
 import org.hollowmere.lab.scenario.Plan;
 
-/** Everyone's addresses. Routers have public ones, each in a /16 of its own until those run out. Only the lab reads it. */
+/**
+ * Everyone's addresses. Routers have public ones, each in a /16 of its own until those run out. Only the lab reads it.
+ */
 final class Directory implements Names {
     private static final int PORT = 7117;
     private static final int[] SUBNETS = IntStream.range(0, 1 << 16)

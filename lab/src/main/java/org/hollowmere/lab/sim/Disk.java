@@ -26,7 +26,9 @@ final class Disk {
                                         .anyMatch(event -> event.lasts().isPresent()));
     }
 
-    /** False if the router will never restart. Its peers are then not saved: in a large run they would fill gigabytes. */
+    /**
+     * False if the router will never restart. Its peers are then not saved: in a large run they would fill gigabytes.
+     */
     boolean isWorthWriting() {
         return readAgain;
     }

@@ -2,7 +2,9 @@ package org.hollowmere.lab.sim;
 
 import java.util.random.RandomGenerator;
 
-/** How a destination's application treats what it receives. Scenarios have only prompt ones; the fault search has all. */
+/**
+ * How a destination's application treats what it receives. Scenarios have only prompt ones; the fault search has all.
+ */
 enum Manner {
     PROMPT,
     /** Acknowledges after a while, sometimes too late. */

@@ -9,7 +9,9 @@ import java.util.function.ToDoubleFunction;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.lab.scenario.Plan;
 
-/** Tells whoever waits how far a run has come and how long is left, and on request what the routers say of themselves. */
+/**
+ * Tells whoever waits how far a run has come and how long is left, and on request what the routers say of themselves.
+ */
 final class Progress implements Simulation.Watcher {
     private static final long EVERY_NANOS = Duration.ofSeconds(5).toNanos();
 

@@ -106,9 +106,10 @@ final class RandomScenario {
             case "kill" -> {
                 boolean comesBack = random.nextInt(4) > 0;
                 pick(event, comesBack ? 0.5 : 0.2);
-                if (comesBack)
+                if (comesBack) {
                     event.put("back_after_s", oneOf(0.0, 0.3, 2.0, 10.0, 35.0))
                             .put("disk", oneOf("kept", "old", "empty"));
+                }
             }
             case "pause" -> pick(event, 0.4).put("for_s", length());
             case "partition" -> pick(event, 0.4).put("for_s", length()).put("one_way", random.nextBoolean());

@@ -135,8 +135,9 @@ final class Sender {
             try {
                 long seq = out.stream.send(new Message(world.plan().payloads().make(talk.conversation, entry.index())));
                 out.messageBySeq.add(entry.index());
-                if (!talk.isProbe())
+                if (!talk.isProbe()) {
                     desk.history.accepted(clock.forHistory(), talk.id(), entry.index(), out.number, seq);
+                }
             } catch (Refused refused) {
                 reject(talk, entry, refused.reason());
             }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.lab.scenario.PlannedRouter;
 
-/** Some of the machines, run by one thread at a time. Each does all its work of a window in one go, while it is cached. */
+/**
+ * Some of the machines, run by one thread at a time. Each does all its work of a window in one go, while it is cached.
+ */
 final class Shard {
     final Desk desk;
     final List<Machine> machines = new ArrayList<>();

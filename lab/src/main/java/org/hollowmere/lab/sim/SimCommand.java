@@ -81,10 +81,12 @@ public final class SimCommand implements Callable<Integer> {
     }
 
     private int explore() throws IOException, InterruptedException {
-        if (file != null || options.changesMoreThanSeed())
+        if (file != null || options.changesMoreThanSeed()) {
             throw usage("--explore draws its own scenarios; give only --seed");
-        if (seeds != null && (seeds < 1 || out != null))
+        }
+        if (seeds != null && (seeds < 1 || out != null)) {
             throw usage("--seeds is at least 1, and does not go with --out");
+        }
         var explorer = new Explorer(isStandIn(true));
         long seed = options.seed().orElse(1);
         if (out != null) {

@@ -15,7 +15,9 @@ import org.hollowmere.lab.history.Run;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
 
-/** Runs a plan on the shipped routers, packet by packet, in virtual time. The history depends on nothing but the plan. */
+/**
+ * Runs a plan on the shipped routers, packet by packet, in virtual time. The history depends on nothing but the plan.
+ */
 public final class Simulation {
     /** Told between windows how far the run has come, in the plan's time. */
     interface Watcher {

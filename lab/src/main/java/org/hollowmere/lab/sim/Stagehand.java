@@ -8,8 +8,8 @@ import org.hollowmere.lab.scenario.Fault;
 import org.hollowmere.lab.scenario.PlannedRouter;
 
 /**
- * Takes the faults that are dealt between windows. A machine suffers its own at their very millisecond; the wires change
- * at the start of the window in which the fault falls.
+ * Takes the faults that are dealt between windows. A machine suffers its own at their very millisecond; the wires
+ * change at the start of the window in which the fault falls.
  */
 record Stagehand(World world, IntFunction<Machine> machines) implements Director.Stage {
     @Override

@@ -77,8 +77,9 @@ final class StandInCrypto implements Crypto {
 
     @Override
     public byte[] agree(byte[] secret, byte[] publicKey) throws Malformed {
-        if (publicKey.length != KEY || word(publicKey, KEY - Long.BYTES) == 0)
+        if (publicKey.length != KEY || word(publicKey, KEY - Long.BYTES) == 0) {
             throw new Malformed("not an agreement key");
+        }
         long point = word(publicKey, KEY - Long.BYTES);
         long shared = scalar(secret) * point;
         boolean whole = Arrays.equals(publicKey, 0, KEY - Long.BYTES, expand(point, KEY), 0, KEY - Long.BYTES);
@@ -186,8 +187,9 @@ final class StandInCrypto implements Crypto {
         long stream = state;
         int at = offset;
         int end = offset + length;
-        for (; at <= end - Long.BYTES; at += Long.BYTES, stream += step)
+        for (; at <= end - Long.BYTES; at += Long.BYTES, stream += step) {
             WORD.set(buffer, at, word(buffer, at) ^ stream);
+        }
         for (; at < end; at++, stream >>>= 8) buffer[at] ^= (byte) stream;
     }
 

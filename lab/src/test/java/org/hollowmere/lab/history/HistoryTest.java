@@ -136,7 +136,8 @@ class HistoryTest {
         assertThat(History.list(actual.resolve("history"), JsonLines.SUFFIX))
                 .isNotEmpty()
                 .hasSameSizeAs(files);
-        for (Path file : files)
+        for (Path file : files) {
             assertThat(actual.resolve(expected.relativize(file))).hasSameBinaryContentAs(file);
+        }
     }
 }

@@ -65,8 +65,9 @@ class StandInCryptoTest {
                 .hasSize(32)
                 .isEqualTo(hash);
         assertThat(crypto.hash(text, new byte[1])).isNotEqualTo(hash);
-        for (int bit = 0; bit < 8 * text.length; bit++)
+        for (int bit = 0; bit < 8 * text.length; bit++) {
             assertThat(crypto.hash(flipped(text, bit))).isNotEqualTo(hash);
+        }
         assertThat(crypto.hmac(key, text)).hasSize(32).isNotEqualTo(crypto.hmac(other, text));
     }
 
