@@ -28,9 +28,9 @@ final class LinkTable {
     private final Internet internet;
     private final RandomGenerator random;
     private final long salt;
-    private final List<Session> all = new ArrayList<>();
-    private final LongObjectHashMap<Session> byId = new LongObjectHashMap<>();
-    private final Map<Neighbour, Session> shared = new HashMap<>();
+    private final List<LinkEnd> all = new ArrayList<>();
+    private final LongObjectHashMap<LinkEnd> byId = new LongObjectHashMap<>();
+    private final Map<Neighbour, LinkEnd> shared = new HashMap<>();
     private final LongIntHashMap provenBySubnet = new LongIntHashMap();
 
     LinkTable(Internet internet, RandomGenerator random) {
@@ -45,39 +45,39 @@ final class LinkTable {
 
     List<Endpoint> provenEndpoints() {
         return all.stream()
-                .filter(Session::isProven)
-                .map(Session::endpoint)
+                .filter(LinkEnd::isProven)
+                .map(LinkEnd::endpoint)
                 .distinct()
                 .toList();
     }
 
     @Nullable
-    Session find(long id, boolean dialler) {
+    LinkEnd find(long id, boolean dialler) {
         return byId.get(key(id, dialler));
     }
 
     @Nullable
-    Session sharedWith(Neighbour neighbour) {
+    LinkEnd sharedWith(Neighbour neighbour) {
         return shared.get(neighbour);
     }
 
-    void share(Neighbour neighbour, Session link) {
+    void share(Neighbour neighbour, LinkEnd link) {
         shared.put(neighbour, link);
     }
 
-    void add(Session link) {
+    void add(LinkEnd link) {
         link.slot = all.size();
         all.add(link);
         byId.put(key(link.id(), link.isDialler()), link);
     }
 
     /** Only now does a link count against its subnet: until then, anyone could have written that address. */
-    void onDiallerProven(Session link) {
+    void onDiallerProven(LinkEnd link) {
         provenBySubnet.addTo(subnet(link), 1);
     }
 
-    void remove(Session link) {
-        Session last = all.removeLast();
+    void remove(LinkEnd link) {
+        LinkEnd last = all.removeLast();
         if (link.slot < all.size()) {
             last.slot = link.slot;
             all.set(last.slot, last);
@@ -90,10 +90,10 @@ final class LinkTable {
 
     boolean makeRoom() {
         if (all.size() < CAPACITY) return true;
-        Session victim = null;
+        LinkEnd victim = null;
         int worst = 0;
         for (int i = 0; i < SAMPLE; i++) {
-            Session link = all.get(random.nextInt(all.size()));
+            LinkEnd link = all.get(random.nextInt(all.size()));
             int rank = dispensability(link);
             if (rank > worst || (victim != null && rank == worst && link.heardAt() < victim.heardAt())) {
                 victim = link;
@@ -111,23 +111,23 @@ final class LinkTable {
      */
     void shed(FramePool frames) {
         if (frames.lent() <= MOST_FRAMES) return;
-        List<Session> worstFirst = all.stream()
+        List<LinkEnd> worstFirst = all.stream()
                 .filter(link -> link.queued() > 0)
-                .sorted(Comparator.comparing((Session link) -> link.isDialler() || link.isProven())
+                .sorted(Comparator.comparing((LinkEnd link) -> link.isDialler() || link.isProven())
                         .thenComparingInt(link -> -link.queued()))
                 .toList();
-        for (Session link : worstFirst) {
+        for (LinkEnd link : worstFirst) {
             if (frames.lent() > MOST_FRAMES / 4 * 3) link.evict();
         }
     }
 
-    private int dispensability(Session link) {
+    private int dispensability(LinkEnd link) {
         if (!link.isDialler() && !link.isProven()) return 3;
         if (!link.isDialler() && provenBySubnet.get(subnet(link)) > SUBNET_SHARE) return 2;
         return link.isWanted() ? 0 : 1;
     }
 
-    private long subnet(Session link) {
+    private long subnet(LinkEnd link) {
         return internet.subnet(link.endpoint()) * salt;
     }
 

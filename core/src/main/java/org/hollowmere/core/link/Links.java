@@ -67,14 +67,14 @@ public final class Links {
     public @Nullable Link dial(Contact to) {
         Link live = dialled(to);
         if (live != null) return live;
-        Session link = open(to);
+        LinkEnd link = open(to);
         if (link != null) table.share(new Neighbour(to.id(), to.endpoint()), link);
         return link;
     }
 
     /** What {@link #dial} would return, if it has no need to dial. */
     public @Nullable Link dialled(Contact to) {
-        Session link = table.sharedWith(new Neighbour(to.id(), to.endpoint()));
+        LinkEnd link = table.sharedWith(new Neighbour(to.id(), to.endpoint()));
         return link == null || link.isExpired() ? null : link;
     }
 
@@ -118,7 +118,7 @@ public final class Links {
         counters.addTo(into);
     }
 
-    private @Nullable Session open(Contact to) {
+    private @Nullable LinkEnd open(Contact to) {
         if (!internet.mayDial(to.endpoint())) return null;
         Dialling dialling;
         try {
@@ -127,7 +127,7 @@ public final class Links {
             return null;
         }
         if (!table.makeRoom()) return null;
-        var link = new Session(station, dialling.id(), to.endpoint(), to.id(), new Envelope(dialling));
+        var link = new LinkEnd(station, dialling.id(), to.endpoint(), to.id(), new Wrapping(dialling));
         table.add(link);
         counters.dials++;
         link.sendSoon();
@@ -139,7 +139,7 @@ public final class Links {
         int type = packet[0];
         boolean transport = Packets.isTransport(type);
         boolean fromDialler = transport ? (type & Packets.FROM_DIALLER) != 0 : type == Packets.INITIATION;
-        Session link = table.find(Packets.id(packet), !fromDialler);
+        LinkEnd link = table.find(Packets.id(packet), !fromDialler);
         if (link != null && !link.endpoint().equals(from)) return false;
         if (type == Packets.INITIATION && length >= Packets.INITIATION_SIZE) {
             if (link == null) link = answer(from, packet);
@@ -153,10 +153,10 @@ public final class Links {
         };
     }
 
-    private @Nullable Session answer(Endpoint from, byte[] initiation) throws Malformed {
+    private @Nullable LinkEnd answer(Endpoint from, byte[] initiation) throws Malformed {
         if (!doorman.isForUs(initiation) || gate.remembers(Packets.id(initiation))) return null;
         if (!doorman.admit(from, initiation)) return null;
-        Session link = responder.answer(from, initiation);
+        LinkEnd link = responder.answer(from, initiation);
         if (!table.makeRoom()) {
             counters.handshakesRefused++;
             return null;

@@ -26,7 +26,7 @@ final class Responder {
         start = Noise.start(crypto, crypto.agreementPublic(staticSecret));
     }
 
-    Session answer(Endpoint from, byte[] initiation) throws Malformed {
+    LinkEnd answer(Endpoint from, byte[] initiation) throws Malformed {
         long now = station.timers().now();
         long id = Packets.id(initiation);
         byte[] message = Arrays.copyOfRange(initiation, Packets.ID_AT, Packets.MAC_AT);
@@ -48,7 +48,7 @@ final class Responder {
                 .bytes(second.bytes())
                 .toBytes();
         var answering = new Answering(initiation, response, earlyKey);
-        return new Session(
-                station, id, from, null, new Envelope(answering, second.next().split(false, now)));
+        return new LinkEnd(
+                station, id, from, null, new Wrapping(answering, second.next().split(false, now)));
     }
 }

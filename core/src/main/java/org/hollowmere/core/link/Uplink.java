@@ -35,9 +35,9 @@ final class Uplink {
     private final PacketSink network;
     private final Counters counters;
     private final double nanosPerByte;
-    private final ArrayDeque<Session> control = new ArrayDeque<>();
-    private final ArrayDeque<Session> prompt = new ArrayDeque<>();
-    private final ArrayDeque<Session> spare = new ArrayDeque<>();
+    private final ArrayDeque<LinkEnd> control = new ArrayDeque<>();
+    private final ArrayDeque<LinkEnd> prompt = new ArrayDeque<>();
+    private final ArrayDeque<LinkEnd> spare = new ArrayDeque<>();
     private final ArrayDeque<Departure> departures = new ArrayDeque<>();
     private final byte[] packet = new byte[Packets.MAX_SIZE];
     private final Runnable flush = this::flush;
@@ -65,7 +65,7 @@ final class Uplink {
     }
 
     /** Gives the link a turn in this lane, unless it is waiting for one already. */
-    void enter(Session link, Lane lane) {
+    void enter(LinkEnd link, Lane lane) {
         if (!link.markWaiting(lane, true)) return;
         queue(lane).add(link);
         flushSoon();
@@ -129,7 +129,7 @@ final class Uplink {
             timer.noLaterThan(timers.now() + Math.ceilDiv(leadNanos() - lane.leadNanos / 2, 1_000_000));
             return false;
         }
-        Session link = queue(lane).remove();
+        LinkEnd link = queue(lane).remove();
         link.markWaiting(lane, false);
         link.takeTurn(
                 prompt.isEmpty() && hasRoom(Lane.SPARE)
@@ -138,7 +138,7 @@ final class Uplink {
         return true;
     }
 
-    private ArrayDeque<Session> queue(Lane lane) {
+    private ArrayDeque<LinkEnd> queue(Lane lane) {
         return lane == Lane.CONTROL ? control : lane == Lane.PROMPT ? prompt : spare;
     }
 

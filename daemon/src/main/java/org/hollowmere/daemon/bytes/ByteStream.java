@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ByteStream {
     /** How long a receipt waits for an answer to share its cell with. */
-    static final long ACK_DELAY_MILLIS = 10;
+    private static final long ACK_DELAY_MILLIS = 10;
 
     /** After this much silence an empty message asks whether the peer is still there. The caller asks first. */
-    static final long CALLER_PROBE_MILLIS = 45_000;
+    private static final long CALLER_PROBE_MILLIS = 45_000;
 
     private static final long CALLED_PROBE_MILLIS = 60_000;
     private static final byte[] NOTHING = {};
@@ -44,7 +44,7 @@ public final class ByteStream {
     private final Stream stream;
     private final Ports ports;
     private final boolean caller;
-    private final Allowance allowance;
+    private final Quota quota;
     private final ReceiveWindow window;
     private final Timer ackTimer;
     private final Timer probeTimer;
@@ -61,13 +61,13 @@ public final class ByteStream {
     private boolean closing;
     private boolean released;
 
-    /** The allowance must have admitted it. */
-    ByteStream(Stream stream, Ports ports, boolean caller, Allowance allowance, Reactor reactor) {
+    /** The quota must have admitted it. */
+    ByteStream(Stream stream, Ports ports, boolean caller, Quota quota, Reactor reactor) {
         this.stream = stream;
         this.ports = ports;
         this.caller = caller;
-        this.allowance = allowance;
-        window = new ReceiveWindow(allowance, reactor);
+        this.quota = quota;
+        window = new ReceiveWindow(quota, reactor);
         ackTimer = reactor.timer(this::acknowledge);
         probeTimer = reactor.timer(this::probe);
     }
@@ -177,7 +177,7 @@ public final class ByteStream {
         }
         closeIfBothFinished();
         onRoom();
-        if (hasUnread() && allowance.isOverbooked()) breakOff(Reason.PEER_FULL);
+        if (hasUnread() && quota.isOverbooked()) breakOff(Reason.PEER_FULL);
     }
 
     void onDelivered(long seq) {
@@ -261,6 +261,6 @@ public final class ByteStream {
         observer = null;
         stopSending();
         window.discard();
-        allowance.releaseStream();
+        quota.releaseStream();
     }
 }

@@ -33,17 +33,17 @@ public final class Host {
     }
 
     private final Listener listener;
-    private final Allowance allowance;
+    private final Quota quota;
     private final Reactor reactor;
     private final Map<Stream, ByteStream> streams = new HashMap<>();
     private final Destination destination;
     private final Datagrams datagrams;
     private boolean closed;
 
-    Host(Opener router, Seed keys, boolean publish, Listener listener, Allowance allowance, Reactor reactor)
+    Host(Opener router, Seed keys, boolean publish, Listener listener, Quota quota, Reactor reactor)
             throws Refused {
         this.listener = listener;
-        this.allowance = allowance;
+        this.quota = quota;
         this.reactor = reactor;
         destination = router.open(keys, publish, new Events());
         datagrams = new Datagrams(destination, reactor);
@@ -93,11 +93,11 @@ public final class Host {
     }
 
     private ByteStream admit(Stream stream, Ports ports, boolean caller) throws Refused {
-        if (!allowance.admitStream()) {
+        if (!quota.admitStream()) {
             stream.abort(Reason.PEER_FULL);
             throw new Refused(Reason.NO_CAPACITY);
         }
-        var bytes = new ByteStream(stream, ports, caller, allowance, reactor);
+        var bytes = new ByteStream(stream, ports, caller, quota, reactor);
         streams.put(stream, bytes);
         return bytes;
     }

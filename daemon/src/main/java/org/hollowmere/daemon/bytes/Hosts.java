@@ -11,7 +11,7 @@ public final class Hosts {
     private final Opener router;
     private final Reactor reactor;
     private final RandomGenerator random;
-    private final Allowance allowance = Allowance.forRouter();
+    private final Quota quota = Quota.forRouter();
 
     public Hosts(Opener router, Reactor reactor, RandomGenerator random) {
         this.router = router;
@@ -21,12 +21,12 @@ public final class Hosts {
 
     /** One that others can find. */
     public Host publish(Seed keys, Host.Listener listener) throws Refused {
-        return new Host(router, keys, true, listener, allowance.forDestination(), reactor);
+        return new Host(router, keys, true, listener, quota.forDestination(), reactor);
     }
 
     /** One that has never been used, that nobody can find, and that takes no calls. */
     public Host throwaway() throws Refused {
-        return new Host(router, newKeys(), false, new Host.Listener() {}, allowance.forDestination(), reactor);
+        return new Host(router, newKeys(), false, new Host.Listener() {}, quota.forDestination(), reactor);
     }
 
     /** Whether any part of the daemon has these keys online. */

@@ -20,7 +20,7 @@ final class ReceiveWindow {
 
     private static final int SMALL_PIECE = 512;
 
-    private final Allowance allowance;
+    private final Quota quota;
     private final Reactor reactor;
     private final ArrayDeque<ByteBuffer> pieces = new ArrayDeque<>();
     private int unread;
@@ -30,8 +30,8 @@ final class ReceiveWindow {
     private long readLately;
     private long halvedAt;
 
-    ReceiveWindow(Allowance allowance, Reactor reactor) {
-        this.allowance = allowance;
+    ReceiveWindow(Quota quota, Reactor reactor) {
+        this.quota = quota;
         this.reactor = reactor;
         halvedAt = reactor.now();
     }
@@ -75,7 +75,7 @@ final class ReceiveWindow {
     /** The credit to put in a message that is being sent. */
     int grant() {
         int wanted = readLately < FIRST / 2 ? 0 : (int) Math.min(WIDEST - FIRST, GROWTH * readLately);
-        widening = allowance.widen(widening, Math.max(wanted, unread + peerCredit - FIRST));
+        widening = quota.widen(widening, Math.max(wanted, unread + peerCredit - FIRST));
         int credit = (FIRST + widening - unread - peerCredit) / Frame.CREDIT_UNIT * Frame.CREDIT_UNIT;
         peerCredit += credit;
         readSinceGrant = 0;
@@ -85,7 +85,7 @@ final class ReceiveWindow {
     void discard() {
         pieces.clear();
         setUnread(0);
-        widening = allowance.widen(widening, 0);
+        widening = quota.widen(widening, 0);
     }
 
     private void countRead(int bytes) {
@@ -96,7 +96,7 @@ final class ReceiveWindow {
     }
 
     private void setUnread(int bytes) {
-        allowance.hold(Math.min(bytes, FIRST) - Math.min(unread, FIRST));
+        quota.hold(Math.min(bytes, FIRST) - Math.min(unread, FIRST));
         unread = bytes;
     }
 }

@@ -16,7 +16,7 @@ final class Counter {
     /** Charged for each submission on top of its bytes, which bounds their number and covers the largest manifest. */
     static final long OVERHEAD = 256 << 10;
 
-    static final Duration KEEP_UNFINISHED = Duration.ofDays(7);
+    private static final Duration KEEP_UNFINISHED = Duration.ofDays(7);
     /** The owner removes submissions behind our back, but a flood of offers must not make us count for each. */
     static final Duration RECOUNT_AFTER = Duration.ofSeconds(1);
 

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Pairs incoming calls with ACCEPT or FORWARD. A call that neither takes waits a while, and is then refused. */
 final class StreamSubsession implements Subsession {
-    static final int MAX_WAITING_CALLS = 64;
-    static final long CALL_WAITS_MILLIS = 10_000;
+    private static final int MAX_WAITING_CALLS = 64;
+    private static final long CALL_WAITS_MILLIS = 10_000;
 
     private final Session session;
     private final Ports defaults;

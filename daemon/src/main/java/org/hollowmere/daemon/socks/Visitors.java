@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * too many, the idle one that was asked for longest ago makes way; if all are busy, the visit is refused.
  */
 final class Visitors {
-    static final int MAX_VISITORS = 24;
+    private static final int MAX_VISITORS = 24;
     static final long IDLE_MILLIS = 300_000;
     private static final long SWEEP_MILLIS = 30_000;
 

@@ -47,7 +47,7 @@ public record DataDirectory(Path root) {
 
     /** Made at first use. Needs no lock. */
     public Seed routerIdentity() throws Problem {
-        return key(root.resolve("router.key"), Envelope.ROUTER_KEY);
+        return key(root.resolve("router.key"), FileFormat.ROUTER_KEY);
     }
 
     /** Made at first use. Needs no lock. */
@@ -58,20 +58,20 @@ public record DataDirectory(Path root) {
                     "The mailbox " + name + " has lost its key file, " + file + ".",
                     "Restore that file from a backup. The mail has been left as it is.");
         }
-        return key(file, Envelope.DESTINATION_KEY);
+        return key(file, FileFormat.DESTINATION_KEY);
     }
 
     /** For a testnet whose keys are decided in advance. A key that is already there stands. */
     public void adoptRouterIdentity(Seed identity) throws IOException {
-        createKey(root.resolve("router.key"), Envelope.ROUTER_KEY, identity);
+        createKey(root.resolve("router.key"), FileFormat.ROUTER_KEY, identity);
     }
 
     /** As {@link #adoptRouterIdentity}. */
     public void adoptDestinationKeys(String name, Seed keys) throws IOException, Problem {
-        createKey(destinationKeyFile(name), Envelope.DESTINATION_KEY, keys);
+        createKey(destinationKeyFile(name), FileFormat.DESTINATION_KEY, keys);
     }
 
-    public Path destinationKeyFile(String name) throws Problem {
+    Path destinationKeyFile(String name) throws Problem {
         return root.resolve("destinations").resolve(checkName(name) + KEY_SUFFIX);
     }
 
@@ -92,13 +92,13 @@ public record DataDirectory(Path root) {
         if (Files.notExists(destinationKeyFile(name))) {
             throw new Problem("There is no destination named " + name + ".", "`hollowmere keys list` shows the names.");
         }
-        return Envelope.DESTINATION_KEY.wrap(destinationKeys(name).reveal());
+        return FileFormat.DESTINATION_KEY.wrap(destinationKeys(name).reveal());
     }
 
     public void importKeys(String name, byte[] exported) throws Problem {
         Path file = destinationKeyFile(name);
         try {
-            if (Envelope.DESTINATION_KEY.unwrap(exported).length != Seed.SIZE) throw new Malformed("wrong length");
+            if (FileFormat.DESTINATION_KEY.unwrap(exported).length != Seed.SIZE) throw new Malformed("wrong length");
             if (Files.notExists(file)) PrivateFiles.create(file, exported);
         } catch (Malformed e) {
             throw new Problem("Those are not a destination's keys: " + e.getMessage() + ".", "Export them again.");
@@ -118,7 +118,7 @@ public record DataDirectory(Path root) {
     public byte[] savedPeers() {
         Path file = root.resolve("peers");
         try {
-            if (Files.exists(file)) return Envelope.PEERS.unwrap(Files.readAllBytes(file));
+            if (Files.exists(file)) return FileFormat.PEERS.unwrap(Files.readAllBytes(file));
         } catch (IOException | Malformed e) {
             LoggerFactory.getLogger("store").warn("Ignoring the saved peers in {}: {}", file, e.getMessage());
         }
@@ -126,7 +126,7 @@ public record DataDirectory(Path root) {
     }
 
     public void savePeers(byte[] peers) throws IOException {
-        PrivateFiles.replace(root.resolve("peers"), Envelope.PEERS.wrap(peers));
+        PrivateFiles.replace(root.resolve("peers"), FileFormat.PEERS.wrap(peers));
     }
 
     public static String checkName(String name) throws Problem {
@@ -159,11 +159,11 @@ public record DataDirectory(Path root) {
         }
     }
 
-    private static Seed key(Path file, Envelope envelope) throws Problem {
+    private static Seed key(Path file, FileFormat format) throws Problem {
         try {
-            if (Files.notExists(file)) createKey(file, envelope, Seed.generate(new SecureRandom()));
+            if (Files.notExists(file)) createKey(file, format, Seed.generate(new SecureRandom()));
             PrivateFiles.settle(file);
-            byte[] seed = envelope.unwrap(Files.readAllBytes(file));
+            byte[] seed = format.unwrap(Files.readAllBytes(file));
             if (seed.length != Seed.SIZE) throw new Malformed("it has the wrong length");
             return new Seed(seed);
         } catch (IOException e) {
@@ -175,9 +175,9 @@ public record DataDirectory(Path root) {
         }
     }
 
-    private static void createKey(Path file, Envelope envelope, Seed seed) throws IOException {
+    private static void createKey(Path file, FileFormat format, Seed seed) throws IOException {
         try {
-            PrivateFiles.create(file, envelope.wrap(seed.reveal()));
+            PrivateFiles.create(file, format.wrap(seed.reveal()));
         } catch (FileAlreadyExistsException e) {
             if (Files.notExists(file)) throw e; // Otherwise another process was quicker, and its key stands.
         }

@@ -13,40 +13,40 @@ class ReceiveWindowTest {
     @AutoClose
     private final TestReactor reactor = new TestReactor();
 
-    private final Allowance router = Allowance.forRouter();
-    private final Allowance allowance = router.forDestination();
+    private final Quota router = Quota.forRouter();
+    private final Quota quota = router.forDestination();
 
     @Test
-    void allWindowsTogetherStayWithinTheAllowanceAndGiveItBack() throws Exception {
+    void allWindowsTogetherStayWithinTheQuotaAndGiveItBack() throws Exception {
         var windows = new ArrayList<ReceiveWindow>();
         long widening = 0;
         for (int i = 0; i < 100; i++) {
-            windows.add(new ReceiveWindow(allowance, reactor));
+            windows.add(new ReceiveWindow(quota, reactor));
             widening += widen(windows.getLast()) - ReceiveWindow.FIRST;
         }
-        assertThat(widening).isBetween(Allowance.MAX_WIDENING / 2L, (long) Allowance.MAX_WIDENING);
+        assertThat(widening).isBetween(Quota.MAX_WIDENING / 2L, (long) Quota.MAX_WIDENING);
 
         windows.forEach(ReceiveWindow::discard);
-        assertThat(widen(new ReceiveWindow(allowance, reactor))).isEqualTo(ReceiveWindow.WIDEST);
+        assertThat(widen(new ReceiveWindow(quota, reactor))).isEqualTo(ReceiveWindow.WIDEST);
     }
 
     @Test
     void oneDestinationCannotNarrowAnothersWindowsButManyReachTheRoutersLimit() throws Exception {
         long widening = 0;
         for (int destination = 0; destination < 20; destination++) {
-            Allowance own = router.forDestination();
+            Quota own = router.forDestination();
             for (int i = 0; i < 20; i++) {
                 int window = widen(new ReceiveWindow(own, reactor));
                 if (destination == 1 && i == 0) assertThat(window).isEqualTo(ReceiveWindow.WIDEST);
                 widening += window - ReceiveWindow.FIRST;
             }
         }
-        assertThat(widening).isLessThanOrEqualTo((long) Allowance.ROUTER_SHARES * Allowance.MAX_WIDENING);
+        assertThat(widening).isLessThanOrEqualTo((long) Quota.ROUTER_SHARES * Quota.MAX_WIDENING);
     }
 
     @Test
-    void aLongSlowConversationTakesNoneOfTheAllowance() throws Exception {
-        var window = new ReceiveWindow(allowance, reactor);
+    void aLongSlowConversationTakesNoneOfTheQuota() throws Exception {
+        var window = new ReceiveWindow(quota, reactor);
         for (int second = 0; second < 300; second++) {
             pass(window, Frame.CREDIT_UNIT);
             assertThat(window.grant()).isEqualTo(Frame.CREDIT_UNIT);
@@ -56,15 +56,15 @@ class ReceiveWindowTest {
 
     @Test
     void stalledFirstWindowsAreNoticedWhenTheyAddUp() throws Malformed {
-        for (int i = 0; i < Allowance.MAX_HELD_IN_FIRST_WINDOWS / ReceiveWindow.FIRST; i++) {
-            new ReceiveWindow(allowance, reactor).add(new byte[ReceiveWindow.FIRST]);
+        for (int i = 0; i < Quota.MAX_HELD_IN_FIRST_WINDOWS / ReceiveWindow.FIRST; i++) {
+            new ReceiveWindow(quota, reactor).add(new byte[ReceiveWindow.FIRST]);
         }
-        assertThat(allowance.isOverbooked()).isFalse();
-        var last = new ReceiveWindow(allowance, reactor);
+        assertThat(quota.isOverbooked()).isFalse();
+        var last = new ReceiveWindow(quota, reactor);
         last.add(new byte[1]);
-        assertThat(allowance.isOverbooked()).isTrue();
+        assertThat(quota.isOverbooked()).isTrue();
         last.discard();
-        assertThat(allowance.isOverbooked()).isFalse();
+        assertThat(quota.isOverbooked()).isFalse();
     }
 
     /** The credit that a peer who always uses all of it ends up with. */

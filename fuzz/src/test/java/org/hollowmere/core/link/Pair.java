@@ -19,8 +19,8 @@ final class Pair implements LinkListener {
     final Clock clock = new Clock();
     final Links victim;
     final Links other;
-    final Session dialled;
-    final Session answered;
+    final LinkEnd dialled;
+    final LinkEnd answered;
 
     private final ArrayDeque<Runnable> inFlight = new ArrayDeque<>();
     private boolean connected = true;
@@ -29,8 +29,8 @@ final class Pair implements LinkListener {
         var random = new SplittableRandom(1);
         victim = links(crypto, random, VICTIM);
         other = links(crypto, random, OTHER);
-        dialled = (Session) Objects.requireNonNull(victim.dial(new Contact(other.id(), OTHER, other.earlyKey())));
-        answered = (Session) Objects.requireNonNull(other.dial(new Contact(victim.id(), VICTIM, victim.earlyKey())));
+        dialled = (LinkEnd) Objects.requireNonNull(victim.dial(new Contact(other.id(), OTHER, other.earlyKey())));
+        answered = (LinkEnd) Objects.requireNonNull(other.dial(new Contact(victim.id(), VICTIM, victim.earlyKey())));
     }
 
     /** Lets one flight of packets cross. */

@@ -19,7 +19,7 @@ public final class UdpTarget implements Target {
     public UdpTarget() {
         for (int flight = 0; flight < 3; flight++) pair.exchange();
         pair.cut();
-        unanswered = ((Session)
+        unanswered = ((LinkEnd)
                         Objects.requireNonNull(pair.victim.dialApart(new Contact(pair.other.id(), Pair.OTHER, null))))
                 .id();
     }

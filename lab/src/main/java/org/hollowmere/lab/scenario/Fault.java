@@ -7,5 +7,5 @@ package org.hollowmere.lab.scenario;
  */
 public record Fault(long at, int router, int event, Change change) {
     /** First starts and churn. */
-    public static final int NO_EVENT = -1;
+    static final int NO_EVENT = -1;
 }

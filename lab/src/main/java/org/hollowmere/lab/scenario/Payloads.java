@@ -8,7 +8,7 @@ import org.hollowmere.core.wire.Bytes;
  */
 public record Payloads(long seed) {
     /** A smaller size in a scenario is raised to this, the label and four bytes that check it. */
-    public static final int MIN_SIZE = 16;
+    static final int MIN_SIZE = 16;
 
     private static final int LABEL = Long.BYTES + Integer.BYTES;
     private static final long STEP = 0x9e3779b97f4a7c15L;

@@ -7,15 +7,15 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
-/** A file's frame: a line that names its kind and version, the content, and a CRC-32C of both. */
-enum Envelope {
+/** What a file holds: a line that names its kind and version, the content, and a CRC-32C of both. */
+enum FileFormat {
     ROUTER_KEY("hollowmere router key 1\n"),
     DESTINATION_KEY("hollowmere destination key 1\n"),
     PEERS("hollowmere peers 1\n");
 
     private final String heading;
 
-    Envelope(String heading) {
+    FileFormat(String heading) {
         this.heading = heading;
     }
 

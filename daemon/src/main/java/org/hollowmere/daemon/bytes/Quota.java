@@ -6,29 +6,29 @@ import org.jspecify.annotations.Nullable;
  * What one destination's byte streams may use together. The router has a limit too, but several times as high, so that
  * a stranger who exhausts one destination neither harms another nor learns that the two are neighbours.
  */
-final class Allowance {
+final class Quota {
     static final int MAX_STREAMS = 4096;
     static final int MAX_WIDENING = 8 << 20;
     static final int MAX_HELD_IN_FIRST_WINDOWS = 4 << 20;
     static final int ROUTER_SHARES = 4;
 
-    private final @Nullable Allowance whole;
+    private final @Nullable Quota whole;
     private final int shares;
     private int streams;
     private int widening;
     private int heldInFirstWindows;
 
-    private Allowance(@Nullable Allowance whole, int shares) {
+    private Quota(@Nullable Quota whole, int shares) {
         this.whole = whole;
         this.shares = shares;
     }
 
-    static Allowance forRouter() {
-        return new Allowance(null, ROUTER_SHARES);
+    static Quota forRouter() {
+        return new Quota(null, ROUTER_SHARES);
     }
 
-    Allowance forDestination() {
-        return new Allowance(this, 1);
+    Quota forDestination() {
+        return new Quota(this, 1);
     }
 
     boolean admitStream() {

@@ -9,7 +9,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a link: it reads and writes the link's packets, and keeps its one alarm set. */
-final class Session implements Link {
+final class LinkEnd implements Link {
     /** Later probes are bare, since a neighbour that has missed this many is probably gone. */
     private static final int PROBES_WITH_A_FRAME = 4;
 
@@ -20,7 +20,7 @@ final class Session implements Link {
     private final long id;
     private final Endpoint endpoint;
     private final @Nullable RouterId dialled;
-    private final Envelope envelope;
+    private final Wrapping wrapping;
     private final ReplayWindow packets = new ReplayWindow();
     private final FrameFilter frames = new FrameFilter();
     private final Outbox outbox;
@@ -41,12 +41,12 @@ final class Session implements Link {
     /** Its place in the {@link LinkTable}. */
     int slot;
 
-    Session(Station station, long id, Endpoint endpoint, @Nullable RouterId dialled, Envelope envelope) {
+    LinkEnd(Station station, long id, Endpoint endpoint, @Nullable RouterId dialled, Wrapping wrapping) {
         this.station = station;
         this.id = id;
         this.endpoint = endpoint;
         this.dialled = dialled;
-        this.envelope = envelope;
+        this.wrapping = wrapping;
         outbox = new Outbox(station);
         liveness = new Liveness(dialled != null, station.timers().now());
         timer = station.timers().timer(this::onAlarm);
@@ -85,7 +85,7 @@ final class Session implements Link {
 
     @Override
     public boolean isProven() {
-        return envelope.isProven();
+        return wrapping.isProven();
     }
 
     @Override
@@ -127,25 +127,25 @@ final class Session implements Link {
     // Each of the next four says whether the packet was genuine and new.
 
     boolean onInitiation(byte[] packet, int length) {
-        if (!envelope.recogniseInitiation(packet, length)) return false;
+        if (!wrapping.recogniseInitiation(packet, length)) return false;
         sendSoon();
         onTransport(packet, Packets.INITIATION_SIZE, length);
         return true;
     }
 
     boolean onCookie(byte[] packet) {
-        if (!envelope.takeCookie(packet)) return false;
+        if (!wrapping.takeCookie(packet)) return false;
         outbox.resendAll();
         sendSoon();
         return true;
     }
 
     boolean onResponse(byte[] packet, int length) throws Malformed {
-        if (!envelope.isDialling()) return onTransport(packet, Packets.RESPONSE_SIZE, length);
+        if (!wrapping.isDialling()) return onTransport(packet, Packets.RESPONSE_SIZE, length);
         if (isExpired()) return false;
         long now = now();
         long waited = now - liveness.heardAt();
-        if (!envelope.takeResponse(packet, now)) outbox.resendAll();
+        if (!wrapping.takeResponse(packet, now)) outbox.resendAll();
         liveness.onHeard(now);
         liveness.onAcked();
         sendSoon(); // Our proof.
@@ -160,7 +160,7 @@ final class Session implements Link {
         long number = Packets.number(packet, start + Packets.AFTER_ID, packets.newest());
         int end = length - Crypto.TAG;
         boolean wasProven = isProven();
-        if (!packets.isNew(number) || !envelope.open(station.crypto(), number, packet, start, end)) return false;
+        if (!packets.isNew(number) || !wrapping.open(station.crypto(), number, packet, start, end)) return false;
         if (!wasProven && isProven()) station.table().onDiallerProven(this);
 
         long now = now();
@@ -193,9 +193,9 @@ final class Session implements Link {
     /** Sends at most one packet, with frames of at least the given priority, or with none if that is null. */
     void takeTurn(@Nullable Priority least) {
         if (!alive) return;
-        boolean carrying = least != null && envelope.mayCarryFrames() && outbox.next(least) != null;
+        boolean carrying = least != null && wrapping.mayCarryFrames() && outbox.next(least) != null;
         if (carrying || packetDue) {
-            if (envelope.maySend()) transmit(probeDue ? Packets.PING : 0, carrying ? least : null);
+            if (wrapping.maySend()) transmit(probeDue ? Packets.PING : 0, carrying ? least : null);
             liveness.onSent(probeDue, now());
             packetDue = false;
             probeDue = false;
@@ -235,7 +235,7 @@ final class Session implements Link {
         long now = now();
         long number = outbox.takePacketNumber();
         byte[] packet = station.uplink().packet();
-        int start = envelope.writeHandshake(packet);
+        int start = wrapping.writeHandshake(packet);
         packet[start] = (byte) (Packets.TRANSPORT | (isDialler() ? Packets.FROM_DIALLER : 0));
         Bytes.putI64(packet, start + Packets.ID_AT, id);
         Bytes.putI32(packet, start + Packets.AFTER_ID, (int) number);
@@ -247,7 +247,7 @@ final class Session implements Link {
         at += Packets.PREAMBLE_SIZE;
         if (acking) at = packets.writeAck(packet, at, frames.firstMissing(), now);
         if (least != null) at = outbox.fill(packet, at, number, least, now);
-        station.uplink().emit(endpoint, packet, envelope.seal(station.crypto(), number, packet, start, at, now));
+        station.uplink().emit(endpoint, packet, wrapping.seal(station.crypto(), number, packet, start, at, now));
     }
 
     /** After any change: asks the uplink for the turns that are needed, and sets the alarm. */
@@ -272,7 +272,7 @@ final class Session implements Link {
         long now = now();
         outbox.resendOvertaken(now);
         if (isExpired()) {
-            close(envelope.isDialling());
+            close(wrapping.isDialling());
         } else if (!probeDue && probeAt() <= now) {
             probe();
         } else if (!packetDue && keepaliveAt() <= now) {
@@ -298,7 +298,7 @@ final class Session implements Link {
         if (liveness.probes() > 0) return liveness.nextProbeAt(timeout);
         long overdueAt = outbox.overdueAt();
         if (overdueAt != Timers.NEVER) return overdueAt;
-        boolean stuck = envelope.isDialling() || (outbox.count() > 0 && nextFrame() == null);
+        boolean stuck = wrapping.isDialling() || (outbox.count() > 0 && nextFrame() == null);
         if (stuck) return liveness.sentAt() + timeout;
         return isWanted() ? liveness.suspectAt(isHeld()) : Timers.NEVER;
     }
@@ -308,7 +308,7 @@ final class Session implements Link {
     }
 
     private long expiresAt() {
-        if (envelope.isDialling()) return liveness.heardAt() + Dialling.MAX_AGE_MILLIS;
+        if (wrapping.isDialling()) return liveness.heardAt() + Dialling.MAX_AGE_MILLIS;
         return isWanted() ? Timers.NEVER : liveness.forgetAt();
     }
 
@@ -316,7 +316,7 @@ final class Session implements Link {
         alive = false;
         timer.cancel();
         station.table().remove(this);
-        envelope.erase();
+        wrapping.erase();
         outbox.discard(now());
         reportBacklog(0);
         if (failed) station.counters().failures++;
@@ -324,7 +324,7 @@ final class Session implements Link {
     }
 
     private @Nullable Frame nextFrame() {
-        return outbox.count() > 0 && envelope.mayCarryFrames() ? outbox.next(Priority.SPARE) : null;
+        return outbox.count() > 0 && wrapping.mayCarryFrames() ? outbox.next(Priority.SPARE) : null;
     }
 
     private void reportBacklog(int bytes) {

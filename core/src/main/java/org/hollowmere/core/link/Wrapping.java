@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * How a link's packets are wrapped, which changes as its handshake goes on. A dialler puts its initiation in front of
  * packets under the early key, until it is answered. A responder puts its response in front, until it is confirmed.
  */
-final class Envelope {
+final class Wrapping {
     /** Credit that frames leave alone, so that a responder can still ask a few times for the proof that it lacks. */
     private static final int PROBE_RESERVE = 512;
 
@@ -19,11 +19,11 @@ final class Envelope {
     private @Nullable Answering answering;
     private @Nullable PacketKeys keys;
 
-    Envelope(Dialling dialling) {
+    Wrapping(Dialling dialling) {
         this.dialling = dialling;
     }
 
-    Envelope(Answering answering, PacketKeys keys) {
+    Wrapping(Answering answering, PacketKeys keys) {
         this.answering = answering;
         this.keys = keys;
     }
