@@ -40,8 +40,7 @@ public final class Host {
     private final Datagrams datagrams;
     private boolean closed;
 
-    Host(Opener router, Seed keys, boolean publish, Listener listener, Quota quota, Reactor reactor)
-            throws Refused {
+    Host(Opener router, Seed keys, boolean publish, Listener listener, Quota quota, Reactor reactor) throws Refused {
         this.listener = listener;
         this.quota = quota;
         this.reactor = reactor;
