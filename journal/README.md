@@ -1,0 +1,66 @@
+# The journal
+
+One entry for each decision that shaped Hollowmere: the problem, the options with their numbers, and what went wrong. An entry
+describes the code as it was when it was written. [The protocol](../docs/protocol.md) says how things stand now.
+
+## The job, and how well it is done
+
+- [The job](the-job.md): what is measured, the target, and the first choices.
+- [The first working commit](first-working.md): where later versions are timed from.
+- [Scale](scale.md): the scenarios in large simulated networks.
+- [Real machines](real-machines.md): real routers on several machines.
+- [Trade-offs](trade-offs.md): what copies, repair, renewals and liveness each cost and buy.
+
+## Hard cases
+
+- [Rebuild storms](rebuild-storms.md): when a tenth of the routers vanish at once.
+- [Stale leases](stale-leases.md): when a published tunnel has died.
+- [Hotspots](hotspots.md): when three destinations draw most of the lookups.
+- [Overload](overload.md): who must yield in a surge, and how soon.
+
+## Links and cryptography
+
+- [Calling libsodium](crypto-libsodium.md) without allocating.
+- [Early frames](link-early-frames.md): sending before the handshake is answered.
+- [Repair and congestion](link-repair-and-congestion.md): how a link resends, backs off and gives up.
+
+## Tunnels
+
+- [Cells](tunnel-cells.md) that carry no mark, and tunnels that are known to work.
+- [Path bias](path-bias.md): guards that fail paths, and relays that lie about their lines.
+- [One operator](tunnel-one-operator.md): why a hop is known by its subnet too.
+- [Silent guards](tunnel-silent-guards.md): starting up among relays that drop.
+- [A budget of builds](tunnel-build-budget.md) for the whole router.
+
+## The network database
+
+- [The table](netdb-table.md): knowing the floodfills, the relays and the time.
+- [A cold start](netdb-cold-start.md): a network that started as two.
+- [Marking](marking-by-floodfills.md): what a floodfill may tell one router alone.
+
+## Garlic and streams
+
+- [Sessions](garlic-sessions.md): one for each stream, behind a masked header.
+- [Proof of work](garlic-proof-of-work.md) for openings, under a flood only.
+- [Copies and routes](stream-copies-and-routes.md): when to send twice, and a route that anonymity forbids.
+- [Congestion](stream-congestion.md): transfers, busy gateways and overload.
+- [Walled in](stream-walled-in.md): a stream that its own earlier tries had barred.
+
+## The daemon and its applications
+
+- [A router's footprint](router-footprint.md): one thread, the quick compiler and a shared start-up cache.
+- [The socket and mailboxes](socket-and-mailboxes.md): handing messages over.
+- [Power loss](mailbox-power-loss.md): whether a mailbox's receipt survives it.
+- [Byte streams](apps-byte-streams.md): credit, and when to say "connected".
+- [Aliases](apps-aliases.md): finding a destination from a hash.
+- [Drops](drop-resuming.md): how a submission resumes, and what that leaves behind.
+- [The console and the packages](operator-console-and-packages.md): a page with no script, and what is shipped.
+
+## The lab
+
+- [Windows](sim-windows.md): one deterministic simulation on many threads.
+- [Stand-in cryptography](sim-stand-in-crypto.md) for large simulations.
+- [The fault search](sim-fault-search.md): what it has found.
+- [The history](lab-history.md): small enough to keep, carry and check.
+- [The checker](lab-checker.md): showing that it can fail.
+- [Real against simulated](lab-bench-against-sim.md): the first figures from real processes.
