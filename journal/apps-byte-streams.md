@@ -1,6 +1,7 @@
 # Byte streams: credit, and when to say "connected"
 
-All figures were taken on a shared machine. The rig is the emulated internet on which i2pd and Tor were measured too: real
+All figures were taken on a shared machine. They come from an emulated internet, not part of this repository, on which i2pd and
+Tor were measured too: real
 router processes, driven through SAM, here with its `steady` scenario at 30 routers, 40 s of warm-up and 60 s of traffic
 (seed 1, 1,037 messages). A wait is from a request being due until the application's answer is back.
 
@@ -22,7 +23,7 @@ or a suspended IRC client stalls for longer than that. So a byte stream acknowle
 A fixed 2 MiB would be quickest, but a thousand idle connections could then be promised 2 GiB. Growth follows what was read
 *lately*; the first draft counted all that was ever read, so that any long chat would in the end have taken a full share.
 
-On the rig (`--bulk 2`) one stream carried 531 and 853 KiB/s between a home line and a server, and on a loopback testnet
+In that emulation, with `--bulk 2`, one stream carried 531 and 853 KiB/s between a home line and a server, and on a loopback testnet
 1.8 MB/s. With real routers, a reader that slept for 130 s in a 20 MiB download then got every byte.
 
 The first draft also had one allowance for the whole router. That let a visitor exhaust one site and watch another slow down,
