@@ -16,7 +16,7 @@ session. Random bytes reach none of it, so a count of inputs would prove nothing
 
 `fuzz/run N TARGET...`, with Jazzer 0.30.0, on three machines of 8 cores. Each count is the sum over that target's processes. Edges are Jazzer's
 `cov`, the targets' own code included. The code changed meanwhile: all had the review's fixes, and part of `frames`, `network`, `streams` and
-`sam` ran on `38a1b32`. Nothing later has been fuzzed.
+`sam` ran on `38a1b32`. Besides these, `network`, `frames` and `streams` had 1.4, 2.7 and 0.6 million inputs on `c710ec6`.
 
 | target | inputs | edges | | target | inputs | edges |
 | --- | --- | --- | --- | --- | --- | --- |
