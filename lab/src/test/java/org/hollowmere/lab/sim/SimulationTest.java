@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.hollowmere.core.tunnel.TunnelObserver.Ending;
 import org.hollowmere.lab.history.Events;
@@ -21,6 +23,7 @@ import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.history.Table;
 import org.hollowmere.lab.report.Reports;
 import org.hollowmere.lab.scenario.Plan;
+import org.hollowmere.lab.scenario.Scenario.Surge;
 import org.hollowmere.lab.scenario.Scenarios;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,12 +43,23 @@ class SimulationTest {
         JsonNode report = run(plan, Settings.of(THREADS, true), out);
         // Failing is not how promises are kept. A surge may offer more than the lines carry, but must not cost the
         // usual load.
-        boolean swamped = plan.scenario().surges().stream().anyMatch(surge -> surge.factor() > 1);
+        List<Surge> surges = plan.scenario().surges().stream()
+                .filter(surge -> surge.factor() > 1)
+                .toList();
         double usualLoad =
                 plan.scenario().routers() * plan.scenario().traffic().messagesPerRouterMinute() * seconds / 60;
         assertThat(report.at("/messages/confirmed").asDouble())
-                .isGreaterThan(
-                        swamped ? usualLoad : report.at("/messages/failed").asDouble());
+                .isGreaterThan(surges.isEmpty() ? report.at("/messages/failed").asDouble() : usualLoad);
+        for (Surge surge : surges) {
+            double before = confirmedPerSecond(report, surge.at() - 30_000, surge.at())
+                    .average()
+                    .orElseThrow();
+            assertThat(confirmedPerSecond(report, surge.at(), surge.at() + surge.lasts())
+                            .min()
+                            .orElseThrow())
+                    .as("the worst moment of a surge")
+                    .isGreaterThanOrEqualTo(before);
+        }
         for (String promise : List.of("delivery", "linkage", "freshness", "admission")) {
             assertThat(report.at("/checked/" + promise).asLong()).as(promise).isPositive();
         }
@@ -92,16 +106,17 @@ class SimulationTest {
                 "routers=30",
                 "destinations_per_router=1",
                 "churn_per_hour=0",
+                "warmup_s=60",
                 "duration_s=1560",
                 "traffic.messages_per_conversation=1000000",
                 "traffic.messages_per_router_minute=1000000",
                 "events=[{\"at_s\": 10, \"kind\": \"surge\", \"for_s\": 1560, \"factor\": 0}]");
         JsonNode report = run(plan, Settings.of(THREADS, false), out);
-        assertThat(report.at("/messages/confirmed").asLong())
-                .isEqualTo(report.at("/messages/sent").asLong());
-
         History history = History.open(out);
         Events talks = history.eachPart(Kind.Subject.CONVERSATION, part -> part).getFirst();
+        // From the history, since the report leaves out what routers sent while they were young.
+        assertThat(talks.of(Kind.DELIVERED).size())
+                .isEqualTo(report.at("/messages/sent").asInt());
         Table accepted = talks.of(Kind.ACCEPTED);
         assertThat(rows(accepted)).allMatch(row -> accepted.get(row, Kind.ACCEPTED.column("stream")) == 0);
         int lastOfFirstTalk = accepted.start(accepted.who(0) + 1) - 1;
@@ -119,6 +134,14 @@ class SimulationTest {
         int exitCode = Reports.finish(out, Simulation.run(plan, settings, out, "this test"), console);
         assertThat(exitCode).as(summary.toString(StandardCharsets.UTF_8)).isZero();
         return new ObjectMapper().readTree(out.resolve("report.json").toFile());
+    }
+
+    /** In each of the report's intervals that lies wholly between two times of the traffic. */
+    private static DoubleStream confirmedPerSecond(JsonNode report, long from, long to) {
+        long interval = 1000 * report.at("/series/interval_s").asLong();
+        JsonNode series = report.at("/series/confirmed_per_s");
+        return LongStream.range(Math.ceilDiv(from, interval), Math.min(to / interval, series.size()))
+                .mapToDouble(i -> series.get((int) i).asDouble());
     }
 
     private static List<byte[]> history(Plan plan, int threads, Path out) throws IOException, InterruptedException {
