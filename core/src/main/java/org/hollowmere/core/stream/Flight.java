@@ -93,7 +93,8 @@ final class Flight {
 
     long patience() {
         if (roundTrip.millis() > 0) return roundTrip.patience();
-        return Math.max(FIRST_PATIENCE_MILLIS, dispatcher.roundTrips().patience());
+        // Another stream's round trip may have been many seconds in queues that are not on our way, or are gone.
+        return Math.clamp(dispatcher.roundTrips().patience(), FIRST_PATIENCE_MILLIS, MAX_PATIENCE_MILLIS);
     }
 
     void add(int counter, Route route, List<Slice> slices, boolean wantsAnswer) {
