@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The floodfills nearest a key during one lookup: whom to ask next, and when their "not found" can be believed. */
@@ -50,6 +51,13 @@ final class Canvass {
     void onDenied(RouterCard home, boolean hadItLately) {
         denied.set(homes.indexOf(home));
         lapsed |= hadItLately;
+    }
+
+    List<RouterCard> nearestNeverAsked() {
+        return IntStream.range(0, Math.min(NEAREST, homes.size()))
+                .filter(rank -> timesAsked[rank] == 0)
+                .mapToObj(homes::get)
+                .toList();
     }
 
     int denials() {

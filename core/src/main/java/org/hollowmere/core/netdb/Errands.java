@@ -89,6 +89,11 @@ public final class Errands {
         return !tunnels.outbound().stream().allMatch(Tunnel.Outbound::isJammed) || jamPasses.take();
     }
 
+    /** In a small network, the only floodfill that is left can be a hop of every tunnel. */
+    void makeWayFor(RouterCard floodfill) {
+        tunnels.makeWayFor(floodfill.contact(), List.of());
+    }
+
     boolean wasSilent(RouterCard floodfill) {
         return silent.has(floodfill.id().revealPrefix());
     }

@@ -71,7 +71,7 @@ final class Search {
         long age = essentials.now() - startedAt;
         if (listener.settle()) stop();
         else if (age >= WAIT_FOR_THE_SILENT_MILLIS && canvass.isDeniedByAllWhoAnswer()) fail(canvass.denial());
-        else if (age >= GIVE_UP_MILLIS) fail(asks == 0 ? Lookups.Failure.NOT_READY : Lookups.Failure.TIMEOUT);
+        else if (age >= GIVE_UP_MILLIS) giveUp();
         else askAgain();
     }
 
@@ -150,6 +150,11 @@ final class Search {
         while (canvass.denials() + unanswered.size() < wanted && errands.mayRetry()) {
             if (ask(false, false) == 0) return;
         }
+    }
+
+    private void giveUp() {
+        canvass.nearestNeverAsked().forEach(errands::makeWayFor);
+        fail(asks == 0 ? Lookups.Failure.NOT_READY : Lookups.Failure.TIMEOUT);
     }
 
     private void fail(Lookups.Failure failure) {
