@@ -95,6 +95,7 @@ final class Publication {
             home.refilled = false;
             send(home, record, home == witness);
         }
+        if (homes.stream().allMatch(home -> home.doubted)) homes.forEach(home -> errands.makeWayFor(home.card));
     }
 
     void onBounce(long target, Bounce bounce) {
