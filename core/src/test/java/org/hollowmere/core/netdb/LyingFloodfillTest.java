@@ -67,18 +67,22 @@ class LyingFloodfillTest {
 
     @Test
     void liarsWhoAgreeCannotTalkARouterOutOfTheHonestFloodfills() {
-        var liars = Stream.generate(() -> join(town.newSubnet()))
-                .limit(FLOODFILLS / 2)
-                .toList();
-        List<RouterCard> gang = liars.stream().map(liar -> liar.card).toList();
-        for (Liar liar : liars)
-            liar.floodfills =
-                    _ -> gang.stream().filter(card -> !card.equals(liar.card)).toList();
+        List<RouterCard> gang = joinGang(FLOODFILLS / 2);
         for (int second = 0; second < 240; second++) {
             town.run(1_000);
             assertThat(town.relays).allMatch(machine -> knownFloodfills(machine) >= FLOODFILLS - 2);
         }
         assertThat(town.relays).anyMatch(machine -> knownFloodfills(machine) == FLOODFILLS + gang.size());
+    }
+
+    @Test
+    void asManyLiarsAsHonestFloodfillsCannotShrinkATable() {
+        joinGang(FLOODFILLS);
+        town.runUntil(() -> knownFloodfills(town.relays.getFirst()) > FLOODFILLS);
+        for (int second = 0; second < 40; second++) {
+            town.run(1_000);
+            assertThat(town.relays).allMatch(machine -> knownFloodfills(machine) >= FLOODFILLS);
+        }
     }
 
     @Test
@@ -103,7 +107,7 @@ class LyingFloodfillTest {
         double share =
                 (double) hops.stream().filter(LyingFloodfillTest::isHostile).count() / hops.size();
         System.out.printf("360 identities in 3 subnets, among 36 routers: %.1f%% of hops%n", 100 * share);
-        assertThat(share).isLessThan(2 * 3.0 / (RELAYS + 3));
+        assertThat(share).isLessThan(2 * 3.0 / (ROUTERS + 3));
         apps.getFirst().tell(apps.getLast(), new byte[1]);
     }
 
@@ -154,6 +158,17 @@ class LyingFloodfillTest {
         assertThat(apps.stream().flatMap(app -> app.paths.stream()))
                 .hasSizeGreaterThan(40)
                 .noneMatch(path -> isHostile(path.get(1)) || isHostile(path.get(2)));
+    }
+
+    /** Liars who each say that the others are the only floodfills. */
+    private List<RouterCard> joinGang(int size) {
+        var liars = Stream.generate(() -> join(town.newSubnet())).limit(size).toList();
+        List<RouterCard> gang = liars.stream().map(liar -> liar.card).toList();
+        for (Liar liar : liars) {
+            liar.floodfills =
+                    _ -> gang.stream().filter(card -> !card.equals(liar.card)).toList();
+        }
+        return gang;
     }
 
     private Liar join(Endpoint at) {

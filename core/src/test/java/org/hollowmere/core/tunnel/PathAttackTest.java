@@ -110,14 +110,13 @@ class PathAttackTest {
                 path = requireNonNull(
                         chooser.pathFrom(guard.contact(), RateClass.CHAT, relays(share, tactic), Set.of()));
                 exposed |= isHostile(guard.contact());
-                exposedWithoutGuards |=
-                        isHostile(path.get(1)); // It is drawn afresh each time, as a first hop would be.
+                // The middle hop is drawn afresh each time, as a first hop would be.
+                exposedWithoutGuards |= isHostile(path.get(1));
                 works = (tactic != Tactic.FAILS_OTHER_PATHS && tactic != Tactic.DOES_BOTH)
                         || holdsBothEnds(path)
                         || path.stream().noneMatch(PathAttackTest::isHostile);
                 guard.onBuildEnded(works);
-                // Silence gets a guard rested, so its friends are silent behind honest guards, and it makes excuses
-                // itself.
+                // Silence gets a guard rested, so a hostile one makes excuses, and its friends are silent.
                 if (works) guard.onTunnelWorked();
                 else if (!isHostile(guard.contact())) guard.onTunnelCarriedNothing();
             } while (!works);

@@ -21,7 +21,9 @@ class ThriftTest {
         crowd();
         assertThat(thrift.allows(true)).isFalse();
         assertThat(thrift.allows(false)).isTrue();
-        for (int cell = 0; cell < 61; cell++) thrift.onCellSent();
+        for (int cell = 0; cell < 60; cell++) thrift.onCellSent();
+        assertThat(thrift.allows(false)).as("a minute in debt").isTrue();
+        thrift.onCellSent();
         assertThat(thrift.allows(false)).isFalse();
     }
 
