@@ -9,7 +9,9 @@ import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
 
-/** One lookup of an alias. It asks the nearest floodfills first, then all that could have it, and takes any true entry. */
+/**
+ * One lookup of an alias. It asks the nearest floodfills first, then all that could have it, and takes any true entry.
+ */
 final class AliasSearch {
     /** Enough for a new destination to build its first tunnels as well. */
     private static final long GIVE_UP_MILLIS = 20_000;

@@ -68,7 +68,9 @@ final class Canvass {
         return denied.get(0, NEAREST).cardinality() >= Math.min(DENIALS_NEEDED, homes.size());
     }
 
-    /** Those further out deny every record, so most of the nearest must too, and the others must have had two chances. */
+    /**
+     * Those further out deny every record, so most of the nearest must too, and the others must have had two chances.
+     */
     boolean isDeniedByAllWhoAnswer() {
         int nearest = Math.min(NEAREST, homes.size());
         for (int rank = 0; rank < nearest; rank++) {

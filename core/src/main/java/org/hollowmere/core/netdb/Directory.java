@@ -91,12 +91,14 @@ final class Directory {
             for (RouterCard card : table.any(count + 1, essentials)) peers.put(card.id(), card.contact());
         }
         if (peers.size() <= count && isCaughtUp()) {
-            for (RelayList.Entry relay : essentials.sample(relays.all(), count))
+            for (RelayList.Entry relay : essentials.sample(relays.all(), count)) {
                 peers.putIfAbsent(relay.contact().id(), relay.contact());
+            }
         }
         if (peers.size() <= count) {
-            for (Contact introducer : essentials.sample(introducers, count))
+            for (Contact introducer : essentials.sample(introducers, count)) {
                 peers.putIfAbsent(introducer.id(), introducer);
+            }
         }
         peers.remove(presence.id());
         return peers.values().stream().limit(count).toList();
@@ -105,7 +107,9 @@ final class Directory {
     /** A router that dialled us. The founder of a network has nobody else to ask. */
     void introduce(Contact peer) {
         if (introducers.size() >= NetworkClock.QUORUM
-                || introducers.stream().anyMatch(known -> known.id().equals(peer.id()))) return;
+                || introducers.stream().anyMatch(known -> known.id().equals(peer.id()))) {
+            return;
+        }
         introducers.add(peer.withoutEarlyKey());
     }
 
@@ -134,8 +138,9 @@ final class Directory {
         }
         boolean settled = isCaughtUp() && !relays.candidates().isEmpty();
         long longest = presence.isFloodfill() ? FLOODFILL_INTERVAL_MILLIS : INTERVAL_MILLIS;
-        if (!settled)
+        if (!settled) {
             longest = Math.clamp((essentials.now() - startedAt) / 10, FIRST_INTERVAL_MILLIS, FLOODFILL_INTERVAL_MILLIS);
+        }
         next.after(essentials.jitter(Math.min(interval, longest)));
         interval = Math.min(interval * 3 / 2, longest);
     }
@@ -178,7 +183,9 @@ final class Directory {
             ask(dead.contact(), essentials.random().nextInt(FloodfillTable.BUCKETS), FloodfillTable.BUCKETS, false);
         }
         if (essentials.now() - startedAt < YOUTH_MILLIS
-                || essentials.random().nextInt(ROUNDS_PER_STRANGER_WHEN_OLD) == 0) askStranger();
+                || essentials.random().nextInt(ROUNDS_PER_STRANGER_WHEN_OLD) == 0) {
+            askStranger();
+        }
     }
 
     /** An introducer that never got into the table may have caught up with others, and be part of a second network. */
@@ -209,8 +216,9 @@ final class Directory {
             @Override
             public void onFailure() {
                 relays.forget(peer.withoutEarlyKey());
-                if (isCaughtUp() && mayProbe && unanswered > 0)
+                if (isCaughtUp() && mayProbe && unanswered > 0) {
                     next.noLaterThan(essentials.now() + essentials.jitter(FLOODFILL_INTERVAL_MILLIS / 2));
+                }
             }
         });
     }
@@ -226,8 +234,9 @@ final class Directory {
         }
         hearsay.believe(question, answer);
         relays.reconsider();
-        if (answer.caughtUp() || essentials.now() - startedAt > COLD_START_MILLIS)
+        if (answer.caughtUp() || essentials.now() - startedAt > COLD_START_MILLIS) {
             unfilled.clear(question.firstBucket() * SLICES / FloodfillTable.BUCKETS);
+        }
         if (isCaughtUp() && !relays.isWide()) askForRelays();
         onProgress.run();
     }
@@ -235,8 +244,9 @@ final class Directory {
     /** Saved peers may be plain relays, which list no others; a round for each list would double a restart's time. */
     private void askForRelays() {
         for (RouterCard card : table.any(RelaySample.ENOUGH_LISTS, essentials)) {
-            if (!card.id().equals(presence.id()))
+            if (!card.id().equals(presence.id())) {
                 ask(card.contact(), essentials.random().nextInt(FloodfillTable.BUCKETS), 1, false);
+            }
         }
     }
 

@@ -14,8 +14,8 @@ import org.hollowmere.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers other routers' questions about the network. Any router tells of floodfills, so any card is enough to join; only
- * a floodfill tells of relays, and never from the sample that its own hops are drawn from.
+ * Answers other routers' questions about the network. Any router tells of floodfills, so any card is enough to join;
+ * only a floodfill tells of relays, and never from the sample that its own hops are drawn from.
  */
 final class DirectoryDesk {
     /** A relay that misses a registration drops out, and its other registrars still list it. */
@@ -123,10 +123,11 @@ final class DirectoryDesk {
                         && !link.endpoint().equals(subject.contact().endpoint()))
                 .toList();
         for (Link visitor : essentials.sample(others, VISITORS_PER_PROBE)) {
-            if (visitor.queued() < MOST_QUEUED)
+            if (visitor.queued() < MOST_QUEUED) {
                 visitor.send(subject.contact()
                         .write(new WireWriter().u8(NetDbFrame.PROBE))
                         .toBytes());
+            }
         }
     }
 }

@@ -70,12 +70,15 @@ public final class Errands {
         return true;
     }
 
-    /** Successive turns take different tunnels, starting with the quickest. Null if every way has one of these as a hop. */
+    /**
+     * Successive turns take different tunnels, starting with the quickest. Null if every way has one of these as a hop.
+     */
     @Nullable
     Way way(int turn, RouterCard... floodfills) {
         Tunnel.Outbound out = pick(tunnels.outbound(), turn, floodfills);
-        if (out != null && out.isJammed())
+        if (out != null && out.isJammed()) {
             out = Objects.requireNonNullElse(pick(tunnels.outbound(), turn + 1, floodfills), out);
+        }
         Tunnel.Inbound in = pick(tunnels.inbound(), turn + turn / 2, floodfills);
         return out == null || in == null ? null : new Way(out, in);
     }

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Floodfill {
     /** A little over one renewal period: until then, "not found" might only mean "not yet told". */
     private static final long YOUTH_MILLIS = 12_000;
-    /** A copy whose renewals have stopped coming is still given, since its home may be dead, but a home is asked too. */
+    /**
+     * A copy whose renewals have stopped coming is still given, since its home may be dead, but a home is asked too.
+     */
     private static final long COPY_GOOD_FOR_MILLIS = 11_000;
 
     private static final int MOST_RECORDS = 8192;
@@ -141,8 +143,9 @@ final class Floodfill {
     private Reply.Word store(LeaseRecord record, Supplier<Request> change) throws Malformed {
         BlindedKey key = record.proof().key();
         stores++;
-        if (shelf.fresh(key) == null && !table.isAmongClosest(links.id(), key.revealPrefix(), FARTHEST_HOME))
+        if (shelf.fresh(key) == null && !table.isAmongClosest(links.id(), key.revealPrefix(), FARTHEST_HOME)) {
             return Reply.Word.UNSURE;
+        }
         Reply.Word word = shelf.put(record);
         if (word == Reply.Word.STORED) {
             instruments.onStored(key, record);

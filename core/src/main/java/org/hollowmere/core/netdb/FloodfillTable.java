@@ -105,7 +105,9 @@ public final class FloodfillTable {
         return false;
     }
 
-    /** A distance, in usual gaps between floodfills. The median eighth says what is usual, so one false one does not. */
+    /**
+     * A distance, in usual gaps between floodfills. The median eighth says what is usual, so one false one does not.
+     */
     double gapsBetween(long place, long other) {
         int[] eighths = new int[8];
         for (int i = 0; i < 8; i++) eighths[i] = bucketStart((i + 1) * BUCKETS / 8) - bucketStart(i * BUCKETS / 8);
@@ -113,7 +115,9 @@ public final class FloodfillTable {
         return ((place ^ other) >>> 11) * 0x1p-53 * 8 * eighths[3];
     }
 
-    /** The next ones up from {@code place}, round the end. Each floodfill is some others' successor exactly as often. */
+    /**
+     * The next ones up from {@code place}, round the end. Each floodfill is some others' successor exactly as often.
+     */
     List<RouterCard> successors(long place, int count) {
         var found = new ArrayList<RouterCard>(count);
         int first = firstFrom(place + 1, 0, size);

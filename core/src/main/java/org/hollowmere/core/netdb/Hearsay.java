@@ -95,13 +95,16 @@ final class Hearsay {
             if (!question.covers(bucket)) return;
             for (RouterCard card : cards) {
                 long place = table.place(card);
-                if (FloodfillTable.bucket(place) == bucket && !card.equals(table.at(place)) && isWanted(card))
+                if (FloodfillTable.bucket(place) == bucket && !card.equals(table.at(place)) && isWanted(card)) {
                     difference.added.add(card);
+                }
             }
             for (RouterCard known : table.inBucket(bucket)) {
                 if (answer.caughtUp()
                         && cards.stream().noneMatch(card -> card.id().equals(known.id()))
-                        && !known.id().equals(presence.id())) difference.missing.add(known);
+                        && !known.id().equals(presence.id())) {
+                    difference.missing.add(known);
+                }
             }
         });
         return difference;

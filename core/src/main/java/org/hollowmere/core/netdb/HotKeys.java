@@ -7,8 +7,8 @@ import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.wire.Endpoint;
 
 /**
- * A home floodfill's way of shedding a popular key: the floodfills that keep passing it lookups are sent the record, and
- * each renewal for a while, and then answer by themselves.
+ * A home floodfill's way of shedding a popular key: the floodfills that keep passing it lookups are sent the record,
+ * and each renewal for a while, and then answer by themselves.
  */
 final class HotKeys {
     private static final long COUNT_OVER_MILLIS = 8_000;
@@ -57,7 +57,8 @@ final class HotKeys {
 
     private void push(Link front, byte[] request) {
         if (front.queued() > MOST_QUEUED) return;
-        for (byte[] part : Parts.split(essentials.random().nextLong(), request))
+        for (byte[] part : Parts.split(essentials.random().nextLong(), request)) {
             front.send(NetDbFrame.of(NetDbFrame.PUSH, part));
+        }
     }
 }

@@ -82,8 +82,9 @@ final class Obituaries {
         void next() {
             while (suspects.hasNext() && falseAlarms < MOST_FALSE_ALARMS && checking.size() < MOST_AT_ONCE) {
                 RouterCard card = suspects.next();
-                if (alive.has(card.id()) || !card.equals(table.at(table.place(card))) || !checking.add(card.id()))
+                if (alive.has(card.id()) || !card.equals(table.at(table.place(card))) || !checking.add(card.id())) {
                     continue;
+                }
                 Pong.ask(calls, card.contact(), pong -> onVerdict(card, pong != null && pong.floodfill()));
                 return;
             }

@@ -9,7 +9,10 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** A message that is too long for one parcel or frame, being put together again. A part is {@code name | index | count | bytes}. */
+/**
+ * A message that is too long for one parcel or frame, being put together again. A part is
+ * {@code name | index | count | bytes}.
+ */
 final class Parts {
     static final int HEADER = Long.BYTES + 2;
     static final int SIZE = Tunnel.Outbound.MAX_PARCEL - HEADER;

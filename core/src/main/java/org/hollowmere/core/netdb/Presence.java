@@ -106,8 +106,9 @@ final class Presence {
             card = RouterCard.issue(signer, contact, offer.floodfill(), offer.upKbit(), issuedAt, essentials.crypto());
             if (isFloodfill()) table.put(card);
         }
-        if (!table.closest(table.place(card), RelaySample.REGISTRARS).equals(registrars))
+        if (!table.closest(table.place(card), RelaySample.REGISTRARS).equals(registrars)) {
             registration.noLaterThan(essentials.now());
+        }
     }
 
     void withdraw() {

@@ -13,8 +13,8 @@ import org.hollowmere.core.tunnel.Essentials;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A destination's record under one day's key, and the floodfills that hold it. A floodfill that falls under doubt is not
- * dropped but joined by the next one out, so a false alarm costs a replica and never a home.
+ * A destination's record under one day's key, and the floodfills that hold it. A floodfill that falls under doubt is
+ * not dropped but joined by the next one out, so a false alarm costs a replica and never a home.
  */
 final class Publication {
     /** Where a fifth of the floodfills lie, all four homes of some destination always do, and all eight hardly ever. */
@@ -120,8 +120,9 @@ final class Publication {
             chosen.add(home);
             if (!home.doubted) trusted++;
         }
-        if (!chosen.equals(homes))
+        if (!chosen.equals(homes)) {
             observer.onHomes(chosen.stream().map(home -> home.card.contact()).toList());
+        }
         homes = chosen;
     }
 
@@ -164,8 +165,9 @@ final class Publication {
                     .filter(other -> other.ackedVersion == version)
                     .count();
             if (acks
-                    >= Math.clamp(homes.stream().filter(other -> !other.doubted).count(), 1, ACKS_NEEDED))
+                    >= Math.clamp(homes.stream().filter(other -> !other.doubted).count(), 1, ACKS_NEEDED)) {
                 listener.onAcknowledged(version);
+            }
         } else if (reply == Reply.Word.NOT_FOUND) {
             refill(home);
         } else {

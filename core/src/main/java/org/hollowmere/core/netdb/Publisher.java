@@ -22,7 +22,10 @@ public final class Publisher implements Publication.Listener {
     private static final long RENEW_EVERY_MILLIS = 8_000;
     private static final long UNACKNOWLEDGED_RETRY_MILLIS = 3_000;
     private static final long LEAST_GAP_MILLIS = 700;
-    /** A lost lease is withdrawn after a random part of this, so that whoever killed the tunnel does not see it go on cue. */
+    /**
+     * A lost lease is withdrawn after a random part of this, so that whoever killed the tunnel does not see it go on
+     * cue.
+     */
     private static final long WITHDRAW_WITHIN_MILLIS = 4_000;
 
     private static final long URGENT_WITHIN_MILLIS = 300;
@@ -135,10 +138,11 @@ public final class Publisher implements Publication.Listener {
     }
 
     private void renewWithin(long millis) {
-        if (!closed)
+        if (!closed) {
             renewal.noLaterThan(Math.max(
                     renewedAt + LEAST_GAP_MILLIS,
                     essentials.now() + essentials.random().nextLong(millis / 4, millis)));
+        }
     }
 
     /** If it cannot be done now, the change that makes it possible calls {@link #onTunnelsChanged}. */
@@ -146,7 +150,9 @@ public final class Publisher implements Publication.Listener {
         List<Lease> leases = leases();
         if (leases.isEmpty()
                 || subject.tunnels.outbound().isEmpty()
-                || !essentials.time().isSure()) return;
+                || !essentials.time().isSure()) {
+            return;
+        }
         long now = essentials.time().now();
         LeaseSet newest = newest(leases, now / 1000 * 1000);
         long firstDay = DailyKeys.day(now - DAY_OVERLAP_MILLIS);
@@ -172,7 +178,9 @@ public final class Publisher implements Publication.Listener {
         if (old != null
                 && !outranked
                 && old.openingKey().equals(openingKey)
-                && Set.copyOf(old.leases()).equals(Set.copyOf(leases))) return old;
+                && Set.copyOf(old.leases()).equals(Set.copyOf(leases))) {
+            return old;
+        }
         long version = old == null || outranked ? second + FIRST_VERSION_LEAD_MILLIS : second;
         current = new LeaseSet(
                 Math.max(version, old == null ? 0 : old.version() + 1), subject.incarnation, openingKey, leases);

@@ -9,8 +9,8 @@ import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.RelayList;
 
 /**
- * The few hundred relays that a router draws guards and first tunnels from. It is made of the lists of the floodfills last asked, so it
- * turns over every few minutes, and no one floodfill shapes it.
+ * The few hundred relays that a router draws guards and first tunnels from. It is made of the lists of the floodfills
+ * last asked, so it turns over every few minutes, and no one floodfill shapes it.
  */
 final class RelaySample implements RelayList {
     /** A relay registers with this many floodfills nearest its own place, and is believed from twice as many. */
@@ -18,7 +18,10 @@ final class RelaySample implements RelayList {
 
     private static final int MOST_LISTS = 14;
     private static final int LEAST_RELAYS = 4;
-    /** With this many others, floodfills are not used as guards: a hot record is pushed to floodfills that its owner does not choose. */
+    /**
+     * With this many others, floodfills are not used as guards: a hot record is pushed to floodfills that its owner
+     * does not choose.
+     */
     private static final int ENOUGH = 10;
     /** Guards are for life, so a router waits this long for a wider choice before it settles for a narrow one. */
     private static final long PATIENCE_MILLIS = 2_500;

@@ -30,8 +30,9 @@ sealed interface Reply {
 
         static Relays of(List<RelayList.Entry> relays) {
             var out = new WireWriter();
-            for (RelayList.Entry relay : relays)
+            for (RelayList.Entry relay : relays) {
                 relay.contact().withoutEarlyKey().write(out).u32(relay.upKbit());
+            }
             return new Relays(out.toBytes());
         }
 
@@ -39,8 +40,9 @@ sealed interface Reply {
         List<RelayList.Entry> entries() {
             var entries = new ArrayList<RelayList.Entry>(MOST);
             try {
-                for (var in = new WireReader(bytes); in.remaining() > 0; )
+                for (var in = new WireReader(bytes); in.remaining() > 0; ) {
                     entries.add(new RelayList.Entry(Contact.read(in), (int) Math.min(in.u32(), Integer.MAX_VALUE)));
+                }
             } catch (Malformed _) {
                 return List.of();
             }

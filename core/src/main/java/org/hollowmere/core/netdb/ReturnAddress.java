@@ -36,8 +36,9 @@ record ReturnAddress(Lease lease, byte[] key) {
 
     Reply open(Crypto crypto, byte[] sealed) throws Malformed {
         int length = sealed.length - Long.BYTES - Crypto.TAG;
-        if (length < 0 || !crypto.open(key, Bytes.i64(sealed, 0), sealed, Long.BYTES, 0, length))
+        if (length < 0 || !crypto.open(key, Bytes.i64(sealed, 0), sealed, Long.BYTES, 0, length)) {
             throw new Malformed("forged reply");
+        }
         return Reply.read(new WireReader(sealed, Long.BYTES, length));
     }
 }

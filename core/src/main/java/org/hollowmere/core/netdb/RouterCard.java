@@ -34,7 +34,9 @@ public final class RouterCard {
         this.bytes = bytes;
     }
 
-    /** A card for a bootstrap file. It says only whom to ask, never expires, and can be made while the router is off. */
+    /**
+     * A card for a bootstrap file. It says only whom to ask, never expires, and can be made while the router is off.
+     */
     public static RouterCard introduction(Seed identity, Endpoint endpoint, Crypto crypto) {
         Crypto.Signer signer = crypto.signer(identity.reveal());
         return issue(signer, new Contact(new RouterId(signer.publicKey()), endpoint, null), false, 0, 0, crypto);

@@ -45,8 +45,9 @@ public final class Scout implements RelayList {
         lists.forEach((floodfill, list) -> {
             for (Entry relay : list.entries()) {
                 long place = table.place(relay.contact().endpoint());
-                if (usable.test(relay.contact()) && RelaySample.mayList(table, floodfill, place))
+                if (usable.test(relay.contact()) && RelaySample.mayList(table, floodfill, place)) {
                     byPlace.put(place, relay);
+                }
             }
         });
         return byPlace.size() < LEAST_RELAYS ? List.of() : new ArrayList<>(byPlace.values());

@@ -76,8 +76,9 @@ final class Search {
     }
 
     void onUnreachable(long floodfill) {
-        if (unanswered.removeIf(ask -> ask.floodfill.id().revealPrefix() == floodfill) && unanswered.isEmpty())
+        if (unanswered.removeIf(ask -> ask.floodfill.id().revealPrefix() == floodfill) && unanswered.isEmpty()) {
             timer.noLaterThan(essentials.now() + SLACK_MILLIS / 4);
+        }
     }
 
     void stop() {

@@ -57,8 +57,9 @@ final class Sync {
         static Answer read(WireReader in, CardReader cards) throws Malformed {
             boolean caughtUp = in.flag();
             var buckets = new LinkedHashMap<Integer, List<RouterCard>>();
-            for (int count = in.u16(); count > 0; count--)
+            for (int count = in.u16(); count > 0; count--) {
                 buckets.put(in.u8(), readCards(in, FloodfillTable.MOST_PER_BUCKET, cards));
+            }
             return in.end(new Answer(caughtUp, buckets, readCards(in, MOST_RELAYS, cards)));
         }
 

@@ -62,8 +62,9 @@ final class TimeKeeper {
             long subnet = internet.subnet(peer.endpoint());
             if (count == 0
                     || silent.has(subnet)
-                    || (clock.hasSampleFrom(subnet) && !clock.isSure() && clock.sampleCount() < NetworkClock.QUORUM))
+                    || (clock.hasSampleFrom(subnet) && !clock.isSure() && clock.sampleCount() < NetworkClock.QUORUM)) {
                 continue;
+            }
             if (!asking.add(subnet)) continue;
             count--;
             ask(peer, subnet);

@@ -133,8 +133,9 @@ final class Courier {
             boolean answer = flight.lastWasAnswer(route);
             if (bounce == Bounce.BUSY && !answer && route.inFlight == 0) continue;
             long rest = LEAST_REST_MILLIS << (bounce == Bounce.BUSY ? 0 : route.strikes(around.now()));
-            if (sure || bounce != Bounce.BUSY)
+            if (sure || bounce != Bounce.BUSY) {
                 route.rest(around.now(), around.random().nextLong(rest, 2 * rest));
+            }
             if (answer && (sure || bounce != Bounce.BUSY)) oweReceipt();
             if (bounce == Bounce.BUSY) flight.onBusy(route, sure);
             else flight.giveUpOn(route::equals);
@@ -236,12 +237,15 @@ final class Courier {
     private boolean trickleOpening(Route route) {
         if (session.isEstablished()
                 || trickledIn == edition
-                || !dispatcher.busyLeases().isPaced(route.lease.id())) return false;
+                || !dispatcher.busyLeases().isPaced(route.lease.id())) {
+            return false;
+        }
         List<byte[]> parts = session.opening(around.random());
         route.tunnel.send(route.lease, parts.get(nextPart));
         dispatcher.onSent(this, route.lease.id(), 1);
-        if (metBusyGateway)
+        if (metBusyGateway) {
             route.restsUntil = around.now() + around.random().nextLong(LEAST_REST_MILLIS, 2 * LEAST_REST_MILLIS);
+        }
         nextPart = (nextPart + 1) % parts.size();
         if (nextPart == 0) trickledIn = edition;
         return true;

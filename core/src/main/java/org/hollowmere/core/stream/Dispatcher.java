@@ -182,8 +182,9 @@ final class Dispatcher {
             if (waited > SLOW_WAIT_MILLIS) onBusy();
             if (waited > STARVED_WAIT_MILLIS) starvedUntil = congestedUntil;
             Progress progress = Progress.SENT;
-            for (int i = 0; i < (isStarved() ? 1 : share) && progress == Progress.SENT; i++)
+            for (int i = 0; i < (isStarved() ? 1 : share) && progress == Progress.SENT; i++) {
                 progress = courier.sendNext(lane == answers);
+            }
             if (progress == Progress.NO_ROOM) passedOver.add(next);
             else if (progress == Progress.SENT && lane != answers) courier.requestTurn();
             // Finishing one stream's messages before beginning another's keeps the average wait short.

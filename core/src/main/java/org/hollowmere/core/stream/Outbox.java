@@ -192,7 +192,9 @@ final class Outbox {
     void onReceipts(long receipts) {
         while (!isEmpty()
                 && waiting.element().seq < receipts
-                && waiting.element().isAllSent()) settleOldest();
+                && waiting.element().isAllSent()) {
+            settleOldest();
+        }
     }
 
     /** Fails everything. Messages from {@code neverHandedOver} on, and those not all sent, certainly did not arrive. */

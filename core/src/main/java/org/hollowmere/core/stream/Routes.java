@@ -118,7 +118,9 @@ final class Routes {
             Contact gateway = lease.gateway();
             int clashes = countWithHop(around.tunnels().inbound(), gateway);
             if (!lease.isLive(around.time())
-                    || clashes == around.tunnels().inbound().size()) continue;
+                    || clashes == around.tunnels().inbound().size()) {
+                continue;
+            }
             if (twin != null && offer.hasHop(gateway)) continue;
             if (need != Need.NOTHING && isResting(lease)) {
                 if (obstacle == Obstacle.NO_LEASE) obstacle = Obstacle.RESTING;
@@ -180,8 +182,9 @@ final class Routes {
         for (Lease lease : leases) {
             Contact gateway = lease.gateway();
             // No new tunnel helps with a gateway that has been the guard of an earlier try.
-            if (!lease.isLive(around.time()) || tried.stream().anyMatch(route -> route.tunnel.hasGuard(gateway)))
+            if (!lease.isLive(around.time()) || tried.stream().anyMatch(route -> route.tunnel.hasGuard(gateway))) {
                 continue;
+            }
             List<Tunnel.Outbound> tunnels = around.tunnels().outbound();
             boolean noWayOut = !tunnels.isEmpty()
                     && tunnels.stream().noneMatch(tunnel -> isAllowed(tunnel, gateway, Need.WINDOW_AND_ROOM));
@@ -242,7 +245,9 @@ final class Routes {
         return false;
     }
 
-    /** Silence does not say which half of a route is dead, so a strike counts against both, and most against the pair. */
+    /**
+     * Silence does not say which half of a route is dead, so a strike counts against both, and most against the pair.
+     */
     private int trouble(Tunnel.Outbound tunnel, Lease lease) {
         int trouble = 0;
         for (Route route : used) {

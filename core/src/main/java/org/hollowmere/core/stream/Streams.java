@@ -61,7 +61,9 @@ public final class Streams implements Tunnels.Listener {
         return host.roster().count();
     }
 
-    /** Aborts every stream. Their last parcels are given to the tunnels now; the listener hears before the turn ends. */
+    /**
+     * Aborts every stream. Their last parcels are given to the tunnels now; the listener hears before the turn ends.
+     */
     public void close() {
         closed = true;
         review.cancel();

@@ -7,7 +7,8 @@ import org.hollowmere.core.time.Expiring;
 
 /**
  * Decides which new streams a destination takes on. Its share of a crowded network goes to whoever asks first, and to
- * conversations under way before that, so a peer could be refused for ever. One that is asked for again and again gets a turn.
+ * conversations under way before that, so a peer could be refused for ever. One that is asked for again and again gets
+ * a turn.
  */
 final class WaitingList {
     private static final long WAIT_MILLIS = 16_000;

@@ -73,8 +73,9 @@ final class BuildDesk {
     void addCounters(Map<String, Long> into) {
         into.put("builds_accepted", accepted);
         into.put("builds_refused", refused);
-        for (Refusal reason : Refusal.values())
+        for (Refusal reason : Refusal.values()) {
             into.put("builds_refused_" + reason.name().toLowerCase(Locale.ROOT), refusedFor[reason.ordinal()]);
+        }
         into.put("builds_refused_unread", refused - Arrays.stream(refusedFor).sum());
     }
 
@@ -124,8 +125,9 @@ final class BuildDesk {
     private boolean isStale(BuildRequest request) {
         NetworkTime time = essentials.time();
         long name = Bytes.i64(request.ownerEphemeral(), 0);
-        if (seen.has(name) || (time.isSure() && Math.abs(request.order().minute() - time.now() / 60_000) > 1))
+        if (seen.has(name) || (time.isSure() && Math.abs(request.order().minute() - time.now() / 60_000) > 1)) {
             return true;
+        }
         seen.put(name, true);
         return false;
     }

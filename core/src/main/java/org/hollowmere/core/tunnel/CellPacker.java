@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.hollowmere.core.time.Timers;
 
-/** Items on their way into a tunnel. They are packed at the last moment, so the busier the tunnel, the fuller its cells. */
+/**
+ * Items on their way into a tunnel. They are packed at the last moment, so the busier the tunnel, the fuller its cells.
+ */
 final class CellPacker {
     private record Item(byte[] bytes, long since) {}
 

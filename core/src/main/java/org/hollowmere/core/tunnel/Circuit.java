@@ -222,8 +222,9 @@ final class Circuit {
             Notice notice = Notice.read(new WireReader(attempt, HopCipher.INWARD_PAYLOAD_AT, 1 + Long.BYTES));
             if (notice.kind() == Notice.Kind.BROKEN) {
                 circuits.reputation().doubt(hops.get(hop).id());
-                if (hop + 1 < Onion.HOPS)
+                if (hop + 1 < Onion.HOPS) {
                     circuits.reputation().shun(hops.get(hop + 1).id(), SHUN_UNREACHABLE_MILLIS);
+                }
                 tunnel.onLost();
             } else if (notice.isForAnyHop() || hop + 1 == Onion.HOPS) {
                 tunnel.onNotice(notice);

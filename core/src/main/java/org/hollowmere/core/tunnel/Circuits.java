@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a router's destinations cannot help having in common: its guards, its links to them, and its view of relays. */
 public final class Circuits {
-    /** A tunnel pays for this many tries. With half the network dead one in eight succeeds, before anything is learnt. */
+    /**
+     * A tunnel pays for this many tries. With half the network dead one in eight succeeds, before anything is learnt.
+     */
     private static final int TRIES_PER_TUNNEL = 12;
 
     private static final long BEHIND_MILLIS = 250;

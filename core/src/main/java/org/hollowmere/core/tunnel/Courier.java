@@ -45,8 +45,9 @@ public final class Courier {
     /** Sends a floodfill's answer, if it can be sent now. */
     public void send(Lease to, byte[] parcel) {
         Link link = dial(to.gateway());
-        if (link != null && link.queued() < MOST_UNCREDITED)
+        if (link != null && link.queued() < MOST_UNCREDITED) {
             link.send(new Delivery(to.gateway(), to.id(), parcel).frame());
+        }
     }
 
     /** True if {@code departure} will be told. A link that may yet fail must not hold up the whole tunnel's credit. */

@@ -46,7 +46,9 @@ final class Echoes {
 
     void check() {
         if (!timeout.isSet()
-                && timers.now() - aliveAt >= (tunnel.pool.excusesDelay() ? CROWDED_REST_MILLIS : REST_MILLIS)) send();
+                && timers.now() - aliveAt >= (tunnel.pool.excusesDelay() ? CROWDED_REST_MILLIS : REST_MILLIS)) {
+            send();
+        }
     }
 
     void onEcho() {

@@ -27,7 +27,10 @@ final class GatewayHop extends Hop implements CellSender.Listener, RelayInstrume
         reservation = terms.rateClass().reservation(relay.timers());
     }
 
-    /** False if the tunnel is busy. What is reserved always gets in: it drains at that rate, or the tunnel stalls and ends. */
+    /**
+     * False if the tunnel is busy. What is reserved always gets in: it drains at that rate, or the tunnel stalls and
+     * ends.
+     */
     boolean offer(byte[] parcel, int at, int length) {
         watchPace();
         boolean reserved = reservation.take();

@@ -46,7 +46,9 @@ final class Guards {
         this.exchangedAt = essentials.now();
     }
 
-    /** Of the guards in use, the one with the least {@code load}. More are in use for a destination with many tunnels. */
+    /**
+     * Of the guards in use, the one with the least {@code load}. More are in use for a destination with many tunnels.
+     */
     @Nullable
     Guard choose(RateClass rateClass, int tunnels, ToDoubleFunction<Contact> load) {
         List<Guard> inUse = inUse(rateClass, Math.clamp(tunnels, IN_USE, MOST_IN_USE));

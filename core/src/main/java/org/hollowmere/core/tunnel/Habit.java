@@ -25,8 +25,9 @@ final class Habit {
         catchUp(now);
         int counted = 0;
         long sum = 0;
-        for (int period = Math.max(0, periods - PERIODS + 1); period < periods - TOO_RECENT; period++, counted++)
+        for (int period = Math.max(0, periods - PERIODS + 1); period < periods - TOO_RECENT; period++, counted++) {
             sum += cells[period % PERIODS];
+        }
         return sum * 1000.0 / PERIOD_MILLIS / Math.max(counted, LEAST_PERIODS);
     }
 

@@ -140,8 +140,9 @@ final class Lane {
         target = wanted + spares;
         if (failuresInARow == 0 && missing() == 0 && building.isEmpty()) {
             for (OwnTunnel tunnel : inUse()) {
-                if (tunnel.circuit.rateClass.compareTo(classToBuild()) < 0 && tunnel.isWorthEnlarging())
+                if (tunnel.circuit.rateClass.compareTo(classToBuild()) < 0 && tunnel.isWorthEnlarging()) {
                     tunnel.markDue();
+                }
             }
         }
         if (wanted != before) pool.onChanged();
@@ -163,7 +164,10 @@ final class Lane {
         return Math.min(missing() + extra, Math.max(MOST_AT_ONCE, wanted));
     }
 
-    /** A build that is late has most likely met a dead hop. If a tunnel is missing now, that is not worth waiting to hear. */
+    /**
+     * A build that is late has most likely met a dead hop. If a tunnel is missing now, that is not worth waiting to
+     * hear.
+     */
     private int overdueBuilds() {
         if (serving.size() >= wanted || pool.isCrowded()) return 0;
         int overdue = 0;
@@ -230,7 +234,10 @@ final class Lane {
         next.noLaterThan(essentials.now());
     }
 
-    /** A dead hop has cost its time already, and says nothing about load. A refusal does, so those who have a tunnel yield. */
+    /**
+     * A dead hop has cost its time already, and says nothing about load. A refusal does, so those who have a tunnel
+     * yield.
+     */
     private long pauseAfter(TunnelObserver.BuildResult result) {
         if (result != TunnelObserver.BuildResult.REFUSED) return serving.isEmpty() || failuresInARow < 5 ? 0 : 1_000;
         return Math.min(100L << Math.min(failuresInARow, 10), serving.isEmpty() ? 3_000 : 20_000);

@@ -6,7 +6,9 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
-/** A way in to a destination: hand a parcel to {@code gateway} under {@code id}, until a time on the network's clock. */
+/**
+ * A way in to a destination: hand a parcel to {@code gateway} under {@code id}, until a time on the network's clock.
+ */
 public record Lease(Contact gateway, long id, long expiresAt) {
     public static final int MAX_SIZE = Contact.MAX_SIZE + 8 + 4;
 

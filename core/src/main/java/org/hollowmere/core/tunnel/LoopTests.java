@@ -11,8 +11,8 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Bytes;
 
 /**
- * Finds tunnels whose hops are alive but carry nothing, by sending a parcel out through one and back in through another.
- * A lost loop blames both, so a tunnel is condemned when it keeps failing while a partner is seen to work.
+ * Finds tunnels whose hops are alive but carry nothing, by sending a parcel out through one and back in through
+ * another. A lost loop blames both, so a tunnel is condemned when it keeps failing while a partner is seen to work.
  */
 final class LoopTests {
     private static final long PATIENCE_MILLIS = 1_200;

@@ -23,7 +23,9 @@ final class Onion {
 
     private Onion() {}
 
-    /** The result is longer than {@code core} by three overheads, and the last hop finds {@code core} before its note. */
+    /**
+     * The result is longer than {@code core} by three overheads, and the last hop finds {@code core} before its note.
+     */
     static byte[] wrap(Crypto crypto, List<Layer> layers, byte[] core) {
         int step = layers.getFirst().overhead();
         int size = core.length + HOPS * step;

@@ -103,8 +103,9 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     }
 
     private void watchPace() {
-        if (pace.hasCrawled(timers.now(), !sender.hasRoom() || packer.oldestWaitMillis() >= MOST_WAIT_MILLIS))
+        if (pace.hasCrawled(timers.now(), !sender.hasRoom() || packer.oldestWaitMillis() >= MOST_WAIT_MILLIS)) {
             pool.onCrawling(this);
+        }
     }
 
     private void offerRoom() {

@@ -28,8 +28,8 @@ final class PathChooser {
     }
 
     /**
-     * The guard and two more, no two from one subnet. Relays in {@code inUse} are taken only if the network is too small
-     * to do without them. They come from the destination's {@code own} relays, if it has any.
+     * The guard and two more, no two from one subnet. Relays in {@code inUse} are taken only if the network is too
+     * small to do without them. They come from the destination's {@code own} relays, if it has any.
      */
     @Nullable
     List<Contact> pathFrom(Contact guard, RateClass rateClass, List<RelayList.Entry> own, Set<RouterId> inUse) {

@@ -132,8 +132,9 @@ public final class Relay {
         long reference = Bytes.i64(buffer, at);
         GatewayHop gateway = byLeaseId.get(leaseId);
         if (gateway != null && gateway.offer(buffer, at, length)) return;
-        if (link.queued() < 64)
+        if (link.queued() < 64) {
             link.send(TunnelFrame.bounce(reference, gateway == null ? Bounce.UNKNOWN : Bounce.BUSY));
+        }
     }
 
     void add(Hop hop) {

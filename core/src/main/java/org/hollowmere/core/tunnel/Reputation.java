@@ -12,7 +12,9 @@ final class Reputation {
     /** Not nothing: in a small network the relay that just failed may be the only one left to try. */
     private static final double SHUNNED = 0.001;
 
-    /** Many that fail have only restarted, so they regain this much by degrees: too little to matter where others work. */
+    /**
+     * Many that fail have only restarted, so they regain this much by degrees: too little to matter where others work.
+     */
     private static final double LONG_SHUNNED = 0.03;
 
     private static final double REGAINS_DOUBLE_IN_MILLIS = 4_000;

@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 
-/** Room for cells that wait for credit, used again and again. It holds no more than waited at once in the last moments. */
+/**
+ * Room for cells that wait for credit, used again and again. It holds no more than waited at once in the last moments.
+ */
 final class SpareFrames {
     private static final long TRIM_MILLIS = 5_000;
 

@@ -6,7 +6,8 @@ import org.hollowmere.core.time.Timers;
 
 /**
  * How much new work a destination may take on while the network is crowded. Relays say when they are. The destination
- * then keeps to what they reserved for it, or to what it sent before, since the network carried that; and lets go by degrees.
+ * then keeps to what they reserved for it, or to what it sent before, since the network carried that; and lets go by
+ * degrees.
  */
 final class Thrift {
     /** Longer than a crowded relay leaves between notices. */
@@ -21,7 +22,10 @@ final class Thrift {
     private static final double MOST_HABIT = 30;
     /** The network may have shrunk, or the habit have been too much for it. */
     private static final double HABIT_HALVES_IN_MILLIS = 240_000;
-    /** Credit and debt, in seconds of the allowance. The debt covers a conversation, so that one once begun is not held up. */
+    /**
+     * Credit and debt, in seconds of the allowance. The debt covers a conversation, so that one once begun is not held
+     * up.
+     */
     private static final double MOST_SAVED = 12;
 
     private static final double MOST_OWED = 60;

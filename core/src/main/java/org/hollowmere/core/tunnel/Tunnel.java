@@ -20,7 +20,9 @@ public interface Tunnel {
         /** The longest parcel. Shorter ones that are sent in the same turn share a cell. */
         int MAX_PARCEL = 976;
 
-        /** Sends to another destination, whose gateway must not be one of our hops. The parcel must not change later. */
+        /**
+         * Sends to another destination, whose gateway must not be one of our hops. The parcel must not change later.
+         */
         void send(Lease to, byte[] parcel);
 
         /** Likewise, to a floodfill. */

@@ -16,7 +16,10 @@ import org.hollowmere.core.time.Timers;
 /** One destination's tunnels. No other destination ever uses them. */
 public final class TunnelPool implements Tunnels {
     public static final int LEAST_TUNNELS = 2 * Demand.LEAST_TUNNELS;
-    /** A peer chooses its gateways, so it must not be able to make us rebuild at will, and draw new hops until it is one. */
+    /**
+     * A peer chooses its gateways, so it must not be able to make us rebuild at will, and draw new hops until it is
+     * one.
+     */
     private static final double MAKE_WAY_PER_SECOND = 1 / 30.0;
     /** Where all lines are full, moving only adds builds. */
     private static final double MOVES_PER_SECOND = 1 / 60.0;
@@ -186,7 +189,10 @@ public final class TunnelPool implements Tunnels {
         silentInARow++;
     }
 
-    /** From 0 to 3. Many silent tunnels in a row are more likely late than dead, and replacing them would make all later. */
+    /**
+     * From 0 to 3. Many silent tunnels in a row are more likely late than dead, and replacing them would make all
+     * later.
+     */
     int slowness() {
         return Math.min(silentInARow / 4, 3);
     }

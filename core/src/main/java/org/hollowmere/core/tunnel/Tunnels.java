@@ -10,8 +10,8 @@ public interface Tunnels {
     List<Tunnel.Inbound> inbound();
 
     /**
-     * Says that {@code router} must be sent to, through no first hop that is among {@code notAsGuard}. In a direction where
-     * no tunnel allows that, one will be replaced.
+     * Says that {@code router} must be sent to, through no first hop that is among {@code notAsGuard}. In a direction
+     * where no tunnel allows that, one will be replaced.
      */
     void makeWayFor(Contact router, List<Contact> notAsGuard);
 

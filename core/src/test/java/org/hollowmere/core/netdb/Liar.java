@@ -68,15 +68,17 @@ public final class Liar extends Intruder {
         byte[] key = town.crypto.agreementPublicOf(floodfill.id().reveal());
         for (Request request : List.of(new Request.Store(record, null), lookup)) {
             byte[] envelope = Envelope.seal(essentials, key, request.toBytes());
-            for (byte[] part : Parts.split(essentials.random().nextLong(), envelope))
+            for (byte[] part : Parts.split(essentials.random().nextLong(), envelope)) {
                 requireNonNull(links.dial(floodfill)).send(NetDbFrame.of(NetDbFrame.POST, part));
+            }
         }
     }
 
     @Override
     protected void onFrame(Link link, int type, WireReader body) throws Malformed {
-        if (type == NetDbFrame.PING)
+        if (type == NetDbFrame.PING) {
             Calls.answer(link, body.i64(), new Pong(now() + clockError, link.endpoint(), true).toBytes());
+        }
         if (type == NetDbFrame.SYNC) Calls.answer(link, body.i64(), lie(link.endpoint(), Sync.Question.read(body)));
     }
 

@@ -64,8 +64,8 @@ class FaultSearchTest {
     }
 
     /**
-     * Whether every gateway that the peer has was the guard of an earlier try, so that no tunnel of ours, old or new, could
-     * reach it without showing one relay both ends of this message. Tiny networks allow that.
+     * Whether every gateway that the peer has was the guard of an earlier try, so that no tunnel of ours, old or new,
+     * could reach it without showing one relay both ends of this message. Tiny networks allow that.
      */
     private static boolean isWalledIn(World world, Letter letter) {
         Site to = requireNonNull(world.sites.get(letter.stream.peer()));

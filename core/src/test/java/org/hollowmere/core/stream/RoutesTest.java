@@ -152,11 +152,13 @@ class RoutesTest {
         List.copyOf(alice.tunnels().outs).forEach(alice.tunnels()::replace);
         List<FakeTunnels.Out> outs = alice.tunnels().outs;
         outs.getFirst().hops.set(0, tried.getFirst().hops.getLast());
-        if (!aDeadLeaseStaysOpen)
+        if (!aDeadLeaseStaysOpen) {
             outs.getLast().hops.set(0, tried.getLast().hops.getLast());
+        }
         tried.forEach(bob.tunnels()::replace);
-        if (aDeadLeaseStaysOpen)
+        if (aDeadLeaseStaysOpen) {
             bob.tunnels().ins.forEach(in -> outs.getLast().hops.add(in.hops.getLast()));
+        }
         world.run(30_000);
 
         assertThat(letter.delivered).isTrue();

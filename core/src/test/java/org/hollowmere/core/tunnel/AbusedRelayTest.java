@@ -42,10 +42,11 @@ class AbusedRelayTest {
         @Override
         protected void onFrame(Link link, int type, WireReader body) throws Malformed {
             heard.add(type);
-            if (type == TunnelFrame.BUILD)
+            if (type == TunnelFrame.BUILD) {
                 link.send(TunnelFrame.start(TunnelFrame.ANSWER, body.i64())
                         .zeros(BuildAnswer.SIZE)
                         .toBytes());
+            }
         }
     }
 

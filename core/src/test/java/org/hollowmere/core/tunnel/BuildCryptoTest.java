@@ -86,10 +86,11 @@ class BuildCryptoTest {
         assertThat(Pieces.of(new byte[Long.BYTES]).occurIn(far)).isFalse();
         assertThat(Pieces.of(far).occurIn(middle)).isFalse();
         assertThat(Pieces.of(far).add(middle).occurIn(near)).isFalse();
-        for (int hop = 0; hop < 2; hop++)
+        for (int hop = 0; hop < 2; hop++) {
             assertThat(BuildAnswer.unwrap(crypto, layers.get(hop).key(), near))
                     .usingRecursiveComparison()
                     .isEqualTo(yes);
+        }
         assertThat(BuildAnswer.unwrap(crypto, layers.get(2).key(), near)).isEqualTo(refusal);
     }
 

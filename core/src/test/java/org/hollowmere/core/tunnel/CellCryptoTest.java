@@ -49,8 +49,9 @@ class CellCryptoTest {
     void aChangeToAnyByteOfAnOutwardCellStopsAtTheNextHopAndDoesNotBlockTheTrueOne() {
         byte[] cell = wrap(new byte[HopCipher.OUTWARD_PAYLOAD]);
         for (int hop = 0; hop < Onion.HOPS; hop++) {
-            for (int at = 0; at < cell.length; at++)
+            for (int at = 0; at < cell.length; at++) {
                 assertThat(hops.get(hop).peel(flipped(cell, at), 0)).isFalse();
+            }
             cell = passOutward(hop, cell);
         }
     }
@@ -60,16 +61,20 @@ class CellCryptoTest {
         var cells = new ArrayList<byte[]>();
         while (cells.size() < 3_000) cells.add(wrap(new byte[HopCipher.OUTWARD_PAYLOAD]));
         HopCipher guard = hops.getFirst();
-        for (byte[] cell : cells.subList(1, 500).reversed())
+        for (byte[] cell : cells.subList(1, 500).reversed()) {
             assertThat(guard.peel(cell.clone(), 0)).isTrue();
-        for (byte[] cell : cells.subList(1, 500))
+        }
+        for (byte[] cell : cells.subList(1, 500)) {
             assertThat(guard.peel(cell.clone(), 0)).isFalse();
+        }
         assertThat(guard.peel(cells.getLast().clone(), 0)).isTrue();
-        for (byte[] cell : cells.subList(0, 500))
+        for (byte[] cell : cells.subList(0, 500)) {
             assertThat(guard.peel(cell.clone(), 0)).isFalse();
+        }
         // These share their bits of the window with cells that were seen.
-        for (byte[] cell : cells.subList(2_048, 2_548))
+        for (byte[] cell : cells.subList(2_048, 2_548)) {
             assertThat(guard.peel(cell.clone(), 0)).isTrue();
+        }
     }
 
     @Test
@@ -84,8 +89,9 @@ class CellCryptoTest {
     void theOwnerOpensAnInwardCellOnceAndOnlyIfNoByteThatMattersWasChanged() {
         byte[] cell = start(2, HopCipher.CELL);
         // The first bytes are only there to be pushed off the front.
-        for (int at = 8; at < cell.length; at++)
+        for (int at = 8; at < cell.length; at++) {
             assertThat(origin(passInward(0, passInward(1, flipped(cell, at))))).isEqualTo(-1);
+        }
         assertThat(origin(passInward(0, passInward(1, cell)))).isEqualTo(2);
         assertThat(origin(passInward(0, passInward(1, cell)))).isEqualTo(-1);
     }

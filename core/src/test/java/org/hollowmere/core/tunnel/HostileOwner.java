@@ -79,8 +79,9 @@ public final class HostileOwner extends Intruder {
         if (body.i64() != hopId || type != TunnelFrame.ANSWER) return;
         sealedAnswer = body.rest();
         answer = BuildAnswer.unwrap(town.crypto, buildKey, sealedAnswer.clone());
-        if (answer instanceof BuildAnswer.Accepted accepted)
+        if (answer instanceof BuildAnswer.Accepted accepted) {
             cipher = new HopCipher(
                     town.crypto, buildKey, town.crypto.agree(secret, accepted.ephemeral()), RateClass.CHAT);
+        }
     }
 }

@@ -131,7 +131,9 @@ class PathAttackTest {
         if (exposedWithoutGuards) tally.everExposedWithoutGuards += 1.0 / VICTIMS;
     }
 
-    /** The lines of scenarios/everyday.json. The attacker's are like anyone's, so it has {@code share} of the capacity. */
+    /**
+     * The lines of scenarios/everyday.json. The attacker's are like anyone's, so it has {@code share} of the capacity.
+     */
     private List<RelayList.Entry> relays(double share, Tactic tactic) {
         boolean lies = tactic == Tactic.LIES_ABOUT_CAPACITY || tactic == Tactic.DOES_BOTH;
         var relays = new ArrayList<RelayList.Entry>();
