@@ -131,7 +131,7 @@ public final class Errands {
                 key = essentials.crypto().agreementPublicOf(to.id().reveal());
                 if (!lookup) homeKeys.put(to.id(), key);
             }
-            byte[] envelope = Envelope.seal(essentials, key, request.toBytes());
+            byte[] envelope = RequestEnvelope.seal(essentials, key, request.toBytes());
             for (byte[] part : Parts.split(essentials.random().nextLong(), envelope)) way.out.post(to, part);
         } catch (Malformed _) {
             // A floodfill with a useless key is one more that does not answer.

@@ -9,7 +9,7 @@ import org.hollowmere.core.link.Links;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.Bounce;
-import org.hollowmere.core.tunnel.Courier;
+import org.hollowmere.core.tunnel.Ferry;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.tunnel.RelayList;
 import org.hollowmere.core.tunnel.TunnelFrame;
@@ -37,7 +37,7 @@ final class Floodfill {
     private final Essentials essentials;
     private final byte[] secret;
     private final Links links;
-    private final Courier courier;
+    private final Ferry ferry;
     private final FloodfillTable table;
     private final FloodfillInstruments instruments;
     private final Supplier<List<RouterCard>> registered;
@@ -55,14 +55,14 @@ final class Floodfill {
             Essentials essentials,
             Seed identity,
             Links links,
-            Courier courier,
+            Ferry ferry,
             FloodfillTable table,
             Supplier<List<RouterCard>> registered,
             FloodfillInstruments instruments) {
         this.essentials = essentials;
         this.secret = essentials.crypto().agreementSecretOf(identity.reveal());
         this.links = links;
-        this.courier = courier;
+        this.ferry = ferry;
         this.table = table;
         this.registered = registered;
         this.instruments = instruments;
@@ -86,7 +86,7 @@ final class Floodfill {
             bounce(link, name, Bounce.BUSY);
             return;
         }
-        switch (Request.read(Envelope.open(essentials.crypto(), secret, envelope))) {
+        switch (Request.read(RequestEnvelope.open(essentials.crypto(), secret, envelope))) {
             case Request.Store(LeaseRecord record, ReturnAddress replyTo) ->
                 reply(replyTo, store(record, () -> new Request.Store(record, null)));
             case Request.Renew(Proof proof, ReturnAddress replyTo) -> {
@@ -197,7 +197,7 @@ final class Floodfill {
 
     private void reply(@Nullable ReturnAddress to, Reply reply) {
         if (to == null) return;
-        for (byte[] parcel : to.seal(essentials, reply)) courier.send(to.lease(), parcel);
+        for (byte[] parcel : to.seal(essentials, reply)) ferry.send(to.lease(), parcel);
     }
 
     private static void bounce(Link link, long name, Bounce why) {

@@ -10,7 +10,7 @@ import org.hollowmere.core.wire.WireWriter;
  * still the newest.
  */
 public record LeaseRecord(Proof proof, byte[] ciphertext) {
-    public static final int MAX_CIPHERTEXT = 2816;
+    static final int MAX_CIPHERTEXT = 2816;
 
     static LeaseRecord read(WireReader in) throws Malformed {
         var record = new LeaseRecord(Proof.read(in), in.blob());

@@ -9,7 +9,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
-import org.hollowmere.core.tunnel.Courier;
+import org.hollowmere.core.tunnel.Ferry;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.tunnel.Relay;
 import org.hollowmere.core.tunnel.RelayList;
@@ -45,7 +45,7 @@ public final class NetDb {
             Seed identity,
             Offer offer,
             Links links,
-            Courier courier,
+            Ferry ferry,
             List<Contact> introducers,
             FloodfillInstruments instruments,
             Runnable onTimeSure) {
@@ -67,7 +67,7 @@ public final class NetDb {
         });
         desk = new DirectoryDesk(essentials, table, directory, presence, calls, cardReader, offer.upKbit());
         floodfill = offer.floodfill()
-                ? new Floodfill(essentials, identity, links, courier, table, desk::listed, instruments)
+                ? new Floodfill(essentials, identity, links, ferry, table, desk::listed, instruments)
                 : null;
     }
 

@@ -15,7 +15,7 @@ sealed interface Request {
     /** If the floodfill has no fresh copy, it passes the lookup to the one at the place {@code home}, which replies. */
     record Lookup(BlindedKey key, long home, ReturnAddress replyTo) implements Request {
         /** Padded, so that no reply is much more than three times the request that caused it. */
-        private static final int SIZE = Parts.SIZE - Envelope.OVERHEAD;
+        private static final int SIZE = Parts.SIZE - RequestEnvelope.OVERHEAD;
     }
 
     record StoreAlias(AliasSlot slot, AliasSlot.Entry entry, ReturnAddress replyTo) implements Request {}

@@ -83,11 +83,11 @@ public final class RouterCard {
         return contact.id();
     }
 
-    public boolean isFloodfill() {
+    boolean isFloodfill() {
         return floodfill;
     }
 
-    public long issuedAt() {
+    long issuedAt() {
         return issuedAt;
     }
 

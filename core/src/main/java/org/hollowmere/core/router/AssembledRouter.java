@@ -19,7 +19,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.Circuits;
-import org.hollowmere.core.tunnel.Courier;
+import org.hollowmere.core.tunnel.Ferry;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.tunnel.Relay;
 import org.hollowmere.core.tunnel.TunnelFrame;
@@ -62,9 +62,9 @@ final class AssembledRouter implements Router, LinkListener {
                 config.upKbit(),
                 this::send,
                 this);
-        var courier = new Courier(timers, config.internet(), links);
+        var ferry = new Ferry(timers, config.internet(), links);
         relay = new Relay(
-                essentials, config.internet(), setup.identity(), config.upKbit(), links, courier, setup.instruments());
+                essentials, config.internet(), setup.identity(), config.upKbit(), links, ferry, setup.instruments());
         var introducers = new LinkedHashSet<>(saved.peers());
         for (RouterCard card : setup.bootstrap()) introducers.add(card.contact().withoutEarlyKey());
         var offer = new NetDb.Offer(config.endpoint(), config.internet(), config.floodfill(), config.upKbit());
@@ -75,7 +75,7 @@ final class AssembledRouter implements Router, LinkListener {
                 setup.identity(),
                 offer,
                 links,
-                courier,
+                ferry,
                 List.copyOf(introducers),
                 setup.instruments(),
                 this::onTimeSure);

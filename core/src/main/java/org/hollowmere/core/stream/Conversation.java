@@ -30,7 +30,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     private final Address peer;
     private final Outbox outbox;
     private final Inbox inbox;
-    private final Lookups lookups;
+    private final LookupPacer lookups;
     private final Timer timer;
     private final long began;
     private @Nullable Courier courier;
@@ -49,7 +49,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
         this.peer = peer;
         this.outbox = new Outbox(around, host.sending());
         this.inbox = new Inbox(host.receiving());
-        this.lookups = new Lookups(around, host.resolver());
+        this.lookups = new LookupPacer(around, host.resolver());
         this.timer = around.timers().timer(this::tend);
         this.began = around.now();
     }

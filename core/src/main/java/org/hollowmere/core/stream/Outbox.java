@@ -15,7 +15,7 @@ final class Outbox {
     static final long FAIL_AFTER_MILLIS = Stream.OUTCOME_WITHIN_MILLIS - 8_000;
 
     /** Even with the worst error in both clocks, a message is not handed over after its time has run out here. */
-    static final long HAND_OVER_WITHIN_MILLIS = FAIL_AFTER_MILLIS - 2 * NetworkTime.MAX_ERROR_MILLIS - 1_000;
+    private static final long HAND_OVER_WITHIN_MILLIS = FAIL_AFTER_MILLIS - 2 * NetworkTime.MAX_ERROR_MILLIS - 1_000;
 
     /** So much may wait unsent before anything is known of the stream's speed. */
     private static final int LEAST_BACKLOG = 256 << 10;
@@ -136,7 +136,7 @@ final class Outbox {
         return overslept ? around.now() : oldest.acceptedAt + FAIL_AFTER_MILLIS;
     }
 
-    boolean hasLostPiece() {
+    private boolean hasLostPiece() {
         while (!lost.isEmpty() && !lost.element().isNeeded()) lost.remove();
         return !lost.isEmpty();
     }

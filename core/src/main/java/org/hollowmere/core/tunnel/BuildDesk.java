@@ -27,7 +27,7 @@ final class BuildDesk {
     private final Crypto crypto;
     private final byte[] secret;
     private final Links links;
-    private final Courier courier;
+    private final Ferry ferry;
     private final Admission admission;
     private final RelayInstruments instruments;
     private final Relay relay;
@@ -41,7 +41,7 @@ final class BuildDesk {
             Essentials essentials,
             Seed identity,
             Links links,
-            Courier courier,
+            Ferry ferry,
             Admission admission,
             RelayInstruments instruments,
             Relay relay) {
@@ -49,7 +49,7 @@ final class BuildDesk {
         this.crypto = essentials.crypto();
         this.secret = crypto.agreementSecretOf(identity.reveal());
         this.links = links;
-        this.courier = courier;
+        this.ferry = ferry;
         this.admission = admission;
         this.instruments = instruments;
         this.relay = relay;
@@ -109,7 +109,7 @@ final class BuildDesk {
             relay.add(
                     order.inbound()
                             ? new GatewayHop(relay, terms, yes.leaseId())
-                            : new EndpointHop(relay, terms, courier));
+                            : new EndpointHop(relay, terms, ferry));
             answerer.answer(yes, new byte[BuildAnswer.SIZE]);
         } else if (far == null) {
             admission.release(neighbour, order.rateClass());

@@ -10,15 +10,15 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
     /** One bounce says as much as many: the same one is not repeated within this time. */
     private static final long BOUNCE_GAP_MILLIS = 200;
 
-    private final Courier courier;
+    private final Ferry ferry;
     private final CreditWindow window;
     private final Allowance reservation;
     private long lastBounced;
     private long lastBouncedAt = Long.MIN_VALUE;
 
-    EndpointHop(Relay relay, Terms terms, Courier courier) {
+    EndpointHop(Relay relay, Terms terms, Ferry ferry) {
         super(relay, terms);
-        this.courier = courier;
+        this.ferry = ferry;
         window = new CreditWindow(relay.timers(), terms.near(), terms.nearId(), terms.rateClass());
         reservation = terms.rateClass().reservation(relay.timers());
     }
@@ -39,7 +39,7 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
         try {
             for (Delivery next = Delivery.read(in); next != null; next = Delivery.read(in)) {
                 cell.parts++;
-                if (!courier.deliver(next, this, priority, cell)) cell.parts--;
+                if (!ferry.deliver(next, this, priority, cell)) cell.parts--;
             }
         } catch (Malformed _) {
             breakOff(); // Only the owner can have written this.

@@ -27,7 +27,7 @@ public final class Relay {
     private final Essentials essentials;
     private final Links links;
     private final Internet internet;
-    private final Courier courier;
+    private final Ferry ferry;
     private final RelayInstruments instruments;
     private final Admission admission;
     private final BuildDesk desk;
@@ -48,16 +48,16 @@ public final class Relay {
             Seed identity,
             int upKbit,
             Links links,
-            Courier courier,
+            Ferry ferry,
             RelayInstruments instruments) {
         this.essentials = essentials;
         this.internet = internet;
         this.links = links;
-        this.courier = courier;
+        this.ferry = ferry;
         this.instruments = instruments;
         spareFrames = new SpareFrames(essentials.timers());
         admission = new Admission(essentials.timers(), upKbit, links::backlogMillis);
-        desk = new BuildDesk(essentials, identity, links, courier, admission, instruments, this);
+        desk = new BuildDesk(essentials, identity, links, ferry, admission, instruments, this);
     }
 
     /** Takes a frame of a type below {@link TunnelFrame#POST}. One for a hop that is gone is late, not wrong. */
@@ -70,7 +70,7 @@ public final class Relay {
         if (type == TunnelFrame.PARCEL) {
             onParcel(link, id, buffer, at, rest);
         } else if (type == TunnelFrame.BOUNCE) {
-            courier.onBounce(link, id, new WireReader(buffer, at, rest).oneOf(Bounce.values()));
+            ferry.onBounce(link, id, new WireReader(buffer, at, rest).oneOf(Bounce.values()));
         } else if (link.dialled() != null) {
             MiddleHop hop = byFarId.get(id);
             if (hop != null && hop.far == link) hop.onFarFrame(type, buffer, at, rest);
@@ -83,7 +83,7 @@ public final class Relay {
     }
 
     public void onClosed(Link link, boolean failed) {
-        if (failed) courier.onFailed(link);
+        if (failed) ferry.onFailed(link);
         else if (!hopsByNearLink.containsKey(link)) return; // We hold every far link, so none goes unused.
         for (Hop hop : List.copyOf(hops)) {
             if (hop.terms.near() == link) hop.close();

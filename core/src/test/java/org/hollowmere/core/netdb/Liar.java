@@ -67,7 +67,7 @@ public final class Liar extends Intruder {
         var lookup = new Request.Lookup(record.proof().key(), PLACES.place(floodfill.endpoint()), replyTo);
         byte[] key = town.crypto.agreementPublicOf(floodfill.id().reveal());
         for (Request request : List.of(new Request.Store(record, null), lookup)) {
-            byte[] envelope = Envelope.seal(essentials, key, request.toBytes());
+            byte[] envelope = RequestEnvelope.seal(essentials, key, request.toBytes());
             for (byte[] part : Parts.split(essentials.random().nextLong(), envelope)) {
                 requireNonNull(links.dial(floodfill)).send(NetDbFrame.of(NetDbFrame.POST, part));
             }

@@ -27,7 +27,7 @@ public final class RecordTarget implements Target {
         switch (in.below(6)) {
             case 0 -> obey(Request.read(new WireReader(in.rest())));
             case 1 -> obey(Request.read(new WireReader(in.padded(in.below(Parts.SIZE)))));
-            case 2 -> obey(Request.read(Envelope.open(crypto, key, in.rest())));
+            case 2 -> obey(Request.read(RequestEnvelope.open(crypto, key, in.rest())));
             case 3 -> {
                 byte[] sealed = new WireWriter()
                         .i64(0)

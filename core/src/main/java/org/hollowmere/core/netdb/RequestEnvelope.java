@@ -9,10 +9,10 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
 /** Encrypts a request to one floodfill, so that the endpoint which delivers it reads nothing. */
-final class Envelope {
+final class RequestEnvelope {
     static final int OVERHEAD = Crypto.KEY + Crypto.TAG;
 
-    private Envelope() {}
+    private RequestEnvelope() {}
 
     /** {@code floodfillKey} is the X25519 form of its identity. */
     static byte[] seal(Essentials essentials, byte[] floodfillKey, byte[] request) throws Malformed {

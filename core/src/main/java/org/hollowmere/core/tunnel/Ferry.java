@@ -13,7 +13,7 @@ import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
 
 /** Carries parcels the one link from an endpoint, or a floodfill, to a gateway, and brings bounces back. */
-public final class Courier {
+public final class Ferry {
     /** A little longer than a link takes to fail. */
     private static final long REMEMBER_MILLIS = 5_000;
 
@@ -35,7 +35,7 @@ public final class Courier {
     private final ArrayDeque<Sent> recent = new ArrayDeque<>();
     private final Expiring<Long, List<Link>> dialsBySubnet;
 
-    public Courier(Timers timers, Internet internet, Links links) {
+    public Ferry(Timers timers, Internet internet, Links links) {
         this.internet = internet;
         this.dialsBySubnet = new Expiring<>(timers, REMEMBER_MILLIS, MOST_REMEMBERED);
         this.timers = timers;

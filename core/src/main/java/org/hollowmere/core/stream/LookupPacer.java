@@ -4,7 +4,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.time.Timers;
 
 /** Paces one stream's lookups: one at a time, and further apart the longer they bring no answer from the peer. */
-final class Lookups {
+final class LookupPacer {
     private static final long LEAST_GAP_MILLIS = 250;
     private static final long URGENT_GAP_MILLIS = 3_000;
     private static final long IDLE_GAP_MILLIS = 60_000;
@@ -16,7 +16,7 @@ final class Lookups {
     private long answeredAt;
     private int fruitless;
 
-    Lookups(Surroundings around, Resolver resolver) {
+    LookupPacer(Surroundings around, Resolver resolver) {
         this.around = around;
         this.resolver = resolver;
     }
