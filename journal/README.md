@@ -64,3 +64,4 @@ describes the code as it was when it was written. [The protocol](../docs/protoco
 - [The history](lab-history.md): small enough to keep, carry and check.
 - [The checker](lab-checker.md): showing that it can fail.
 - [Real against simulated](lab-bench-against-sim.md): the first figures from real processes.
+- [Fuzzing](fuzzing.md): reaching the parsers behind the cryptography.
