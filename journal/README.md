@@ -9,6 +9,7 @@ describes the code as it was when it was written. [The protocol](../docs/protoco
 - [The first working commit](first-working.md): where later versions are timed from.
 - [Scale](scale.md): the scenarios in large simulated networks.
 - [Real machines](real-machines.md): real routers on several machines.
+- [A busy machine](busy-machine.md): what one router and one machine can carry.
 - [Trade-offs](trade-offs.md): what copies, repair, renewals and liveness each cost and buy.
 
 ## Hard cases
