@@ -9,7 +9,7 @@ import org.hollowmere.daemon.store.DataDirectory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells the operator whether the router has joined, and saves its peers once it has. */
+/** Tells the operator whether the router has joined, saves its peers once it has, and keeps its heap small. */
 final class Upkeep {
     private static final Logger LOG = LoggerFactory.getLogger("router");
     private static final long LOOK_MILLIS = 500;
@@ -23,6 +23,7 @@ final class Upkeep {
     private long nextWarning;
     private boolean joined;
     private long savePause = LOOK_MILLIS;
+    private long tidyHeap = Runtime.getRuntime().totalMemory();
 
     Upkeep(RouterLoop loop, DataDirectory directory, Worker disk) {
         this.loop = loop;
@@ -58,6 +59,15 @@ final class Upkeep {
         savePeers();
         // Guards are chosen in the first seconds, and a crash should not lose them; later there is little news.
         if (joined) savePause = Math.min(2 * savePause, LONGEST_PAUSE_MILLIS);
+        if (savePause == LONGEST_PAUSE_MILLIS) tidy();
         timer.after(savePause);
+    }
+
+    /** Left alone, the serial collector lets old garbage grow to the heap's limit before it looks at any. */
+    private void tidy() {
+        long heap = Runtime.getRuntime().totalMemory();
+        if (heap < tidyHeap + tidyHeap / 4) return;
+        System.gc();
+        tidyHeap = Runtime.getRuntime().totalMemory();
     }
 }
