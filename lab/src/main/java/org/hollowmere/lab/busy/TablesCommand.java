@@ -21,7 +21,10 @@ import picocli.CommandLine.Option;
         description = "Measure a router process's memory among as many floodfills as a large network has.")
 final class TablesCommand implements Callable<Integer> {
     /** Enough plain relays for guards; a router's sample of them does not grow with the network. */
-    private static final int OTHERS = 600;
+    private static final int OTHERS = 100;
+
+    /** Thousands of floodfills that have just joined fill 8 cores with handshakes for a while. */
+    private static final long CALM_DOWN_MILLIS = 60_000;
 
     private static final int DESTINATIONS = 4;
     private static final long EVERY_MILLIS = 10_000;
@@ -37,6 +40,7 @@ final class TablesCommand implements Callable<Integer> {
         try (var scratch = new Scratch();
                 var village =
                         new Village(floodfills, OTHERS, Runtime.getRuntime().availableProcessors())) {
+            Thread.sleep(CALM_DOWN_MILLIS);
             village.writeBootstrap(scratch.resolve("bootstrap"));
             var router = new LocalRouter(0, scratch.resolve("router"), Crowd.freeAddress(), false);
             router.start(List.of());

@@ -3,10 +3,13 @@ package org.hollowmere.lab.busy;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.PacketSink;
@@ -22,13 +25,14 @@ import org.hollowmere.daemon.node.KeystreamRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A network of whole routers in one {@link Crowd}, for the measured router to join. */
-final class Village implements AutoCloseable {
+final class Village implements AutoCloseable, Instruments {
     private static final int INTRODUCERS = 8;
     private static final int UP_KBIT = 100_000;
     private static final long JOIN_GAP_MILLIS = 40;
     private static final long SETTLE_MILLIS = 10_000;
 
     private final List<RouterCard> introducers = new ArrayList<>();
+    private final Map<ByteBuffer, RouterCard> checked = new ConcurrentHashMap<>();
     private final Crowd crowd;
 
     /** Returns once it has formed. */
@@ -47,6 +51,17 @@ final class Village implements AutoCloseable {
                 file, introducers.stream().map(RouterCard::revealText).toList());
     }
 
+    /** Residents share the cards that one of them has checked, or thousands would spend minutes on signatures. */
+    @Override
+    public RouterCard readCard(byte[] bytes, Crypto crypto) throws Malformed {
+        RouterCard card = checked.get(ByteBuffer.wrap(bytes));
+        if (card == null) {
+            card = RouterCard.read(bytes, crypto);
+            checked.put(ByteBuffer.wrap(bytes), card);
+        }
+        return card;
+    }
+
     @Override
     public void close() throws IOException {
         crowd.close();
@@ -63,8 +78,7 @@ final class Village implements AutoCloseable {
             var config =
                     new RouterConfig(endpoint, Internet.TESTNET, floodfill, UP_KBIT, RouterConfig.DEFAULT_MAX_TUNNELS);
             if (introducers.size() < INTRODUCERS) introducers.add(RouterCard.introduction(identity, endpoint, crypto));
-            setup = new RouterSetup(
-                    config, identity, introducers, new byte[0], crypto, random, network, Instruments.NONE);
+            setup = new RouterSetup(config, identity, introducers, new byte[0], crypto, random, network, Village.this);
         }
 
         @Override
