@@ -58,5 +58,5 @@ The last took millions, so a bug that needs two such steps could well have been 
 - The limit on allocation failed five targets at once, by up to 917 MB. It was Jazzer instrumenting classes, so an input that loads one is excused.
 - Jazzer's `--coverage_report` said that `network` never made a lookup. The routers' own counters showed up to 263 in one life, so the report is not quoted.
 - The runs above had 9 routers in `network` and `frames`, 3 of them floodfills. After a later change to `core`, a destination there never became
-  ready ([finding 27](../docs/review.md), still open). There are now 12 and 5, which avoids that bug and does not mend it.
+  ready ([finding 27](../docs/review.md), since mended).
 - `fuzz/run keep` does not finish if a fuzzer is still changing the same corpus.

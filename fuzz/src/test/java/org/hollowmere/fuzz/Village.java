@@ -23,8 +23,8 @@ import org.hollowmere.core.wire.Internet;
 
 /** A small network: whole routers, in virtual time, with {@link ClearCrypto}. */
 public final class Village {
-    private static final int FLOODFILLS = 5;
-    private static final int ROUTERS = 12;
+    private static final int FLOODFILLS = 3;
+    private static final int ROUTERS = 9;
     private static final long STEP_MILLIS = 25;
 
     public final Crypto crypto = new ClearCrypto();

@@ -10,6 +10,16 @@ class ExplorerTest {
     @ParameterizedTest(name = "seed {0}: {1}")
     @CsvSource(delimiter = '|', textBlock = """
             144 | a guard was sent a lease, since it had a new identity at its old address
+            2110 | a sender in debt to a crowd that had passed refused every new stream to the restarted peer
+            3088 | the same, from before the restart: no peer ever got a turn
+            638 | lookups asked dead floodfills one at a time, and each lookup began afresh
+            753 | lookups filled a slow tunnel until every answer came too late
+            2651 | both outbound tunnels crawled, and were kept
+            2207 | each of many queued streams had to find out about the restart by itself
+            1839 | a relay that dropped cells went untested for as long as thrift lasted
+            3051 | builds preferred unused relays, which were the hostile ones, and two leases had one gateway
+            2047 | the last slice of the table was asked of one dead peer after another
+            6014 | the only floodfill left was a hop of all the sender's tunnels
             """)
     void aMendedBugStaysMended(long seed, String bug) throws Exception {
         assertThat(new Explorer(true).problems(seed)).as(bug).isEmpty();
