@@ -1,0 +1,68 @@
+# Scale
+
+Simulated with the stand-in cryptography, one seed each, unless it says real. The floor's p50 is 836 ms and its p99 1,555; its first contacts' p99 is 1,788.
+The floor is for one random path, so the better of two can be under it.
+
+## The full size
+
+`./hollowmere sim scenarios/everyday.json` at `d5f9176`: 40,000 routers, 41.1 million messages and 5.03 billion packets, in 39 minutes and 66 GB,
+on 32 cores that were doing other work too.
+
+| | target | measured |
+| --- | --- | --- |
+| p50, ms | 836 | 672 |
+| p99, ms | 1,716 | **1,393** |
+| first contacts' p99, ms | 2,235 | 1,629 |
+| the worst minute's p99, ms | 1,944 | 1,454 |
+| failed, of 40,676,398 not excused | 1 in 100,000 | 0 |
+| violations | 0 | 0 |
+| packets a second; wire bytes per byte | 100; 50 | 90.7; 44.2 |
+| `delay_over_random` | at least 0.95 | 0.995 |
+| dead lease p99, s | 12 | 8.7 |
+| lookups with every gateway dead | 1 in 10,000 | 14 in 4.2 million |
+| busiest floodfill over the mean | 4 | 3.97 |
+
+Of the slowest 1% of waits, 87% are first contacts, which pay for a lookup's round trip. About one in nine met a dead hop. So what is left is distance.
+
+**The busiest floodfill passed by luck.** It is about 2 in most minutes, but the same scenario at 16,000 routers had one minute at **11.2**. The bump lasted 50 s, and
+looks like a popular destination dying while all who talked to it looked it up again: fronts cache a record, but not its absence. Having those late tries go
+through fronts too, tried at 1,500 routers, gave 6.4 for 7.0, and was not kept. Caching absence for a second or two at the fronts is what to try next.
+
+## The hard cases
+
+| scenario | routers | p99, ms | worst minute | failed | and |
+| --- | --- | --- | --- | --- | --- |
+STORM40| `storm` | 16,000 | 1,561 | 3,368 | 0 | repair p99 8.9 s, builds 1.41 times the need, dead lease p99 8.9 s, every gateway dead in 1 lookup of 1,040 |
+| `hotspot` | 16,000 | 1,555 | 1,594 | 0 | busiest floodfill 2.1; first contacts' p99 1,558 to the hot, 1,643 to others |
+| `peak`, with 4 hot destinations | 8,000 | 1,463 | 2,150 | 0 | 236 packets a second |
+| `everyday` at 2% loss | 4,000 | 1,472 | 1,512 | 0 | |
+
+These are at `d5f9176` unless marked, and none broke a promise. **`hotspot` and `peak` have not been run at 40,000.** Each needs a large machine to itself for most of an hour,
+or several hours for `peak`. A `hotspot` was begun, and stopped after 280 s to make room for `everyday`.
+
+## Growth
+
+| routers | p99, ms | a router: packets, kB a second | a floodfill: packets, kB a second | live heap for each router, kB |
+| --- | --- | --- | --- | --- |
+| 1,000 | 1,392 | 84.8, 40.7 | 246, 84 | not read |
+| 4,000 | 1,390 | 86.5, 41.0 | 263, 88 | 685 |
+| 16,000 | 1,397 | 88.3, 41.7 | 295, 102 | 644 |
+| 40,000 | 1,393 | 90.7, 43.3 | 337, 130 | 683 |
+
+![packets](plots/growth-packets.svg) ![bytes](plots/growth-bytes.svg) ![memory](plots/growth-memory.svg)
+
+The three smaller runs are of 660 s. The heap is the simulator's, in which routers share cards, and it does not tell floodfills from the rest. A real router's
+tables are in [a busy machine](busy-machine.md#memory): 1 MB more with 2,400 floodfills than with 100.
+
+**What would break first at 400,000** is the table of floodfills, since it is the one thing that grows with the network. Every router holds all of it, and every
+change reaches everyone. A floodfill's traffic already rises by about 1.2 kB a second for each thousand routers. At 400,000 there would be 24,000 floodfills, one of which
+comes or goes each half second, in 256 buckets of 94 cards that are sent whole. Extending the line gives each floodfill over 4 Mbit/s, which is a home line's all; and the curve
+may well be steeper, since both the buckets' size and the number that differ grow. A new router would fetch ten times as much before its first tunnel.
+
+Two steps would replace it. First, send a bucket's changes, not the bucket. Then let ordinary routers keep only a random sample of each quarter of the table:
+lookups already go through a front, which can know the way, and publications could too. That costs some protection against a floodfill that shows one router a table of its
+own, which [agreement among three](marking-by-floodfills.md) now gives, and would need the same care again.
+
+## Every scenario
+
+ALLSCEN
