@@ -8,7 +8,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.node.Budget;
-import org.hollowmere.daemon.node.RouterLoop;
+import org.hollowmere.daemon.node.Reactor;
 
 /** A stream under its label, with the sends that are waiting for room in its window. */
 final class Conversation {
@@ -19,14 +19,14 @@ final class Conversation {
 
     private final Object label;
     private final Stream stream;
-    private final RouterLoop loop;
+    private final Reactor loop;
     private final Budget budget;
     private final Queue<Waiting> waiting = new ArrayDeque<>(0);
     private final Timer patience;
     private long waitingBytes;
     private boolean closing;
 
-    Conversation(Object label, Stream stream, RouterLoop loop, Budget budget) {
+    Conversation(Object label, Stream stream, Reactor loop, Budget budget) {
         this.label = label;
         this.stream = stream;
         this.loop = loop;

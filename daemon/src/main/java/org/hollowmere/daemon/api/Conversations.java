@@ -14,7 +14,7 @@ import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.Labels;
 import org.hollowmere.daemon.node.Budget;
-import org.hollowmere.daemon.node.RouterLoop;
+import org.hollowmere.daemon.node.Reactor;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's streams by their labels: sending on them, and telling the application what came of it. */
@@ -24,7 +24,7 @@ final class Conversations {
     /** How long one stream that does not move may keep the connection's other requests from being read. */
     private static final long LONGEST_BLOCKAGE_MILLIS = 10_000;
 
-    private final RouterLoop loop;
+    private final Reactor loop;
     private final Outbox outbox;
     private final Budget waitingSends;
     private final Map<String, Conversation> byLabel = new HashMap<>();
@@ -32,7 +32,7 @@ final class Conversations {
     private final SequencedSet<String> ended = new LinkedHashSet<>();
     private final Timer blockage;
 
-    Conversations(RouterLoop loop, Outbox outbox, Budget waitingSends) {
+    Conversations(Reactor loop, Outbox outbox, Budget waitingSends) {
         this.loop = loop;
         this.outbox = outbox;
         this.waitingSends = waitingSends;
@@ -52,6 +52,8 @@ final class Conversations {
             try {
                 conversation = add(label, tenant.destination().connect(to));
             } catch (Refused e) {
+                // Or a send pipelined behind this one might open the stream, and arrive as its first message.
+                retire(label);
                 throw Rejection.of(e.reason());
             }
         }
@@ -110,8 +112,7 @@ final class Conversations {
         Conversation it = byStream.remove(stream);
         if (it == null) return;
         byLabel.remove(it.label().toString());
-        ended.add(it.label().toString());
-        if (ended.size() > REMEMBERED_LABELS) ended.removeFirst();
+        retire(it.label());
         it.refuseMore(Reason.STREAM_CLOSED);
         outbox.event("closed", "stream", it.label(), "reason", reason.code());
     }
@@ -129,6 +130,11 @@ final class Conversations {
         if (known != null) return known;
         Stream incoming = tenant.incoming(label.toString());
         return incoming == null ? null : add(label, incoming);
+    }
+
+    private void retire(Object label) {
+        ended.add(label.toString());
+        if (ended.size() > REMEMBERED_LABELS) ended.removeFirst();
     }
 
     private void unblock() {

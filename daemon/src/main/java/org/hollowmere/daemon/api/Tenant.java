@@ -5,7 +5,7 @@ import org.hollowmere.core.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's hold on its destination. The two kinds differ in how messages come in; sending is the same. */
-sealed interface Tenant permits DirectTenant, MailTenant {
+interface Tenant {
     Destination destination();
 
     /** A live stream that a peer opened, and that the connection has not yet had a {@link Conversation} for. */
