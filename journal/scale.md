@@ -35,7 +35,7 @@ through fronts too, tried at 1,500 routers, gave 6.4 for 7.0, and was not kept. 
 STORM40| `storm` | 16,000 | 1,561 | 3,368 | 0 | repair p99 8.9 s, builds 1.41 times the need, dead lease p99 8.9 s, every gateway dead in 1 lookup of 1,040 |
 | `hotspot` | 16,000 | 1,555 | 1,594 | 0 | busiest floodfill 2.1; first contacts' p99 1,558 to the hot, 1,643 to others |
 | `peak`, with 4 hot destinations | 8,000 | 1,463 | 2,150 | 0 | 236 packets a second |
-| `everyday` at 2% loss | 4,000 | 1,472 | 1,512 | 0 | |
+| `everyday` at 2% loss, 400 s, `1781f47` | 8,000 | 1,487 | 1,539 | 0 | |
 
 These are at `d5f9176` unless marked, and none broke a promise. **`hotspot` and `peak` have not been run at 40,000.** Each needs a large machine to itself for most of an hour,
 or several hours for `peak`. A `hotspot` was begun, and stopped after 280 s to make room for `everyday`.
@@ -65,4 +65,33 @@ own, which [agreement among three](marking-by-floodfills.md) now gives, and woul
 
 ## Every scenario
 
-ALLSCEN
+Each at its full length, with its own seed. None of these sixteen runs broke a promise. Simulated at `48a370b` (`storm` at `1781f47`), real at `1a0b2d0`.
+
+| scenario | 4,000 simulated: p99, ms | failed | slowest restart, s | 200 real: p99, ms | failed | slowest restart, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `everyday` | 1,387 | 0 | | 1,434 | 0 | |
+| `storm` | 1,557 | 0 | | 1,446 | 0 | |
+| `hotspot` | 1,590 | 0 | | 1,677 | 0 | |
+| `peak` | 1,480 | 0 | | 1,469 | 0 | |
+| `restart` | 3,466 | 0 | 17.7 | 4,095 | 0 | 21.7 |
+| `hostile` | 1,534 | 0 | 8.8 | 1,666 | 0 | 10.8 |
+| `chaos` | 4,538 | 0 | 8.9 | 4,451 | 0 | 8.7 |
+| `overload` | for ever | 68% | | for ever | 70% | |
+
+`overload` offers several times what its lines can carry, and over nine in ten of its failures are refusals at once. But **on the 200 real routers the confirmed rate fell
+to 87 a second in the surge, from 156 before it**, which it should never do. At 1,000 simulated routers it held (853 against 746). See [overload](overload.md).
+
+## Real against simulated, on `everyday`
+
+| routers | run | p50, ms | p99, ms | first contacts' p99 | packets a second | CPU, ms a second | PSS, MB: median, largest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 200 | simulated | 730 | 1,414 | 1,652 | 81 | | |
+| 200 | real, `1a0b2d0` | 748 | 1,434 | 1,659 | 80 | 18.6 | 40, 64 |
+| 200 | real, `1781f47`, 660 s | 782 | 1,503 | 1,726 | 79 | 17.7 | 39, 51 |
+| 200 | the same, 480 s, seeds 71 and 72 | 731, 749 | 1,409, 1,442 | 1,636, 1,662 | 78, 79 | 19.8, **24.4** | 38, 50 |
+| 200 | the same, 400 s, 2% loss | 803 | 1,549 | 1,774 | 81 | 18.9 | 39, 50 |
+| 500 | simulated, 660 s | 697 | 1,387 | 1,609 | 83 | | |
+| 500 | real, four machines, `1a0b2d0` | 732 | 1,428 | 1,664 | 83 | 16.8 | 40, 73 |
+| 500 | the same at `1781f47`, 660 s, [with bad clocks](real-machines.md#clocks-that-disagreed) | 704 | 1,400 | 1,633 | 82 | 17.0 | 39, 57 |
+
+No message failed. With the same seed, the two modes agree within 8%. CPU includes the harness, and follows the machine's speed: one run was over the budget of 20.
