@@ -72,6 +72,9 @@ With slow easing, `everyday` (400 routers) gave the same figures as before, to t
 
 ## What is missed
 
+**Later runs on real routers were worse than those above.** In [the audit's last runs](../audit/README.md#the-final-run) the confirmed rate fell in the surge from 25 a
+second to 7, and from 30 to 16; on [200 real routers](scale.md#every-scenario), from 156 to 87. The floor under that rate holds at 1,000 simulated routers, and not in small networks.
+
 Conversations begun in the surge outlast it: 30 s after its end the load is still three and a half times the usual, and the network
 carries about twice. So about half of all messages are still refused, and the median wait of all is back within a fifth of normal only
 after 70 or 80 s. No sharing-out can change that. Accepted messages then have a median 8 to 42% above normal, and a p90 up to three
