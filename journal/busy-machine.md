@@ -14,7 +14,7 @@ describes `./hollowmere lab busy`.
 | a chat beside it stays within 1.5 times its p99 | 0.90 to 1.04 times | met |
 | start to reachable, median under 5 s | ready in 2.3 s, or 3.3 s after a restart, when the first probe gets through at 6.6 s | **missed** by probes |
 | 80 MB with the tables of 40,000 routers | 66 MB | met |
-| no growth in an hour | it grew, over 40 minutes; the likely cause is mended, but the run was not repeated | **not shown** |
+| no growth in an hour | it grew, over 40 minutes; one cause is mended, but the median still rose over 25 | **not shown** |
 
 ## The relay
 
@@ -94,6 +94,7 @@ The first tries failed, because floodfills that have all just joined fill 8 core
 
 That is a straight line, and steepest where the traffic is. A toy program with 3 MB alive showed a cause: under the router's options, the serial
 collector lets the heap grow to its limit of 192 MB before the first full collection. So every router would have got there in the end.
-A router now looks every two minutes, and collects if its heap has grown by a quarter. No long run has been made since, so a true leak beside this is not ruled out.
+A router now looks every two minutes, and collects if its heap has grown by a quarter. In 25 minutes of the same run at `1781f47`, the largest went 42.3, 44.8, 48.2, 48.5, 48.7 MiB,
+and the median 38.5 to 41.0. So the largest levelled off, but the median was still rising, and a true leak is not ruled out.
 
 That run had no failure and a p99 of 1,492 ms, but its worst minute's was 17 s, which was not explained.
