@@ -32,10 +32,13 @@ through fronts too, tried at 1,500 routers, gave 6.4 for 7.0, and was not kept. 
 
 | scenario | routers | p99, ms | worst minute | failed | and |
 | --- | --- | --- | --- | --- | --- |
+| `storm`, `1781f47` | **40,000** | 1,569 | 3,426 | 0 | repair p99 8.9 s, builds 1.41 times the need, dead lease p99 8.9 s, every gateway dead in 1 lookup of 1,170 |
 | `storm` | 16,000 | 1,561 | 3,368 | 0 | repair p99 8.9 s, builds 1.41 times the need, dead lease p99 8.9 s, every gateway dead in 1 lookup of 1,040 |
 | `hotspot` | 16,000 | 1,555 | 1,594 | 0 | busiest floodfill 2.1; first contacts' p99 1,558 to the hot, 1,643 to others |
 | `peak`, with 4 hot destinations | 8,000 | 1,463 | 2,150 | 0 | 236 packets a second |
 | `everyday` at 2% loss, 400 s, `1781f47` | 8,000 | 1,487 | 1,539 | 0 | |
+
+`storm` meets all its own targets at the full size. But its busiest floodfill had 20.2 times the mean, and 6.2 at 16,000, which fits the guess above: a storm kills more popular destinations.
 
 These are at `d5f9176` unless marked, and none broke a promise. **`hotspot` and `peak` have not been run at 40,000.** Each needs a large machine to itself for most of an hour,
 or several hours for `peak`. A `hotspot` was begun, and stopped after 280 s to make room for `everyday`.
