@@ -80,6 +80,14 @@ carries about twice. So about half of all messages are still refused, and the me
 after 70 or 80 s. No sharing-out can change that. Accepted messages then have a median 8 to 42% above normal, and a p90 up to three
 times normal. The first minute of the surge is slow too, with a p90 of up to 28 s.
 
+## A burst is taken for a crowd
+
+Small sends are sometimes refused on wide, idle lines. In three runs of `audit/run short`, 3, 5 and 12 got `no_capacity`, and the last of those **failed**
+`failing_is_rare`, with 2 of 78. In that run the refusals began under 2 s after ten 1 MiB messages were sent at once. So `./check` can fail there.
+
+Calling a line crowded after 2 s again, instead of 0.5, gave no such refusal in three runs. But `ExplorerTest`'s seed 638 then failed, and `overload` at 1,000 simulated routers
+had 72,903 timeouts for 45,337, so it was not kept. Next: keep the early notice, which slows transfers, but refuse new streams only when a second round of notices has come.
+
 ## A relay short of CPU
 
 It refused only while its lag was over 200 ms, and refusing lowered the lag: a starved relay once took 170 builds in a row (real).
