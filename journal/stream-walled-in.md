@@ -12,6 +12,33 @@ seed of 60.
 **The choice.** A tunnel is now replaced whenever a new one would open a way to a barred lease, also while dead leases are still being
 tried. The rule is unchanged, and so is the limit of one forced replacement in 30 s. The narrowed search passes 200 seeds.
 
-**What is left.** If each of the peer's gateways has been the guard of an earlier try, no tunnel of ours helps. In three simulated runs
+**What that left.** If each of the peer's gateways has been the guard of an earlier try, no tunnel of ours helps. In three simulated runs
 of 30 routers, 45% of them killed four times, that was three of the four streams that timed out, before the change. Asking the peer for
-other leases would cure it, but would tell the peer who our guards are, so the message fails instead.
+other leases would cure it, but would tell the peer who our guards are, so the message failed instead.
+
+## Transfers wall themselves in, with nothing dying
+
+**The problem.** `OperatingIT.theBandwidthLimitIsKept` now and then saw its first megabyte time out. The same steps in virtual time
+(14 whole routers on loopback delays, the sender at 2,000 kbit/s, two messages of 1 MB) failed for 17 of 300 seeds.
+
+**The cause.** The first guess was rationing, but no relay had said that it was crowded. A trace showed that a transfer makes both ends
+replace all their tunnels twice within seconds, for larger ones. So all four of the sender's guards carry the message, and the
+peer then withdraws its leases for two new ones. Among 13 relays both new gateways are often among those guards. In a large network
+they hardly ever are. This may also be why [uploads were interrupted](drop-resuming.md).
+
+| option | verdict |
+| --- | --- |
+| apply the rule to each piece and not each message | weakens promise 2 |
+| ask the peer for other leases | tells it who our guards are |
+| keep one guard for a message | helps only until that guard is drawn as a gateway, and gives up the second route |
+| **go on using a withdrawn lease that has carried the message** | within the rule by construction, and a retired tunnel works for 100 s more |
+
+A stream that does so accepts nothing more until it has drained. Or its guards would always have carried something that waits, and
+it would still be walled in when the old tunnel closed.
+
+The first try left 1 failure in 600 seeds: the peer repeats its leases in every answer until it is sure that they arrived, and each
+repeat made the sender give up all that it had in flight to the withdrawn one. Now only a push that withdraws something does that.
+Then none of 1,500 seeds failed, nor any of 700 in which routers froze at random for up to 150 ms. `RoutesTest` has the case.
+
+**What is left.** A message still fails if the old tunnels are dead and each new gateway has been its guard. And what is in flight
+on a retired tunnel is sent again though it would arrive, so the median of these transfers is 13.9 s, where the line needs about 11.

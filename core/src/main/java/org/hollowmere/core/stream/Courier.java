@@ -50,6 +50,7 @@ final class Courier {
     private int pushedIn = -1;
     private boolean lacksLeases;
     private boolean piecesStranded;
+    private boolean walledIn;
     private long retryAt = Timers.NEVER;
     private @Nullable End end;
 
@@ -77,6 +78,11 @@ final class Courier {
 
     boolean isPeerFull() {
         return flight.isPeerFull();
+    }
+
+    /** Whether the messages that wait can go only to a lease that the peer has withdrawn. */
+    boolean isWalledIn() {
+        return walledIn;
     }
 
     int inFlight() {
@@ -109,8 +115,7 @@ final class Courier {
             boolean first = pushedIn < 0; // The first push picks among the published leases; it withdraws none.
             pushedIn = counter;
             lacksLeases = false;
-            routes.onPushed(cloves.leases());
-            if (!first) resendIf(flight.giveUpOn(route -> !routes.isOpen(route)));
+            if (routes.onPushed(cloves.leases()) && !first) resendIf(flight.giveUpOn(route -> !routes.isOpen(route)));
         }
 
         questions.onHeard(!cloves.pieces().isEmpty());
@@ -119,6 +124,7 @@ final class Courier {
 
     void onDelivered() {
         questions.onDelivered();
+        if (outbox.isEmpty()) walledIn = false;
     }
 
     void oweReceipt() {
@@ -192,8 +198,7 @@ final class Courier {
         boolean data = hasData();
         boolean urgent = owed || questions.isDue();
         if (!data && !urgent) return Progress.IDLE;
-        Route route = data ? routes.choose(Need.WINDOW_AND_ROOM, null) : null;
-        if (data) piecesStranded = route == null && routes.obstacle() == Routes.Obstacle.NO_LEASE;
+        Route route = data ? routeForPieces() : null;
         if (route == null) {
             data = false;
             if (urgent) route = routes.choose(Need.ROOM, null);
@@ -218,6 +223,17 @@ final class Courier {
         Route route = around.time().isSure() ? routes.choose(Need.NOTHING, null) : null;
         if (route != null) send(route, answers.current(around.now()), List.of(), Need.NOTHING);
         else routes.makeWay(); // The last word holds receipts, and the peer will ask for it again.
+    }
+
+    private @Nullable Route routeForPieces() {
+        Route route = routes.choose(Need.WINDOW_AND_ROOM, null);
+        piecesStranded = route == null && routes.obstacle() == Routes.Obstacle.NO_LEASE;
+        if (piecesStranded) {
+            routes.makeWay();
+            route = routes.chooseWithdrawn();
+        }
+        if (route != null) walledIn = piecesStranded;
+        return route;
     }
 
     private boolean hasData() {

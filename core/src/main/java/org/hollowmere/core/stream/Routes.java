@@ -59,9 +59,11 @@ final class Routes {
         this.offer = offer;
     }
 
-    /** The peer's own word replaces all that was known. */
-    void onPushed(List<Lease> pushed) {
+    /** The peer's own word replaces all that was known. Says whether it withdrew any lease. */
+    boolean onPushed(List<Lease> pushed) {
+        boolean withdraws = leases.stream().anyMatch(lease -> find(pushed, lease) == null);
         setLeases(pushed);
+        return withdraws;
     }
 
     /** A lookup may be older than a push, so it only adds. Says whether it did. */
@@ -107,14 +109,34 @@ final class Routes {
     @Nullable
     Route choose(Need need, @Nullable Route twin) {
         if (twin == null && preferred != null && isReady(preferred, need)) return preferred;
+        return chooseAmong(leases, need, twin);
+    }
+
+    /**
+     * For pieces that the anonymity rules bar from all of the peer's leases. A gateway that has carried them cannot
+     * also have been a guard, and a tunnel that the peer has retired works on for longer than a message lives.
+     */
+    @Nullable
+    Route chooseWithdrawn() {
+        return chooseAmong(withdrawn(), Need.WINDOW_AND_ROOM, null);
+    }
+
+    private List<Lease> withdrawn() {
+        return used.stream()
+                .filter(route -> hasCarriedWhatWaits(route) && find(leases, route.lease) == null)
+                .map(route -> route.lease)
+                .toList();
+    }
+
+    private @Nullable Route chooseAmong(List<Lease> candidates, Need need, @Nullable Route twin) {
         List<Tunnel.Outbound> tunnels = around.tunnels().outbound();
         Tunnel.Outbound bestTunnel = null;
         Lease bestLease = null;
         int bestCost = Integer.MAX_VALUE;
         int leastTrouble = Integer.MAX_VALUE;
         obstacle = Obstacle.NO_LEASE;
-        for (int l = 0; l < leases.size(); l++) {
-            Lease lease = leases.get(l);
+        for (int l = 0; l < candidates.size(); l++) {
+            Lease lease = candidates.get(l);
             Contact gateway = lease.gateway();
             int clashes = countWithHop(around.tunnels().inbound(), gateway);
             if (!lease.isLive(around.time())
@@ -176,10 +198,11 @@ final class Routes {
 
     /** The last resort: has a tunnel replaced, if the anonymity rules bar a lease from all that we have. */
     void makeWay() {
-
         if (around.now() < mayMakeWayAt) return;
         List<Route> tried = used.stream().filter(this::hasCarriedWhatWaits).toList();
-        for (Lease lease : leases) {
+        var candidates = new ArrayList<>(leases);
+        candidates.addAll(withdrawn());
+        for (Lease lease : candidates) {
             Contact gateway = lease.gateway();
             // No new tunnel helps with a gateway that has been the guard of an earlier try.
             if (!lease.isLive(around.time()) || tried.stream().anyMatch(route -> route.tunnel.hasGuard(gateway))) {

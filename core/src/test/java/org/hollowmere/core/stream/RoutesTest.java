@@ -169,6 +169,34 @@ class RoutesTest {
                 .isNotIn(tried.stream().map(in -> in.hops.getLast()).toList());
     }
 
+    /** The transfer outlasts the retired tunnels, so it must also find its way back to the new ones. */
+    @Test
+    void aTransferGoesOnWhenThePeersNewGatewaysAreTheGuardsThatHaveCarriedIt() {
+        alice.uplinkParcels = 200;
+        Runnable fill = () -> {
+            while (stream.hasRoom()) alice.app().trySend(stream, Message.MAX_DATA);
+        };
+        alice.app().onRoom = _ -> fill.run();
+        alice.turn(fill);
+        world.run(2_000);
+        List.copyOf(bob.tunnels().ins).forEach(bob.tunnels()::replace);
+        for (int i = 0; i < 2; i++) {
+            bob.tunnels()
+                    .ins
+                    .get(i)
+                    .hops
+                    .set(2, alice.tunnels().outs.get(i).hops.getFirst());
+        }
+        world.run(100_000);
+        alice.app().onRoom = _ -> {};
+        world.run(30_000);
+
+        List<Letter> letters = world.ledger.letters;
+        assertThat(letters).hasSizeGreaterThan(10).allMatch(letter -> letter.delivered);
+        int pieces = letters.size() * Piece.count(Message.MAX_DATA);
+        assertThat(world.sentBy(alice, 0).size()).isLessThan(pieces * 11 / 10);
+    }
+
     private Letter send(int size) {
         Letter letter = alice.app().send(stream, size);
         world.run(4_000);
