@@ -6,6 +6,10 @@ Everything here is simulated, with one seed.
 round trip of 950 ms) a transfer gets 92% of an uplink of 400 or 800 parcels a second, and 83% of two gateways of 200 each. A chat on the
 same destination has a p90 of 1,046 to 1,244 ms, against 950 alone. That network is idealised: it has no links and no credits.
 
+`TransferTest` has whole routers, and a line of 2,000 kbit/s that carries about 1,200 of payload. A message that takes 180 ms alone has a p90
+of 180 ms from another destination, and 465 from the same one. The test fails if no cell goes first on the line (400 ms, from another
+destination), and if the window and the tunnel allow seconds of queue (2,735 ms, from the same).
+
 **Many streams, one busy lease.** Also `LoadTest`: 20 streams offer 50 messages a second to two gateways that take 3 each and buffer one.
 
 | design | share of capacity | delivered, of accepted |

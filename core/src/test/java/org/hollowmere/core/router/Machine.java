@@ -19,11 +19,13 @@ public final class Machine implements Town.Resident, Instruments {
 
     private final Town town;
     private final boolean floodfill;
+    private final int upKbit;
     private final List<RouterCard> bootstrap;
     private OfDestination nextObserver = new OfDestination() {};
     private Router router;
 
-    Machine(Town town, Seed seed, Endpoint endpoint, boolean floodfill, List<RouterCard> bootstrap) {
+    Machine(Town town, Seed seed, Endpoint endpoint, boolean floodfill, int upKbit, List<RouterCard> bootstrap) {
+        this.upKbit = upKbit;
         this.town = town;
         this.seed = seed;
         this.endpoint = endpoint;
@@ -97,7 +99,7 @@ public final class Machine implements Town.Resident, Instruments {
 
     private Router start(byte[] savedPeers) {
         var setup = new RouterSetup(
-                new RouterConfig(endpoint, Internet.PUBLIC, floodfill, town.upKbit, RouterConfig.DEFAULT_MAX_TUNNELS),
+                new RouterConfig(endpoint, Internet.PUBLIC, floodfill, upKbit, RouterConfig.DEFAULT_MAX_TUNNELS),
                 seed,
                 bootstrap,
                 savedPeers,

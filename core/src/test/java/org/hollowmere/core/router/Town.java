@@ -62,14 +62,18 @@ public final class Town {
         }
         for (int i = 0; i < floodfillCount; i++) {
             floodfills.add(
-                    new Machine(this, seeds.get(i), cards.get(i).contact().endpoint(), true, cards));
+                    new Machine(this, seeds.get(i), cards.get(i).contact().endpoint(), true, upKbit, cards));
         }
         while (relays.size() < relayCount) relays.add(join(cards));
         run(30_000);
     }
 
     public Machine join(List<RouterCard> bootstrap) {
-        return new Machine(this, Seed.generate(random), newSubnet(), false, bootstrap);
+        return join(bootstrap, upKbit);
+    }
+
+    Machine join(List<RouterCard> bootstrap, int ownUpKbit) {
+        return new Machine(this, Seed.generate(random), newSubnet(), false, ownUpKbit, bootstrap);
     }
 
     public List<RouterCard> bootstrap() {

@@ -1,0 +1,54 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A transfer that fills a home line, and a chat over the same line, with real tunnels, links and credits under them. */
+class TransferTest {
+    private static final int UP_KBIT = 2_000;
+    private static final int CHUNK = 512 << 10;
+
+    private final Town town = new Town(4, 20);
+    private final Machine home = town.join(town.bootstrap(), UP_KBIT);
+    private final App uploader = home.host();
+    private final App archive = town.relays.get(1).host();
+    private final App friend = town.relays.get(2).host();
+
+    /** Another destination's cells pass the transfer's on the line. In a shared tunnel they wait behind a short queue. */
+    @ParameterizedTest
+    @CsvSource({"false, 100", "true, 500"})
+    void aChatIsNotStarved(boolean sameDestination, long mostAddedMillis) throws Refused {
+        Stream chat = (sameDestination ? uploader : home.host()).connect(friend);
+        chatOnce(chat);
+        long usual = chatOnce(chat);
+
+        Stream transfer = uploader.connect(archive);
+        List<Long> waits = new ArrayList<>();
+        long start = town.now();
+        while (town.now() < start + 45_000) {
+            while (transfer.hasRoom()) transfer.send(new Message(new byte[CHUNK]));
+            waits.add(chatOnce(chat));
+        }
+        waits.sort(null);
+        double kbit = 8.0 * CHUNK * archive.received.size() / (town.now() - start);
+        assertThat(kbit).as("the transfer").isGreaterThan(UP_KBIT / 2.0);
+        assertThat(waits.get(waits.size() * 9 / 10)).as("the chat").isLessThan(usual + mostAddedMillis);
+    }
+
+    /** Says how long the message took to arrive. */
+    private long chatOnce(Stream chat) throws Refused {
+        town.run(500);
+        long sentAt = town.now();
+        int before = friend.received.size();
+        chat.send(new Message(new byte[200]));
+        town.runUntil(() -> friend.received.size() > before);
+        return town.now() - sentAt;
+    }
+}
