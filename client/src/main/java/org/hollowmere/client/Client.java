@@ -127,6 +127,8 @@ public final class Client implements Closeable {
         try {
             return reply.get();
         } catch (ExecutionException e) {
+            // It was made on the thread that reads the socket, whose stack does not say which request was refused.
+            if (e.getCause() instanceof Refusal refusal) refusal.fillInStackTrace();
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
