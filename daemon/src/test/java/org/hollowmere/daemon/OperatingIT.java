@@ -12,8 +12,8 @@ import java.time.Duration;
 import java.util.regex.Pattern;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
-import org.hollowmere.daemon.bytes.Bench;
 import org.hollowmere.daemon.fixture.Events;
+import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.Probe;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
@@ -130,7 +130,7 @@ class OperatingIT {
                 .findFirst()
                 .orElseThrow()
                 .group(1);
-        int port = Bench.freePort();
+        int port = FreePorts.next();
         String command = (" " + start).replace(" /", " " + deb + "/") + " --testnet --listen 127.0.0.1:" + port
                 + " --console " + port;
         Path data = deb.resolve("var/lib/hollowmere");
@@ -152,7 +152,7 @@ class OperatingIT {
 
     private Run join(String option) throws IOException {
         Path bootstrap = NETWORK.testnet().directory().resolve("bootstrap");
-        String listen = "127.0.0.1:" + Bench.freePort();
+        String listen = "127.0.0.1:" + FreePorts.next();
         return Run.start("router", "--testnet", "--data", work, "--listen", listen, "--bootstrap", bootstrap, option);
     }
 

@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.daemon.bytes.Bench;
+import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.testnet.LocalRouter;
@@ -42,10 +42,10 @@ class RealClientsIT {
     @TempDir
     static Path work;
 
-    private final int webPort = Bench.freePort();
-    private final int socksPort = Bench.freePort();
-    private final int hostSam = Bench.freePort();
-    private final int visitorSam = Bench.freePort();
+    private final int webPort = FreePorts.next();
+    private final int socksPort = FreePorts.next();
+    private final int hostSam = FreePorts.next();
+    private final int visitorSam = FreePorts.next();
     private final List<Run> running = new ArrayList<>();
     private String site;
 
@@ -87,7 +87,7 @@ class RealClientsIT {
                 .revealText();
         assertSocksError("http://localhost:" + webPort, 2);
         assertSocksError("http://" + nobody, 4);
-        assertSocksError("http://" + serve(HOST, "closed", Bench.freePort()), 5);
+        assertSocksError("http://" + serve(HOST, "closed", FreePorts.next()), 5);
     }
 
     @Test
@@ -124,7 +124,7 @@ class RealClientsIT {
 
     @Test
     void twoIrcClientsChatThroughNgircd() throws Exception {
-        int ircPort = Bench.freePort();
+        int ircPort = FreePorts.next();
         Path config = Files.writeString(
                 work.resolve("ngircd.conf"),
                 Files.readString(SCRIPTS.resolve("ngircd.conf")).replace("PORT", "" + ircPort));

@@ -3,7 +3,6 @@ package org.hollowmere.daemon.bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.channels.Channel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
@@ -23,12 +22,6 @@ public final class Bench implements AfterEachCallback {
     public final LocalPorts ports = new LocalPorts(reactor);
     public final Hosts hosts = new Hosts(network, reactor, new SplittableRandom(1));
     private final List<Channel> opened = new ArrayList<>();
-
-    public static int freePort() throws IOException {
-        try (var probe = new ServerSocket(0, 1, LocalPorts.LOOPBACK)) {
-            return probe.getLocalPort();
-        }
-    }
 
     public App connect(int port) throws IOException {
         SocketChannel channel = SocketChannel.open(new InetSocketAddress(LocalPorts.LOOPBACK, port));

@@ -16,6 +16,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.fixture.FreePorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -29,7 +30,7 @@ class SpliceTest {
     private final Host visitor = bench.hosts.throwaway();
     private final Bench.Server server = bench.server();
     private final Address site = bench.site(server.port(), calls);
-    private final int port = Bench.freePort();
+    private final int port = FreePorts.next();
 
     SpliceTest() throws IOException, Refused {
         bench.ports.listen(port, socket -> {

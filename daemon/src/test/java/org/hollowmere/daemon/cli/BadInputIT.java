@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.hollowmere.client.Client;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.Run;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,7 @@ class BadInputIT {
     void prepare(@TempDir Path directory) throws Exception {
         root = directory;
         data = root.resolve("a path with spaces, too long for a Unix socket " + "x".repeat(80));
-        port = freePort();
+        port = FreePorts.next();
         String deadCard = hollowmere("card", "--data", root.resolve("dead"), "--listen", "127.0.0.1:9")
                 .out();
         bootstrap = Files.writeString(root.resolve("bootstrap"), "# A comment\n\n" + deadCard);
@@ -96,7 +97,10 @@ class BadInputIT {
     void aLoneRouterSaysSoKeepsItsDirectoryIgnoresGarbageAndStopsCleanly() throws Exception {
         try (Run running = Run.start(router())) {
             running.awaitLine("Started");
-            expect(1, "already running", hollowmere("router", "--data", data, "--listen", "127.0.0.1:" + freePort()));
+            expect(
+                    1,
+                    "already running",
+                    hollowmere("router", "--data", data, "--listen", "127.0.0.1:" + FreePorts.next()));
             sendGarbageAndHearNothing();
             running.awaitLine("No router from the bootstrap file");
             try (Client client = Client.connect(data)) {
@@ -134,11 +138,5 @@ class BadInputIT {
     private static void expect(int exitCode, String explanation, Run.Result result) {
         assertThat(result.err()).contains(explanation).doesNotContain("Exception", "\tat ");
         assertThat(result.exitCode()).isEqualTo(exitCode);
-    }
-
-    private static int freePort() throws IOException {
-        try (var socket = new DatagramSocket(0, LOOPBACK)) {
-            return socket.getLocalPort();
-        }
     }
 }

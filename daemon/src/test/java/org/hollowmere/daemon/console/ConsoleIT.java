@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.hollowmere.client.Client;
-import org.hollowmere.daemon.bytes.Bench;
 import org.hollowmere.daemon.bytes.LocalPorts;
+import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,7 +41,7 @@ class ConsoleIT {
 
     @BeforeAll
     static void hostAMailbox() throws Exception {
-        port = Bench.freePort();
+        port = FreePorts.next();
         NETWORK.restart(WATCHED, "--console", "" + port);
         try (Client client = NETWORK.connect(WATCHED)) {
             client.openMailbox("whistle");
@@ -134,7 +134,7 @@ class ConsoleIT {
         // The start-up cache would load whatever it holds, asked for or not.
         var environment = Map.of("HOLLOWMERE_JAVA_OPTS", "-XX:AOTMode=off -Xlog:class+load:file=" + classes);
         Path bootstrap = NETWORK.testnet().directory().resolve("bootstrap");
-        String listen = "127.0.0.1:" + Bench.freePort();
+        String listen = "127.0.0.1:" + FreePorts.next();
         try (Run router = Run.start(
                 environment, "router", "--testnet", "--data", work, "--listen", listen, "--bootstrap", bootstrap)) {
             router.awaitLine("Joined");

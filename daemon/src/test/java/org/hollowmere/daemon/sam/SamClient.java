@@ -6,10 +6,11 @@ import java.io.IOException;
 import java.util.Objects;
 import org.hollowmere.daemon.bytes.App;
 import org.hollowmere.daemon.bytes.Bench;
+import org.hollowmere.daemon.fixture.FreePorts;
 
 /** A bridge on the bench, and the steps that every client takes. */
 final class SamClient {
-    final int port = Bench.freePort();
+    final int port = FreePorts.next();
     private final Bench bench;
 
     SamClient(Bench bench) throws IOException {

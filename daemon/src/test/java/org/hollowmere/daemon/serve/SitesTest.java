@@ -11,6 +11,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.daemon.bytes.App;
 import org.hollowmere.daemon.bytes.Bench;
 import org.hollowmere.daemon.bytes.Host;
+import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.problem.Problem;
 import org.hollowmere.daemon.socks.SocksProxy;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class SitesTest {
     private final Sites sites = new Sites(bench.hosts, bench.ports);
     private final Seed keys = bench.hosts.newKeys();
     private final List<Address> announced = new ArrayList<>();
-    private final int socks = Bench.freePort();
+    private final int socks = FreePorts.next();
 
     SitesTest() throws IOException {
         SocksProxy.start(socks, bench.ports, bench.hosts);

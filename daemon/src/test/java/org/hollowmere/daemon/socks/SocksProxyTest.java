@@ -13,6 +13,7 @@ import org.hollowmere.daemon.bytes.App;
 import org.hollowmere.daemon.bytes.Bench;
 import org.hollowmere.daemon.bytes.ByteStream;
 import org.hollowmere.daemon.bytes.FakeNetwork;
+import org.hollowmere.daemon.fixture.FreePorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -23,7 +24,7 @@ class SocksProxyTest {
     private final List<ByteStream> calls = new ArrayList<>();
     private final Bench.Server server = bench.server();
     private final String site = bench.site(server.port(), calls).revealText();
-    private final int port = Bench.freePort();
+    private final int port = FreePorts.next();
 
     SocksProxyTest() throws IOException, Refused {
         SocksProxy.start(port, bench.ports, bench.hosts);
@@ -106,7 +107,7 @@ class SocksProxyTest {
     @Test
     void eachFailureHasItsCode() throws IOException, Refused {
         String nobody = bench.hosts.newKeys().address(bench.network.crypto).revealText();
-        String closed = bench.site(Bench.freePort(), calls).revealText();
+        String closed = bench.site(FreePorts.next(), calls).revealText();
 
         assertThat(code(greet().write(request(nobody)))).isEqualTo(Reply.HOST_UNREACHABLE);
         assertThat(code(greet().write(request("mistyped.hollow")))).isEqualTo(Reply.HOST_UNREACHABLE);
