@@ -42,3 +42,10 @@ Then none of 1,500 seeds failed, nor any of 700 in which routers froze at random
 
 **What is left.** A message still fails if the old tunnels are dead and each new gateway has been its guard. And what is in flight
 on a retired tunnel is sent again though it would arrive, so the median of these transfers is 13.9 s, where the line needs about 11.
+
+## Making way, where every relay is in use
+
+`SmallestNetworkIT`'s 90 first contacts among ten routers, run in virtual time, lost one to a timeout for 1 of 800 seeds, and for half the
+seeds one took 5 s or more. The relay to be avoided was given the same small chance as those in use, which there is all of them. And the place
+of the replaced tunnel went to the oldest spare, which often had the same hop. With both put right, the slowest contact of a
+run has a median of 0.3 s, and 9.5 s at worst (200 seeds). In `HamletTest` one replacement makes way 40 times of 40, against 30.

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
@@ -81,7 +82,7 @@ public final class Circuits {
                 false,
                 RateClass.CHAT,
                 List.of(),
-                Set.of(),
+                _ -> 1,
                 _ -> false,
                 (circuit, _) -> essentials.timers().after(Hop.LIFETIME_MILLIS, circuit::close));
     }
@@ -109,11 +110,11 @@ public final class Circuits {
             boolean inbound,
             RateClass rateClass,
             List<RelayList.Entry> own,
-            Set<RouterId> inUse,
+            ToDoubleFunction<RouterId> liking,
             Predicate<Contact> isFarEnd,
             Circuit.Builder builder) {
         List<Contact> hops =
-                essentials.time().isSure() ? chooser.pathFrom(guard.contact(), rateClass, own, inUse) : null;
+                essentials.time().isSure() ? chooser.pathFrom(guard.contact(), rateClass, own, liking) : null;
         Link link = hops == null ? null : guard.link();
         if (hops == null || link == null) return null;
         // Two leases at one gateway are barred together, and die together.

@@ -1,11 +1,13 @@
 package org.hollowmere.core.tunnel;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
@@ -191,7 +193,7 @@ final class Lane {
             if (guard == null) continue;
             if (!budget.has() || !circuits.mayTry()) return false;
             Circuit circuit = circuits.build(
-                    guard, inbound, rateClass, ownRelays(), relaysToSpare(), this::hasFarEnd, this::onBuildEnded);
+                    guard, inbound, rateClass, ownRelays(), liking(), this::hasFarEnd, this::onBuildEnded);
             if (circuit == null) continue;
             budget.take();
             int number = pool.nextNumber();
@@ -203,8 +205,8 @@ final class Lane {
     }
 
     /** In a small network, the relays that no tunnel has may be just those that do not work. */
-    private Set<RouterId> relaysToSpare() {
-        return pool.relaysInUse(this, failuresInARow < SHARES_RELAYS_AFTER);
+    private ToDoubleFunction<RouterId> liking() {
+        return pool.likingFor(this, failuresInARow < SHARES_RELAYS_AFTER);
     }
 
     private boolean hasFarEnd(Contact relay) {
@@ -251,6 +253,9 @@ final class Lane {
         // Tunnels that are born together must not expire together, so the first ones are replaced early.
         long early = 40_000 + essentials.random().nextLong(builtSoFar++ < target ? 400_000 : 50_000);
         alarms.put(tunnel, essentials.timers().after(timeLeft(tunnel) - early, () -> onAlarm(tunnel)));
+        // If a tunnel is making way, its place must not go to a spare that is in the way too.
+        if (serving.size() > wanted)
+            serving.subList(wanted, serving.size()).sort(Comparator.comparing(pool::isInTheWay));
         if (serving.size() > wanted + spares) {
             serving.stream()
                     .filter(OwnTunnel::isDue)

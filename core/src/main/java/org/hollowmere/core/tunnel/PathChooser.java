@@ -3,7 +3,7 @@ package org.hollowmere.core.tunnel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
@@ -28,14 +28,15 @@ final class PathChooser {
     }
 
     /**
-     * The guard and two more, no two from one subnet. Relays in {@code inUse} are taken only if the network is too
-     * small to do without them. They come from the destination's {@code own} relays, if it has any.
+     * The guard and two more, no two from one subnet. Each relay's chance is multiplied by the destination's
+     * {@code liking} for it. They come from the destination's {@code own} relays, if it has any.
      */
     @Nullable
-    List<Contact> pathFrom(Contact guard, RateClass rateClass, List<RelayList.Entry> own, Set<RouterId> inUse) {
+    List<Contact> pathFrom(
+            Contact guard, RateClass rateClass, List<RelayList.Entry> own, ToDoubleFunction<RouterId> liking) {
         var path = new ArrayList<>(List.of(guard));
         while (path.size() < Onion.HOPS) {
-            RelayList.Entry next = draw(own.isEmpty() ? relays.candidates() : own, rateClass, path, inUse);
+            RelayList.Entry next = draw(own.isEmpty() ? relays.candidates() : own, rateClass, path, liking);
             if (next == null) return null;
             path.add(next.contact());
         }
@@ -43,11 +44,14 @@ final class PathChooser {
     }
 
     RelayList.@Nullable Entry drawGuard(RateClass rateClass, List<Contact> apartFrom) {
-        return draw(relays.guardCandidates(), rateClass, apartFrom, Set.of());
+        return draw(relays.guardCandidates(), rateClass, apartFrom, _ -> 1);
     }
 
     private RelayList.@Nullable Entry draw(
-            List<RelayList.Entry> candidates, RateClass rateClass, List<Contact> apartFrom, Set<RouterId> inUse) {
+            List<RelayList.Entry> candidates,
+            RateClass rateClass,
+            List<Contact> apartFrom,
+            ToDoubleFunction<RouterId> liking) {
         if (candidates.isEmpty()) return null;
         long cap = capacityCap(candidates);
         RelayList.Entry chosen = null;
@@ -55,8 +59,7 @@ final class PathChooser {
         for (RelayList.Entry candidate : candidates) {
             RouterId id = candidate.contact().id();
             if (!rateClass.fits(candidate.upKbit()) || isNear(candidate.contact(), apartFrom)) continue;
-            double weight =
-                    Math.clamp(candidate.upKbit(), 1, cap) * reputation.weight(id) * (inUse.contains(id) ? 0.01 : 1);
+            double weight = Math.clamp(candidate.upKbit(), 1, cap) * reputation.weight(id) * liking.applyAsDouble(id);
             total += weight;
             if (random.nextDouble() * total < weight) chosen = candidate;
         }

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
@@ -23,6 +23,9 @@ public final class TunnelPool implements Tunnels {
     private static final double MAKE_WAY_PER_SECOND = 1 / 30.0;
     /** Where all lines are full, moving only adds builds. */
     private static final double MOVES_PER_SECOND = 1 / 60.0;
+
+    private static final double LIKING_IF_IN_USE = 0.01;
+    private static final double LIKING_IF_AVOIDED = 0.0005;
 
     private final Timers timers;
     private final Circuits circuits;
@@ -146,13 +149,20 @@ public final class TunnelPool implements Tunnels {
         return (int) headroom.getAsLong();
     }
 
-    /** Those that a new tunnel should do without: the hops of {@code lane}, and perhaps those of the other. */
-    Set<RouterId> relaysInUse(Lane lane, boolean inBothLanes) {
-        var relays = new HashSet<RouterId>(avoided.keys());
+    /**
+     * A new tunnel does without the hops of {@code lane}, and perhaps those of the other, unless the network is too
+     * small. Where every relay is in use, those that it is to make way for must still come last.
+     */
+    ToDoubleFunction<RouterId> likingFor(Lane lane, boolean inBothLanes) {
+        var relays = new HashSet<RouterId>();
         for (Lane each : inBothLanes ? List.of(outboundLane, inboundLane) : List.of(lane)) {
             for (Circuit circuit : circuitsOf(each)) circuit.hops.forEach(hop -> relays.add(hop.id()));
         }
-        return relays;
+        return relay -> avoided.has(relay) ? LIKING_IF_AVOIDED : relays.contains(relay) ? LIKING_IF_IN_USE : 1;
+    }
+
+    boolean isInTheWay(OwnTunnel tunnel) {
+        return tunnel.circuit.hops.stream().anyMatch(hop -> avoided.has(hop.id()));
     }
 
     /** How bad it would be for {@code lane} to use this guard: worst of all if its own tunnels already do. */

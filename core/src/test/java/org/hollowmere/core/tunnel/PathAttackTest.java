@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -107,8 +106,7 @@ class PathAttackTest {
             boolean works;
             do {
                 guard = requireNonNull(guards.choose(RateClass.CHAT, 2, relay -> load(serving, relay)));
-                path = requireNonNull(
-                        chooser.pathFrom(guard.contact(), RateClass.CHAT, relays(share, tactic), Set.of()));
+                path = requireNonNull(chooser.pathFrom(guard.contact(), RateClass.CHAT, relays(share, tactic), _ -> 1));
                 exposed |= isHostile(guard.contact());
                 // The middle hop is drawn afresh each time, as a first hop would be.
                 exposedWithoutGuards |= isHostile(path.get(1));
