@@ -14,6 +14,9 @@ final class Admission {
     static final double RESERVABLE_SHARE = 0.5;
     /** Of the bandwidth and memory on offer, what one neighbouring subnet may take. */
     static final double NEIGHBOUR_SHARE = 0.25;
+    /** Large tunnels pay no more {@link Rent} than small ones, so a few of them must not be able to fill a relay. */
+    private static final double LARGE_SHARE = 0.5;
+
     /** The windows of all tunnels together: 75 MB if every one were full at once. */
     private static final int MOST_CELLS = 65_536;
 
@@ -40,6 +43,7 @@ final class Admission {
     private final LongSupplier backlogMillis;
     private final Allowance requests;
     private final Promised total = new Promised();
+    private final Promised toLarge = new Promised();
     private final Map<Long, Promised> byNeighbour = new HashMap<>();
     private long lagMillis;
     private int calmReportsAwaited;
@@ -61,17 +65,26 @@ final class Admission {
     Refusal reserve(long neighbour, RateClass rateClass) {
         if (draining) return Refusal.SHUTTING_DOWN;
         if (calmReportsAwaited > 0) return Refusal.CPU;
-        if (total.kbit + rateClass.kbit() > reservableKbit) return Refusal.BANDWIDTH;
         if (backlogMillis.getAsLong() > MOST_BACKLOG_MILLIS) return Refusal.BANDWIDTH;
-        if (total.cells + rateClass.window > MOST_CELLS) return Refusal.MEMORY;
-        if (!isWithinQuota(neighbour, rateClass)) return Refusal.QUOTA;
+        Refusal shortage = shortage(neighbour, rateClass);
+        if (shortage != null) return shortage;
         total.add(rateClass, 1);
+        if (rateClass != RateClass.CHAT) toLarge.add(rateClass, 1);
         byNeighbour.computeIfAbsent(neighbour, _ -> new Promised()).add(rateClass, 1);
         return null;
     }
 
+    /** Why such a tunnel does not fit beside those that were promised, or null if it does. */
+    @Nullable
+    Refusal shortage(long neighbour, RateClass rateClass) {
+        Refusal shortage = shortage(total, 1, rateClass);
+        if (shortage == null && rateClass != RateClass.CHAT) shortage = shortage(toLarge, LARGE_SHARE, rateClass);
+        return shortage != null || isWithinQuota(neighbour, rateClass) ? shortage : Refusal.QUOTA;
+    }
+
     void release(long neighbour, RateClass rateClass) {
         total.add(rateClass, -1);
+        if (rateClass != RateClass.CHAT) toLarge.add(rateClass, -1);
         Promised promised = Objects.requireNonNull(byNeighbour.get(neighbour));
         promised.add(rateClass, -1);
         if (promised.tunnels == 0) byNeighbour.remove(neighbour);
@@ -95,8 +108,11 @@ final class Admission {
 
     private boolean isWithinQuota(long neighbour, RateClass rateClass) {
         Promised promised = byNeighbour.get(neighbour);
-        return promised == null
-                || (promised.kbit + rateClass.kbit() <= reservableKbit * NEIGHBOUR_SHARE
-                        && promised.cells + rateClass.window <= MOST_CELLS * NEIGHBOUR_SHARE);
+        return promised == null || shortage(promised, NEIGHBOUR_SHARE, rateClass) == null;
+    }
+
+    private @Nullable Refusal shortage(Promised promised, double share, RateClass rateClass) {
+        if (promised.kbit + rateClass.kbit() > reservableKbit * share) return Refusal.BANDWIDTH;
+        return promised.cells + rateClass.window > MOST_CELLS * share ? Refusal.MEMORY : null;
     }
 }

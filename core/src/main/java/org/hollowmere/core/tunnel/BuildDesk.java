@@ -58,6 +58,7 @@ final class BuildDesk {
 
     void onBuild(Link near, long neighbour, long nearId, boolean idTaken, WireReader in) {
         if (near.queued() >= MOST_QUEUED) return;
+        makeRoom(neighbour, RateClass.CHAT);
         try {
             if (!idTaken && near.isProven() && !seen.isFull() && admission.willRead(neighbour)) {
                 consider(near, neighbour, nearId, BuildRequest.open(crypto, secret, in));
@@ -90,6 +91,7 @@ final class BuildDesk {
             instruments.onBuildAnswered(number);
         };
         BuildOrder order = request.order();
+        makeRoom(neighbour, order.rateClass());
         Refusal refusal = isStale(request) ? Refusal.STALE : admission.reserve(neighbour, order.rateClass());
         if (refusal != null) {
             refused++;
@@ -119,6 +121,10 @@ final class BuildDesk {
             relay.add(hop);
             hop.extend(request.onward(), yes, answerer);
         }
+    }
+
+    private void makeRoom(long neighbour, RateClass rateClass) {
+        if (admission.shortage(neighbour, rateClass) != null) relay.takeBackIdle();
     }
 
     /** A replayed build would reach the next hop as the same bytes twice, which is a mark. */

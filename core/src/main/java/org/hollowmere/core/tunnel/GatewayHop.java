@@ -57,6 +57,7 @@ final class GatewayHop extends Hop implements CellSender.Listener, RelayInstrume
         Arrays.fill(frame, TunnelFrame.HEADER, TunnelFrame.HEADER + HopCipher.INWARD_PAYLOAD_AT, (byte) 0);
         terms.cipher().startInward(frame, TunnelFrame.HEADER, HopCipher.CELL);
         sender.send(frame, 0);
+        onCarried();
         pace.onCell();
         watchPace();
     }

@@ -25,6 +25,7 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     final Relay relay;
     final Terms terms;
     private final Timer expiry;
+    private final Rent rent;
     private long nextEchoAt;
     private long nextCrowdedNoticeAt = Long.MIN_VALUE;
     private boolean closed;
@@ -32,6 +33,7 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     Hop(Relay relay, Terms terms) {
         this.relay = relay;
         this.terms = terms;
+        this.rent = new Rent(relay.timers().now());
         this.nextEchoAt = relay.timers().now();
         this.expiry = relay.timers().after(LIFETIME_MILLIS, this::close);
     }
@@ -76,6 +78,14 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
         record.put("near_id", Long.toHexString(terms.nearId));
         record.put("near", Relay.describe(terms.near.endpoint()));
         return record;
+    }
+
+    final void onCarried() {
+        rent.onCell(relay.timers().now());
+    }
+
+    final boolean isIdle() {
+        return rent.paidUntil() < relay.timers().now();
     }
 
     final boolean mayTell() {

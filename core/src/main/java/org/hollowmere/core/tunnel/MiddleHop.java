@@ -93,6 +93,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
 
     @Override
     public void send(byte[] frame, int at, int length) {
+        onCarried();
         if (!isClosed()) sender.send(frame, at);
     }
 

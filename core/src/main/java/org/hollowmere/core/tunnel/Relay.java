@@ -22,6 +22,8 @@ public final class Relay {
     /** A new tunnel must hear soon that the line is crowded: each second of ignorance puts several in the queues. */
     private static final long CROWDED_ROUND_MILLIS = 500;
 
+    private static final long TAKE_BACK_GAP_MILLIS = 250;
+
     final SpareFrames spareFrames;
 
     private final Essentials essentials;
@@ -38,6 +40,8 @@ public final class Relay {
     private final LongObjectHashMap<GatewayHop> byLeaseId = new LongObjectHashMap<>();
     private final byte[] scratchFrame = new byte[CellSender.FRAME];
     private long nextCrowdedNoticeAt = Long.MIN_VALUE;
+    private long nextTakeBackAt = Long.MIN_VALUE;
+    private long takenBack;
     private long forwarded;
     private long droppedInReservation;
     private long droppedOverReservation;
@@ -110,6 +114,7 @@ public final class Relay {
 
     public void addCounters(Map<String, Long> into) {
         desk.addCounters(into);
+        into.put("tunnels_taken_back", takenBack);
         into.put("cells_forwarded", forwarded);
         into.put("cells_dropped_in_reservation", droppedInReservation);
         into.put("cells_dropped_over_reservation", droppedOverReservation);
@@ -143,6 +148,16 @@ public final class Relay {
         byNearId.put(hop.terms.nearId(), hop);
         if (hop instanceof MiddleHop middle) byFarId.put(middle.farId, middle);
         if (hop instanceof GatewayHop gateway) byLeaseId.put(gateway.leaseId, gateway);
+    }
+
+    /** Ends the tunnels that are behind with their {@link Rent}, and tells their owners. */
+    void takeBackIdle() {
+        if (essentials.now() < nextTakeBackAt) return;
+        nextTakeBackAt = essentials.now() + TAKE_BACK_GAP_MILLIS;
+        for (Hop hop : hops.stream().filter(Hop::isIdle).toList()) {
+            takenBack++;
+            hop.breakOff();
+        }
     }
 
     void forget(Hop hop) {

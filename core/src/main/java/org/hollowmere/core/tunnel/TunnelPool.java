@@ -236,6 +236,7 @@ public final class TunnelPool implements Tunnels {
     }
 
     void onCell(OwnTunnel tunnel) {
+        tunnel.echoes.onCell();
         laneOf(tunnel).onCell();
         if (!tunnel.circuit.inbound) thrift.onCellSent();
     }

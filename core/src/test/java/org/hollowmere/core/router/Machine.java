@@ -63,12 +63,22 @@ public final class Machine implements Town.Resident, Instruments {
         return app;
     }
 
+    public App hostUnpublished() {
+        App app = open(Seed.generate(town.random), false);
+        town.runUntil(app.destination()::isReady);
+        return app;
+    }
+
     /** A new destination that has no tunnels yet. */
     App open(Seed keys) {
+        return open(keys, true);
+    }
+
+    private App open(Seed keys, boolean published) {
         var app = new App(town, keys);
         nextObserver = app;
         try {
-            app.use(router.open(keys, true, app));
+            app.use(router.open(keys, published, app));
         } catch (Refused refused) {
             throw new AssertionError(refused);
         }

@@ -32,8 +32,12 @@ public final class HostileOwner extends Intruder {
 
     /** Asks the relay to be an endpoint, or a hop before {@code next}. */
     public void request(@Nullable Contact next) throws Malformed {
+        request(next, RateClass.CHAT);
+    }
+
+    void request(@Nullable Contact next, RateClass rateClass) throws Malformed {
         secret = essentials.randomKey();
-        var order = new BuildOrder(false, RateClass.CHAT, now() / 60_000, next);
+        var order = new BuildOrder(false, rateClass, now() / 60_000, next);
         Onion.Layer layer = BuildRequest.layer(town.crypto, secret, contact.id(), order);
         buildKey = layer.key();
         build = Onion.wrap(town.crypto, Collections.nCopies(Onion.HOPS, layer), new byte[0]);
