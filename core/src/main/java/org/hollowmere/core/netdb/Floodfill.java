@@ -175,8 +175,12 @@ final class Floodfill {
         LeaseRecord record = instruments.answer(lookup.key(), held);
         if (record != null) reply(lookup.replyTo(), new Reply.Found(record));
         else if (held == null && shelf.hasHad(lookup.key())) reply(lookup.replyTo(), Reply.Word.LAPSED);
-        else reply(lookup.replyTo(), essentials.now() >= adultAt ? Reply.Word.NOT_FOUND : Reply.Word.UNSURE);
+        else reply(lookup.replyTo(), wouldKnow() ? Reply.Word.NOT_FOUND : Reply.Word.UNSURE);
         return record;
+    }
+
+    private boolean wouldKnow() {
+        return essentials.now() >= adultAt && !shelf.isOverrun();
     }
 
     /** An answer that would stand in a long queue is better not made: its asker will have moved on. */

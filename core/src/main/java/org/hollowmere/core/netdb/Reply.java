@@ -54,7 +54,7 @@ sealed interface Reply {
         STORED,
         /** There is no such record to give, or to renew. */
         NOT_FOUND,
-        /** The floodfill is too young to know, has no room, or does not know the home. */
+        /** The floodfill is too young or too full to know, has no room, or does not know the home. */
         UNSURE,
         /** It holds a higher version. */
         SUPERSEDED,

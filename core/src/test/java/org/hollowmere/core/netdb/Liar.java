@@ -60,17 +60,25 @@ public final class Liar extends Intruder {
 
     /** Stores a record under a new key, and looks it up. */
     public void pester(Contact floodfill) throws Malformed {
-        byte[] ciphertext = new byte[600];
-        Crypto.Signer signer = town.crypto.signer(essentials.randomKey());
-        var record = new LeaseRecord(Proof.make(signer, 1, now(), ciphertext, town.crypto), ciphertext);
+        LeaseRecord record = junk(600);
         var replyTo = new ReturnAddress(new Lease(card.contact(), 1, 0), essentials.randomKey());
         var lookup = new Request.Lookup(record.proof().key(), PLACES.place(floodfill.endpoint()), replyTo);
+        post(floodfill, new Request.Store(record, null));
+        post(floodfill, lookup);
+    }
+
+    /** A well-signed record under a new key. */
+    LeaseRecord junk(int size) {
+        byte[] ciphertext = new byte[size];
+        Crypto.Signer signer = town.crypto.signer(essentials.randomKey());
+        return new LeaseRecord(Proof.make(signer, 1, now(), ciphertext, town.crypto), ciphertext);
+    }
+
+    void post(Contact floodfill, Request request) throws Malformed {
         byte[] key = town.crypto.agreementPublicOf(floodfill.id().reveal());
-        for (Request request : List.of(new Request.Store(record, null), lookup)) {
-            byte[] envelope = RequestEnvelope.seal(essentials, key, request.toBytes());
-            for (byte[] part : Parts.split(essentials.random().nextLong(), envelope)) {
-                requireNonNull(links.dial(floodfill)).send(NetDbFrame.of(NetDbFrame.POST, part));
-            }
+        byte[] envelope = RequestEnvelope.seal(essentials, key, request.toBytes());
+        for (byte[] part : Parts.split(essentials.random().nextLong(), envelope)) {
+            requireNonNull(links.dial(floodfill)).send(NetDbFrame.of(NetDbFrame.POST, part));
         }
     }
 
