@@ -119,6 +119,14 @@ final class LinkEnd implements Link {
         return expiresAt() <= now();
     }
 
+    void addPostage(int bytes) {
+        wrapping.addPostage(bytes);
+    }
+
+    void waivePostage() {
+        wrapping.waivePostage();
+    }
+
     void sendSoon() {
         packetDue = true;
         settle();

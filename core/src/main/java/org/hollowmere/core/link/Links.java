@@ -24,6 +24,7 @@ public final class Links {
     private final EarlyGate gate;
     private final Doorman doorman;
     private final Responder responder;
+    private final Overdrafts overdrafts;
 
     public Links(
             Crypto crypto,
@@ -45,6 +46,7 @@ public final class Links {
         gate = new EarlyGate(crypto, random, time, timers.now());
         doorman = new Doorman(station, random, internet, id, upKbit);
         responder = new Responder(station, random, gate, identity);
+        overdrafts = new Overdrafts(timers, internet);
     }
 
     public RouterId id() {
@@ -65,22 +67,21 @@ public final class Links {
      * dialled, a key is bad, or there is no room.
      */
     public @Nullable Link dial(Contact to) {
-        Link live = dialled(to);
-        if (live != null) return live;
-        LinkEnd link = open(to);
-        if (link != null) table.share(new Neighbour(to.id(), to.endpoint()), link);
+        LinkEnd link = shared(to, false);
+        if (link != null) link.waivePostage();
         return link;
     }
 
-    /** What {@link #dial} would return, if it has no need to dial. */
-    public @Nullable Link dialled(Contact to) {
-        LinkEnd link = table.sharedWith(new Neighbour(to.id(), to.endpoint()));
-        return link == null || link.isExpired() ? null : link;
+    /** As {@link #dial}, but at the request of a stranger, who sent us {@code paidBytes} for it: see {@link Postage}. */
+    public @Nullable Link dialFor(Contact to, int paidBytes) {
+        LinkEnd link = shared(to, true);
+        if (link != null) link.addPostage(paidBytes);
+        return link;
     }
 
     /** Always a new link, which {@link #dial} never returns. */
     public @Nullable Link dialApart(Contact to) {
-        return open(to);
+        return open(to, null);
     }
 
     /** Takes any UDP packet, and may change its bytes. */
@@ -118,7 +119,16 @@ public final class Links {
         counters.addTo(into);
     }
 
-    private @Nullable LinkEnd open(Contact to) {
+    private @Nullable LinkEnd shared(Contact to, boolean forStranger) {
+        var neighbour = new Neighbour(to.id(), to.endpoint());
+        LinkEnd link = table.sharedWith(neighbour);
+        if (link != null && !link.isExpired()) return link;
+        link = open(to, forStranger ? new Postage(overdrafts, to.endpoint()) : null);
+        if (link != null) table.share(neighbour, link);
+        return link;
+    }
+
+    private @Nullable LinkEnd open(Contact to, @Nullable Postage postage) {
         if (!internet.mayDial(to.endpoint())) return null;
         Dialling dialling;
         try {
@@ -127,7 +137,7 @@ public final class Links {
             return null;
         }
         if (!table.makeRoom()) return null;
-        var link = new LinkEnd(station, dialling.id(), to.endpoint(), to.id(), new Wrapping(dialling));
+        var link = new LinkEnd(station, dialling.id(), to.endpoint(), to.id(), new Wrapping(dialling, postage));
         table.add(link);
         counters.dials++;
         link.sendSoon();

@@ -2,6 +2,7 @@ package org.hollowmere.core.link;
 
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Endpoint;
 
 /** The layout of a link's UDP packets, as {@code docs/protocol/links.md} describes it. */
 final class Packets {
@@ -52,6 +53,11 @@ final class Packets {
     static final int ACK_BITMAP_AT = 11;
 
     private Packets() {}
+
+    /** With its UDP and IP headers. */
+    static int onTheWire(Endpoint to, int payload) {
+        return payload + (to.isIpv4() ? 28 : 48);
+    }
 
     static long id(byte[] packet) {
         return Bytes.i64(packet, ID_AT);

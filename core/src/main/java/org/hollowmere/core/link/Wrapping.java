@@ -16,10 +16,14 @@ final class Wrapping {
             Packets.RESPONSE_SIZE + Packets.MIN_TRANSPORT_SIZE + Packets.ACK_BITMAP_AT + ReplayWindow.MAX_BITMAP_SIZE;
 
     private @Nullable Dialling dialling;
+    /** Only while we dial for strangers. */
+    private @Nullable Postage postage;
+
     private @Nullable Answering answering;
     private @Nullable PacketKeys keys;
 
-    Wrapping(Dialling dialling) {
+    Wrapping(Dialling dialling, @Nullable Postage postage) {
+        this.postage = postage;
         this.dialling = dialling;
     }
 
@@ -36,11 +40,21 @@ final class Wrapping {
         return dialling == null && answering == null;
     }
 
+    void addPostage(int bytes) {
+        if (postage != null) postage.add(bytes);
+    }
+
+    void waivePostage() {
+        postage = null;
+    }
+
     boolean maySend() {
+        if (postage != null) return postage.covers(Packets.INITIATION_SIZE + Packets.MIN_TRANSPORT_SIZE);
         return answering == null || answering.mayAfford(BARE_RESPONSE_SIZE);
     }
 
     boolean mayCarryFrames() {
+        if (postage != null && !postage.covers(Packets.MAX_SIZE)) return false;
         if (dialling != null) return dialling.earlyKey() != null;
         return answering == null || answering.mayAfford(Packets.MAX_SIZE + PROBE_RESERVE);
     }
@@ -58,6 +72,8 @@ final class Wrapping {
         if (dialling == null) throw new Malformed("a response to nothing");
         Dialling.Outcome outcome = dialling.finish(packet, now);
         dialling = null;
+        if (postage != null) postage.onAnswered();
+        postage = null;
         keys = outcome.keys();
         return outcome.earlyTaken();
     }
@@ -77,6 +93,7 @@ final class Wrapping {
             keys.seal(crypto, number, packet, start, length, now);
         } else {
             byte[] earlyKey = dialling == null ? null : dialling.earlyKey();
+            if (postage != null) postage.spend(earlyKey == null ? start : end + Crypto.TAG);
             if (earlyKey == null) return start;
             crypto.seal(earlyKey, number, packet, start, Packets.CLEAR_SIZE, length);
         }
@@ -100,6 +117,7 @@ final class Wrapping {
     }
 
     void erase() {
+        if (postage != null) postage.onGivenUp();
         if (dialling != null) dialling.erase();
         if (answering != null) answering.erase();
         if (keys != null) keys.erase();

@@ -9,6 +9,7 @@ import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -51,6 +52,14 @@ final class Calls {
                         new Parts(MOST_PARTS),
                         essentials.timers().after(ANSWER_WITHIN_MILLIS, () -> fail(id))));
         link.send(new WireWriter().u8(type).i64(id).bytes(question).toBytes());
+    }
+
+    /** Pings a router because another, which sent {@code paidBytes}, asked us to. Nobody waits for the answer. */
+    void visit(Contact to, int paidBytes) {
+        Link link = links.dialFor(to, paidBytes);
+        if (link != null)
+            link.send(
+                    NetDbFrame.of(NetDbFrame.PING, Bytes.of(essentials.random().nextLong())));
     }
 
     /** A long answer only borrows the line. */

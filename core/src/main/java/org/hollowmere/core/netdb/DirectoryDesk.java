@@ -25,6 +25,7 @@ final class DirectoryDesk {
     private static final int FEW_FLOODFILLS = 10;
     private static final int VISITORS_PER_PROBE = 2;
     private static final int MOST_QUEUED = 700;
+    private static final int SHORTEST_PROBE = 41;
 
     private final Essentials essentials;
     private final FloodfillTable table;
@@ -94,7 +95,7 @@ final class DirectoryDesk {
     }
 
     void onProbe(Link link, Contact subject) {
-        if (link.dialled() != null && probes.take()) Pong.ask(calls, subject.withoutEarlyKey(), _ -> {});
+        if (link.dialled() != null && probes.take()) calls.visit(subject.withoutEarlyKey(), SHORTEST_PROBE);
     }
 
     List<RouterCard> listed() {

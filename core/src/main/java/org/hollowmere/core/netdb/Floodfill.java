@@ -200,8 +200,7 @@ final class Floodfill {
     }
 
     private void reply(@Nullable ReturnAddress to, Reply reply) {
-        if (to == null) return;
-        for (byte[] parcel : to.seal(essentials, reply)) ferry.send(to.lease(), parcel);
+        if (to != null) ferry.send(to.lease(), to.seal(essentials, reply));
     }
 
     private static void bounce(Link link, long name, Bounce why) {

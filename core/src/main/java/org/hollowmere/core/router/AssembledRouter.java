@@ -62,7 +62,7 @@ final class AssembledRouter implements Router, LinkListener {
                 config.upKbit(),
                 this::send,
                 this);
-        var ferry = new Ferry(timers, config.internet(), links);
+        var ferry = new Ferry(timers, links);
         relay = new Relay(
                 essentials, config.internet(), setup.identity(), config.upKbit(), links, ferry, setup.instruments());
         var introducers = new LinkedHashSet<>(saved.peers());

@@ -106,7 +106,7 @@ final class BuildDesk {
         var yes = new BuildAnswer.Accepted(
                 crypto.agreementPublic(ephemeral), essentials.random().nextLong() | 1, links.earlyKey());
         Contact next = order.next();
-        Link far = next == null ? null : links.dial(next);
+        Link far = next == null ? null : links.dialFor(next, BuildRequest.SIZE);
         if (next == null) {
             relay.add(
                     order.inbound()

@@ -1,5 +1,7 @@
 package org.hollowmere.core.tunnel;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
@@ -13,6 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 record Delivery(Contact to, long leaseId, byte[] bytes) {
     static final long TO_FLOODFILL = 0;
+
+    static List<Delivery> readAll(WireReader cell) throws Malformed {
+        var deliveries = new ArrayList<Delivery>(4);
+        for (Delivery next = read(cell); next != null; next = read(cell)) deliveries.add(next);
+        return deliveries;
+    }
 
     /** Null at the padding that ends a cell. */
     static @Nullable Delivery read(WireReader in) throws Malformed {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel;
 
+import java.util.List;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.wire.Malformed;
@@ -36,11 +37,11 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
         if (payload[at] == 0) tell(new Notice(Notice.Kind.ECHO));
         var cell = new OpenedCell();
         Link.Priority priority = reservation.take() ? Link.Priority.PROMPT : Link.Priority.SPARE;
-        var in = new WireReader(payload, at, length);
         try {
-            for (Delivery next = Delivery.read(in); next != null; next = Delivery.read(in)) {
+            List<Delivery> deliveries = Delivery.readAll(new WireReader(payload, at, length));
+            for (Delivery next : deliveries) {
                 cell.parts++;
-                if (!ferry.deliver(next, this, priority, cell)) cell.parts--;
+                if (!ferry.deliver(next, HopCipher.CELL / deliveries.size(), this, priority, cell)) cell.parts--;
             }
         } catch (Malformed _) {
             breakOff(); // Only the owner can have written this.

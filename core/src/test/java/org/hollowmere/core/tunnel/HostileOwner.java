@@ -56,6 +56,16 @@ public final class HostileOwner extends Intruder {
         return requireNonNull(answer);
     }
 
+    /** Has the relay, as an endpoint, post a parcel of this size to as many of these as one cell can name. */
+    public void post(List<Contact> to, int size) {
+        if (cipher == null) awaitAnswer();
+        send(
+                TunnelFrame.CELL,
+                cell(to.stream()
+                        .map(each -> new Delivery(each, Delivery.TO_FLOODFILL, new byte[size]))
+                        .toList()));
+    }
+
     /** A cell that the relay can peel, with as many of these deliveries as fit. */
     byte[] cell(List<Delivery> deliveries) {
         byte[] cell = new byte[HopCipher.CELL];
