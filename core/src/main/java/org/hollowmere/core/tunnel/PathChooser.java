@@ -53,7 +53,7 @@ final class PathChooser {
             List<Contact> apartFrom,
             ToDoubleFunction<RouterId> liking) {
         if (candidates.isEmpty()) return null;
-        long cap = capacityCap(candidates);
+        long cap = capacityCap(candidates, rateClass);
         RelayList.Entry chosen = null;
         double total = 0;
         for (RelayList.Entry candidate : candidates) {
@@ -66,12 +66,15 @@ final class PathChooser {
         return chosen;
     }
 
-    /** Twice the lower quartile. Lying gains an ordinary relay no more than that, and liars could move a median. */
-    private static long capacityCap(List<RelayList.Entry> candidates) {
+    /**
+     * The lower quartile, since liars could move a median. An ordinary relay then gains nothing by lying, which would
+     * multiply what it gains by failing paths. Large tunnels do need large lines, and for them it is twice that.
+     */
+    private static long capacityCap(List<RelayList.Entry> candidates, RateClass rateClass) {
         int[] claims = new int[candidates.size()];
         for (int i = 0; i < claims.length; i++) claims[i] = candidates.get(i).upKbit();
         Arrays.sort(claims);
-        return Math.max(ORDINARY_KBIT, 2L * claims[(claims.length - 1) / 4]);
+        return Math.max(ORDINARY_KBIT, (rateClass == RateClass.CHAT ? 1L : 2L) * claims[(claims.length - 1) / 4]);
     }
 
     boolean mayBeOneOperator(Contact one, Contact other) {

@@ -56,7 +56,7 @@ class PathAttackTest {
     }
 
     @Test
-    void neitherLyingNorFailingPathsDoublesAnAttackersShare() {
+    void lyingAndFailingPathsDoNotDoubleAnAttackersShare() {
         System.out.println(
                 "share tactic                guard far-end both-ends | first hop within 2 h, without guards");
         for (double share : new double[] {0.01, 0.05, 0.2}) {
@@ -71,8 +71,8 @@ class PathAttackTest {
                         100 * tally.bothEndsHeld,
                         100 * tally.everExposed,
                         100 * tally.everExposedWithoutGuards);
-                // Small shares give too few hits to judge, from so few victims; and the two gains multiply.
-                if (share < 0.2 || tactic == Tactic.DOES_BOTH) continue;
+                // Small shares give too few hits to judge, from so few victims.
+                if (share < 0.2) continue;
                 assertThat(tally.guardHeld).isLessThan(2 * share);
                 assertThat(tally.farEndHeld).isLessThan(2 * share);
                 assertThat(tally.bothEndsHeld).isLessThan(2 * share * share);
