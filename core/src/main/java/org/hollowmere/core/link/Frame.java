@@ -14,6 +14,7 @@ final class Frame {
     Priority priority = Priority.PROMPT;
     long number;
     long packet;
+    long queuedAt;
     long sentAt;
     int attempts;
 

@@ -110,6 +110,10 @@ final class LinkEnd implements Link {
         return liveness.heardAt();
     }
 
+    long longestWait() {
+        return outbox.longestWait(now());
+    }
+
     boolean isWanted() {
         return isHeld() || outbox.count() > 0;
     }

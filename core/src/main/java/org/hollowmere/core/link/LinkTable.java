@@ -106,18 +106,21 @@ final class LinkTable {
 
     /**
      * Each link's queue is bounded by whoever fills it, but a stranger can have many links and acknowledge nothing.
-     * Links are closed until a quarter of the room is free: unproven diallers' first, then those with the longest
-     * queues.
+     * Links are closed until a quarter of the room is free: unproven diallers' first, then those whose queues have stood for the most whole seconds, and only then the longest queues: a busy
+     * link's is long too, but it moves.
      */
     void shed(FramePool frames) {
         if (frames.lent() <= MOST_FRAMES) return;
-        List<LinkEnd> worstFirst = all.stream()
+        record Holder(LinkEnd link, boolean known, long secondsStood) {}
+        List<Holder> worstFirst = all.stream()
                 .filter(link -> link.queued() > 0)
-                .sorted(Comparator.comparing((LinkEnd link) -> link.isDialler() || link.isProven())
-                        .thenComparingInt(link -> -link.queued()))
+                .map(link -> new Holder(link, link.isDialler() || link.isProven(), link.longestWait() / 1_000))
+                .sorted(Comparator.comparing(Holder::known)
+                        .thenComparingLong(holder -> -holder.secondsStood)
+                        .thenComparingInt(holder -> -holder.link.queued()))
                 .toList();
-        for (LinkEnd link : worstFirst) {
-            if (frames.lent() > MOST_FRAMES / 4 * 3) link.evict();
+        for (Holder holder : worstFirst) {
+            if (frames.lent() > MOST_FRAMES / 4 * 3) holder.link.evict();
         }
     }
 

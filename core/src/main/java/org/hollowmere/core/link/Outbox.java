@@ -1,5 +1,6 @@
 package org.hollowmere.core.link;
 
+import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Link.Departure;
 import org.hollowmere.core.link.Link.Priority;
@@ -43,6 +44,16 @@ final class Outbox {
         return futile;
     }
 
+    /** How long its oldest frame has been waiting to be acknowledged. */
+    long longestWait(long now) {
+        long oldest = now;
+        for (FrameQueue queue : List.of(prompt, spare, inFlight)) {
+            for (Frame frame = queue.first(); frame != null; frame = frame.next)
+                oldest = Math.min(oldest, frame.queuedAt);
+        }
+        return now - oldest;
+    }
+
     RoundTrip roundTrip() {
         return roundTrip;
     }
@@ -54,6 +65,7 @@ final class Outbox {
         frame.priority = priority;
         frame.departure = departure;
         frame.attempts = 0;
+        frame.queuedAt = station.timers().now();
         waiting(priority).add(frame);
         count++;
     }

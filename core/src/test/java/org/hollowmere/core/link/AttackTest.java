@@ -64,6 +64,25 @@ class AttackTest {
     }
 
     @Test
+    void manyLinksThatEachHoldLittleCannotPushOutABusyOne() {
+        Node reader = network.add();
+        var toDeaf = new ArrayList<Link>();
+        while (toDeaf.size() < 300) {
+            requireNonNull(a.links.dialApart(b.contact())).send(Node.frame(0, 4));
+            network.run(60);
+            toDeaf.add(b.lastHeardOn());
+        }
+        Link busy = b.connect(reader);
+        a.frozen = true;
+        for (Link link : toDeaf) Node.send(link, 0, LinkTable.MOST_FRAMES / toDeaf.size(), PROMPT);
+        network.run(1_100);
+        Node.send(busy, 0, 1_000, PROMPT);
+        network.run(300);
+        assertThat(b.counter("link_evictions")).isPositive();
+        assertThat(busy.isAlive()).isTrue();
+    }
+
+    @Test
     void changedAndShortenedCopiesThatArriveFirstDoNoHarm() {
         network.drop = packet -> {
             for (int at = 0; at < packet.bytes().length; at++) {
