@@ -1,7 +1,9 @@
 package org.hollowmere.core.tunnel;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.time.Timers;
@@ -23,6 +25,9 @@ public final class Ferry {
     private final Timers timers;
     private final Links links;
     private final ArrayDeque<Sent> recent = new ArrayDeque<>();
+
+    /** The same by link and reference, so that a false bounce costs us no more than it cost its sender. */
+    private final Map<Link, Map<Long, Sent>> byLink = new HashMap<>();
 
     public Ferry(Timers timers, Links links) {
         this.timers = timers;
@@ -52,12 +57,8 @@ public final class Ferry {
     }
 
     void onBounce(Link link, long reference, Bounce why) {
-        for (Sent sent : recent.reversed()) {
-            if (sent.link == link && sent.reference == reference) {
-                sent.from.bounce(why, sent.target);
-                return;
-            }
-        }
+        Sent sent = byLink.getOrDefault(link, Map.of()).get(reference);
+        if (sent != null) sent.from.bounce(why, sent.target);
     }
 
     void onFailed(Link link) {
@@ -69,8 +70,16 @@ public final class Ferry {
     private void remember(Sent sent) {
         while (!recent.isEmpty()
                 && (recent.size() >= MOST_REMEMBERED || recent.element().at < sent.at - REMEMBER_MILLIS)) {
-            recent.remove();
+            forget(recent.remove());
         }
         recent.add(sent);
+        byLink.computeIfAbsent(sent.link, _ -> new HashMap<>(2)).put(sent.reference, sent);
+    }
+
+    private void forget(Sent sent) {
+        byLink.computeIfPresent(sent.link, (_, byReference) -> {
+            byReference.remove(sent.reference, sent);
+            return byReference.isEmpty() ? null : byReference;
+        });
     }
 }
