@@ -105,6 +105,7 @@ final class BuildDesk {
         var terms = new Hop.Terms(near, nearId, order.inbound(), order.rateClass(), cipher);
         var yes = new BuildAnswer.Accepted(
                 crypto.agreementPublic(ephemeral), essentials.random().nextLong() | 1, links.earlyKey());
+        Arrays.fill(ephemeral, (byte) 0);
         Contact next = order.next();
         Link far = next == null ? null : links.dialFor(next, BuildRequest.SIZE);
         if (next == null) {

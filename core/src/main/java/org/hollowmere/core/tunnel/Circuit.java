@@ -155,6 +155,8 @@ final class Circuit {
         timeout.cancel();
         link.send(TunnelFrame.bare(TunnelFrame.CLOSE, id));
         link.release();
+        eraseBuildSecrets();
+        ciphers.forEach(HopCipher::erase);
         circuits.forget(this);
     }
 
@@ -175,9 +177,15 @@ final class Circuit {
             return;
         }
         timeout.cancel();
-        secrets.clear();
-        buildKeys.clear();
+        eraseBuildSecrets();
         builder.onBuildEnded(this, TunnelObserver.BuildResult.BUILT);
+    }
+
+    private void eraseBuildSecrets() {
+        for (List<byte[]> keys : List.of(secrets, buildKeys)) {
+            for (byte[] key : keys) Arrays.fill(key, (byte) 0);
+            keys.clear();
+        }
     }
 
     private void onNotAccepted(int hop, BuildAnswer answer) throws Malformed {

@@ -117,6 +117,7 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
         closed = true;
         expiry.cancel();
         release();
+        terms.cipher.erase();
         relay.forget(this);
     }
 }

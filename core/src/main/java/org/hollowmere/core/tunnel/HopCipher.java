@@ -87,6 +87,11 @@ final class HopCipher {
                 && markSeen(number);
     }
 
+    /** With its own hash and not with zeros, so that a cell which was made with it by mistake would still be secret. */
+    void erase() {
+        System.arraycopy(crypto.hash(key), 0, key, 0, key.length);
+    }
+
     private boolean isNew(int number) {
         return number >= firstNumber && seen.isNew(number - firstNumber);
     }

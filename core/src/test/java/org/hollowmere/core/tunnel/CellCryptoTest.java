@@ -57,6 +57,13 @@ class CellCryptoTest {
     }
 
     @Test
+    void anErasedKeyOpensNoRecordedCell() {
+        byte[] cell = wrap(new byte[HopCipher.OUTWARD_PAYLOAD]);
+        hops.getFirst().erase();
+        assertThat(hops.getFirst().peel(cell, 0)).isFalse();
+    }
+
+    @Test
     void anOutwardCellPassesOnceInAnyOrderAndNeverWhenTooOldToTell() {
         var cells = new ArrayList<byte[]>();
         while (cells.size() < 3_000) cells.add(wrap(new byte[HopCipher.OUTWARD_PAYLOAD]));
