@@ -3,8 +3,8 @@ package org.hollowmere.core.tunnel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
-import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.Town;
 import org.hollowmere.core.wire.Malformed;
@@ -36,14 +36,17 @@ class SquatterTest {
     /** Or anyone could find out whose tunnels a relay carries, by filling it. */
     @Test
     void theTunnelsOfAnHonestOwnerWithNothingToSayAreNotTakenBack() throws Malformed {
-        App silent = town.relays.getLast().hostUnpublished();
+        town.relays.getLast().hostUnpublished();
         town.run(150_000);
-        int built = silent.paths.size();
-        for (Machine relay :
-                Stream.concat(town.floodfills.stream(), town.relays.stream()).toList()) {
-            if (relay.router().status().reservedShare() > 0) squat(relay, RateClass.BUSY);
+        List<Machine> hops = Stream.concat(town.floodfills.stream(), town.relays.stream())
+                .filter(relay -> relay.router().status().reservedShare() > 0)
+                .toList();
+        assertThat(hops).hasSizeGreaterThan(Onion.HOPS);
+        for (Machine hop : hops) {
+            squat(hop, RateClass.BUSY);
+            assertThat(counter(hop, "builds_refused")).isPositive();
+            assertThat(counter(hop, "tunnels_taken_back")).isZero();
         }
-        assertThat(silent.paths).hasSize(built);
     }
 
     /** Each subnet asks for more than its quota. */
