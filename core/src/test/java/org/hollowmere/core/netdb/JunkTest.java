@@ -24,7 +24,7 @@ class JunkTest {
         var liar = new Liar(town, town.newSubnet());
         List<Contact> floodfills =
                 town.floodfills.stream().map(Machine::contact).toList();
-        for (int step = 0; step < 170; step++) {
+        for (int step = 0; step < 240; step++) {
             for (int i = 0; i < 50; i++) {
                 var store = new Request.Store(liar.junk(LEASE_SET), null);
                 for (Contact floodfill : floodfills) liar.post(floodfill, store);
@@ -33,7 +33,7 @@ class JunkTest {
         }
         town.run(500);
         assertThat(town.floodfills)
-                .allMatch(floodfill -> floodfill.router().status().storedRecords() > 8_000);
+                .allMatch(floodfill -> floodfill.router().status().storedRecords() == 8_192);
 
         long start = town.now();
         App newcomer = town.relays.getFirst().host();
