@@ -21,7 +21,7 @@ final class Shelf {
     Shelf(Essentials essentials, int capacity) {
         this.essentials = essentials;
         this.settled = new Expiring<>(essentials.timers(), KEEP_MILLIS, capacity / 2);
-        this.lobby = new Lobby(essentials.timers(), essentials.random(), KEEP_MILLIS, capacity / 2);
+        this.lobby = new Lobby(essentials.timers(), essentials.random(), KEEP_MILLIS, capacity - capacity / 2);
     }
 
     /** The reader checks freshness for itself; checking here only saves sending what it would refuse. */
