@@ -101,9 +101,8 @@ public final class Links {
         return station.uplink().backlogMillis();
     }
 
-    /** Whether many links have been queueing for the uplink for a while; one bulk transfer does not do that. */
-    public boolean isCrowded() {
-        return station.uplink().isCrowded();
+    public Crowding crowding() {
+        return station.uplink().crowding();
     }
 
     public int count() {

@@ -15,6 +15,8 @@ final class Uplink {
     private static final int USED_PERCENT = 95;
     private static final int CROWD = 6;
     private static final long CROWDED_AFTER_MILLIS = 500;
+    private static final double LASTING_USAGE = 0.8;
+    private static final long LASTING_BACKLOG_MILLIS = 500;
     private static final int IPV4_HEADERS = 28;
     private static final int IPV6_HEADERS = 48;
 
@@ -42,6 +44,7 @@ final class Uplink {
     private final byte[] packet = new byte[Packets.MAX_SIZE];
     private final Runnable flush = this::flush;
     private final Timer timer;
+    private final Usage usage;
     private final long origin;
     private boolean flushDue;
     private boolean behind;
@@ -56,6 +59,7 @@ final class Uplink {
         this.counters = counters;
         nanosPerByte = 8e6 * 100 / USED_PERCENT / upKbit;
         origin = timers.now();
+        usage = new Usage(origin);
         timer = timers.timer(this::flushSoon);
     }
 
@@ -85,8 +89,12 @@ final class Uplink {
         return (leadNanos() + (long) (promptBacklog * nanosPerByte)) / 1_000_000;
     }
 
-    boolean isCrowded() {
-        return behind && prompt.size() + spare.size() >= CROWD && timers.now() - caughtUpAt >= CROWDED_AFTER_MILLIS;
+    Crowding crowding() {
+        if (!behind || prompt.size() + spare.size() < CROWD || timers.now() - caughtUpAt < CROWDED_AFTER_MILLIS) {
+            return Crowding.NONE;
+        }
+        boolean lasting = usage.share(timers.now()) >= LASTING_USAGE || backlogMillis() >= LASTING_BACKLOG_MILLIS;
+        return lasting ? Crowding.LASTING : Crowding.BRIEF;
     }
 
     boolean hasRoom(Lane lane) {
@@ -95,7 +103,9 @@ final class Uplink {
 
     void emit(Endpoint to, byte[] bytes, int length) {
         int size = length + (to.isIpv4() ? IPV4_HEADERS : IPV6_HEADERS);
-        busyUntilNanos = Math.max(busyUntilNanos, nowNanos()) + (long) (size * nanosPerByte);
+        long nanos = (long) (size * nanosPerByte);
+        busyUntilNanos = Math.max(busyUntilNanos, nowNanos()) + nanos;
+        usage.onSent(nanos, timers.now());
         counters.packetsSent++;
         counters.bytesSent += size;
         network.send(to, bytes, length);

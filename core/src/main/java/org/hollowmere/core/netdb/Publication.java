@@ -23,6 +23,8 @@ final class Publication {
     private static final int MOST_HOMES = 16;
     private static final int ACKS_NEEDED = 3;
     private static final long SLACK_MILLIS = 1_800;
+    /** Each false alarm sends the whole record to one more home, just when the network can least carry it. */
+    private static final long CROWDED_SLACK_MILLIS = 6_000;
 
     interface Listener {
         void onAcknowledged(long version);
@@ -145,7 +147,8 @@ final class Publication {
 
     private ReturnAddress awaitReply(Home home, Errands.Way way, long version) {
         long sentAt = essentials.now();
-        Timer timeout = essentials.timers().after(way.expectedMillis() + SLACK_MILLIS, () -> {
+        long slack = errands.isCrowded() ? CROWDED_SLACK_MILLIS : SLACK_MILLIS;
+        Timer timeout = essentials.timers().after(way.expectedMillis() + slack, () -> {
             if (home.doubted || home.answeredAt > sentAt) return;
             way.suspect();
             doubt(home);

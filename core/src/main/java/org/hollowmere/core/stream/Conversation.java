@@ -7,8 +7,10 @@ import org.hollowmere.core.garlic.Session;
 import org.hollowmere.core.garlic.Sessions;
 import org.hollowmere.core.stream.Cloves.End;
 import org.hollowmere.core.stream.Inbox.Fate;
+import org.hollowmere.core.stream.WaitingList.Verdict;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.Tunnels.Means;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Courier.Owner {
     private static final long NO_VERSION = -1;
     private static final long NOT_KNOWN = Long.MAX_VALUE;
+    private static final long ASK_AGAIN_MILLIS = 250;
     private static final long MAX_MESSAGES = 1L << 31;
 
     /** For so long, a lookup may still name the incarnation before the one that opened this stream. */
@@ -37,7 +40,8 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     private long incarnation;
     private long version = NO_VERSION;
     private boolean knownToListener = true;
-    private boolean givenATurn;
+    private Verdict verdict = Verdict.ADMITTED;
+    private long judgedAt = Long.MIN_VALUE;
     private boolean wantsRoom;
     private boolean closing;
     private boolean ended;
@@ -88,7 +92,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
         if (!hasRoom()) throw new Refused(Reason.NO_CAPACITY);
         wake();
         long seq = outbox.add(message);
-        if (givenATurn && seq > 0) host.waitingList().onFollowUp();
+        if (verdict == Verdict.GIVEN_A_TURN && seq > 0) host.waitingList().onFollowUp();
         return seq;
     }
 
@@ -127,8 +131,11 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
         host.roster().onFound(peer, found);
     }
 
-    void markGivenATurn() {
-        givenATurn = true;
+    void onVerdict(Verdict newest) {
+        verdict = newest;
+        judgedAt = around.now();
+        if (verdict == Verdict.REFUSED) end(Reason.NO_CAPACITY, NOT_KNOWN, false);
+        else if (verdict == Verdict.ASK_AGAIN) timer.noLaterThan(judgedAt + ASK_AGAIN_MILLIS);
     }
 
     boolean hasSession() {
@@ -182,9 +189,10 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     }
 
     boolean destinationHasRoom() {
-        return outbox.destinationHasMemory()
+        return verdict != Verdict.ASK_AGAIN
+                && outbox.destinationHasMemory()
                 && !host.dispatcher().isOverloaded()
-                && (isJustAdmitted() || around.tunnels().canAfford(false));
+                && (isJustAdmitted() || around.tunnels().means(false) == Means.ENOUGH);
     }
 
     /** Tells the listener of room, if it was refused some and there now is. */
@@ -205,7 +213,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
 
     /** Admitting a stream would mean nothing if its first message then had to wait. */
     private boolean isJustAdmitted() {
-        return around.now() == began && courier == null && outbox.isEmpty();
+        return around.now() == judgedAt && courier == null && outbox.isEmpty();
     }
 
     private boolean onCloves(Courier carrier, int counter, Cloves cloves) throws Malformed {
@@ -251,6 +259,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
             forget();
             return;
         }
+        if (verdict == Verdict.ASK_AGAIN) onVerdict(host.waitingList().ask(peer));
         if (around.now() >= givesUpAt()) abort(whyGivingUp());
         if (outbox.delivered() >= MAX_MESSAGES
                 || (courier != null && courier.session().isWornOut())) {

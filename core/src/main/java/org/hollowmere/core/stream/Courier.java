@@ -119,7 +119,7 @@ final class Courier {
         }
 
         questions.onHeard(!cloves.pieces().isEmpty());
-        answers.onParcel(counter, cloves, fate, around.now());
+        answers.onParcel(counter, cloves, fate, around.tunnels().isCrowded(), around.now());
     }
 
     void onDelivered() {

@@ -17,7 +17,6 @@ import org.hollowmere.core.tunnel.Tunnel;
 final class Dispatcher {
     private static final int SMALL_BACKLOG = 40;
     private static final int CROWDED_SMALL_BACKLOG = 5;
-    private static final int LEAST_CROWDED_FLIGHT = 2;
     private static final int LEAST_OVERLOAD = 40;
     private static final long SLOW_WAIT_MILLIS = 250;
     private static final long CONGESTION_LASTS_MILLIS = 3_000;
@@ -50,6 +49,7 @@ final class Dispatcher {
     private final LinkedHashMap<Courier, Turn> answers = new LinkedHashMap<>(2);
     private final LinkedHashMap<Courier, Turn> small = new LinkedHashMap<>(2);
     private final LinkedHashMap<Courier, Turn> bulk = new LinkedHashMap<>(2);
+    private final TransferBrake brake;
     private final Timer nextSlot;
     private int smallBacklog;
     private boolean scheduled;
@@ -61,6 +61,7 @@ final class Dispatcher {
 
     Dispatcher(Surroundings around) {
         this.around = around;
+        this.brake = new TransferBrake(around, this::resume);
         this.nextSlot = around.timers().timer(this::resume);
     }
 
@@ -161,14 +162,11 @@ final class Dispatcher {
         serve(bulk, crowded ? 1 : 4);
     }
 
-    /** In a crowded network, a destination's transfers together keep about a second of its share in flight. */
     private boolean mayTransfer() {
-        if (!around.tunnels().isCrowded()) return true;
-        int inFlight = bulk.keySet().stream()
+        return brake.allows(() -> bulk.keySet().stream()
                 .limit(MAX_PASSED_OVER)
                 .mapToInt(Courier::inFlight)
-                .sum();
-        return inFlight < LEAST_CROWDED_FLIGHT + around.tunnels().share();
+                .sum());
     }
 
     /** Gives each stream in a lane up to {@code share} parcels at a time, until the lane or the room runs out. */
@@ -185,6 +183,7 @@ final class Dispatcher {
             for (int i = 0; i < (isStarved() ? 1 : share) && progress == Progress.SENT; i++) {
                 progress = courier.sendNext(lane == answers);
             }
+            if (progress == Progress.SENT && lane == bulk) brake.onSent();
             if (progress == Progress.NO_ROOM) passedOver.add(next);
             else if (progress == Progress.SENT && lane != answers) courier.requestTurn();
             // Finishing one stream's messages before beginning another's keeps the average wait short.

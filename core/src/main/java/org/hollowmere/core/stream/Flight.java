@@ -14,6 +14,9 @@ final class Flight {
     private static final long FIRST_PATIENCE_MILLIS = 1_500;
     private static final long MAX_PATIENCE_MILLIS = 5_000;
     private static final long MAX_IDLE_PATIENCE_MILLIS = 30_000;
+    /** In an overloaded network a late parcel is far likelier to be in a queue than lost. */
+    private static final long OVERLOAD_SLACK_MILLIS = 1_000;
+
     private static final long REMEMBER_MILLIS = 20_000;
     private static final int MAX_REMEMBERED = 4096;
 
@@ -223,6 +226,7 @@ final class Flight {
         long patience = Math.max(patience(), RoundTrip.patienceFor(route.roundTrip));
         if (route.highestArrived > parcel.counter) return parcel.at + patience;
         if (route.roundTrip == 0 && roundTrip.millis() > 0) patience += patience / 4;
+        if (around.tunnels().isRationed()) patience += OVERLOAD_SLACK_MILLIS;
         long most = Math.max(patience, outbox.isEmpty() ? MAX_IDLE_PATIENCE_MILLIS : MAX_PATIENCE_MILLIS);
         for (int tries = dispatcher.isCongested() ? 0 : 1; tries < silence && patience < most; tries++) {
             patience += patience / 2;

@@ -52,7 +52,7 @@ public final class Streams implements Tunnels.Listener {
         WaitingList.Verdict verdict = host.waitingList().ask(peer);
         if (verdict == WaitingList.Verdict.REFUSED) throw new Refused(Reason.NO_CAPACITY);
         Conversation stream = add(peer);
-        if (verdict == WaitingList.Verdict.GIVEN_A_TURN) stream.markGivenATurn();
+        stream.onVerdict(verdict);
         return stream;
     }
 

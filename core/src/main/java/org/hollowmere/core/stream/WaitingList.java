@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Expiring;
+import org.hollowmere.core.tunnel.Tunnels.Means;
 
 /**
  * Decides which new streams a destination takes on. Its share of a crowded network goes to whoever asks first, and to
@@ -24,6 +25,7 @@ final class WaitingList {
     enum Verdict {
         ADMITTED,
         GIVEN_A_TURN,
+        ASK_AGAIN,
         REFUSED
     }
 
@@ -44,15 +46,16 @@ final class WaitingList {
         boolean replaces = restarted.has(peer);
         restarted.remove(peer);
         waitingSince.remove(peer);
-        if (replaces || around.tunnels().canAfford(true)) return Verdict.ADMITTED;
+        Means means = replaces ? Means.ENOUGH : around.tunnels().means(true);
+        if (means == Means.ENOUGH) return Verdict.ADMITTED;
         if (around.now() - since >= WAIT_MILLIS && turns.take()) return Verdict.GIVEN_A_TURN;
         waitingSince.put(peer, since);
-        return Verdict.REFUSED;
+        return means == Means.IN_DOUBT ? Verdict.ASK_AGAIN : Verdict.REFUSED;
     }
 
     /** A long conversation counts as many turns, or in a lasting overload turns would add up to a second allowance. */
     void onFollowUp() {
-        if (around.tunnels().isCrowded()) turns.spend(TURNS_PER_FOLLOW_UP);
+        if (around.tunnels().isRationed()) turns.spend(TURNS_PER_FOLLOW_UP);
     }
 
     /** The next stream to it only takes the place of one that was admitted already. */

@@ -28,6 +28,7 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     private final Rent rent;
     private long nextEchoAt;
     private long nextCrowdedNoticeAt = Long.MIN_VALUE;
+    private boolean toldLasting;
     private boolean closed;
 
     Hop(Relay relay, Terms terms) {
@@ -96,10 +97,11 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
         if (mayTell()) terms.near.send(notice.frame(terms.nearId, terms.cipher));
     }
 
-    final void tellCrowded() {
-        if (relay.timers().now() < nextCrowdedNoticeAt) return;
+    final void tellCrowded(boolean lasting) {
+        if (relay.timers().now() < nextCrowdedNoticeAt && (toldLasting || !lasting)) return;
+        toldLasting = lasting;
         nextCrowdedNoticeAt = relay.timers().now() + CROWDED_NOTICE_EVERY_MILLIS;
-        tell(new Notice(Notice.Kind.CROWDED));
+        tell(new Notice(lasting ? Notice.Kind.OVERLOADED : Notice.Kind.CROWDED));
     }
 
     /** Ends the tunnel from here, and tells its owner. */

@@ -21,7 +21,9 @@ record Notice(Kind kind, long target) {
         /** This hop has had more to send than its line can carry for a while. */
         CROWDED,
         /** The gateway has long had more than the tunnel takes, though it takes little. */
-        CRAWLING
+        CRAWLING,
+        /** Crowded, and by more than a burst. */
+        OVERLOADED
     }
 
     Notice(Kind kind) {
@@ -37,7 +39,7 @@ record Notice(Kind kind, long target) {
     }
 
     boolean isForAnyHop() {
-        return kind == Kind.LEAVING || kind == Kind.CROWDED;
+        return kind == Kind.LEAVING || kind == Kind.CROWDED || kind == Kind.OVERLOADED;
     }
 
     Bounce bounce() {

@@ -62,7 +62,7 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
     public final void onNotice(Notice notice) {
         switch (notice.kind()) {
             case ECHO -> echoes.onEcho();
-            case CROWDED -> pool.onCrowded(this);
+            case CROWDED, OVERLOADED -> pool.onCrowded(this, notice.kind() == Notice.Kind.OVERLOADED);
             case CRAWLING -> pool.onCrawling(this);
             case LEAVING -> pool.replaceNow(this);
             default -> {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.Crowding;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.time.Timers;
@@ -171,7 +172,7 @@ public final class Relay {
 
     void forward(RelayInstruments.Onward onward, byte[] buffer, int offset, int length) {
         forwarded++;
-        if (essentials.now() >= nextCrowdedNoticeAt && links.isCrowded()) tellCrowded();
+        if (essentials.now() >= nextCrowdedNoticeAt) tellIfCrowded();
         instruments.forward(onward, buffer, offset, length);
     }
 
@@ -190,9 +191,11 @@ public final class Relay {
         return essentials.timers();
     }
 
-    private void tellCrowded() {
+    private void tellIfCrowded() {
+        Crowding crowding = links.crowding();
+        if (crowding == Crowding.NONE) return;
         nextCrowdedNoticeAt = essentials.now() + CROWDED_ROUND_MILLIS;
-        for (Hop hop : hops) hop.tellCrowded();
+        for (Hop hop : hops) hop.tellCrowded(crowding == Crowding.LASTING);
     }
 
     private long neighbour(Link link) {

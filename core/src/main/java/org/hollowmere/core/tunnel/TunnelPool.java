@@ -87,13 +87,18 @@ public final class TunnelPool implements Tunnels {
     }
 
     @Override
-    public boolean canAfford(boolean newStream) {
-        return thrift.allows(newStream);
+    public Means means(boolean newStream) {
+        return thrift.means(newStream);
     }
 
     @Override
-    public double share() {
-        return thrift.share();
+    public double transferRate() {
+        return thrift.transferRate();
+    }
+
+    @Override
+    public boolean isRationed() {
+        return thrift.isRationed();
     }
 
     /** Hops come from {@code own} whenever it has any, and until then from the router's sample. */
@@ -241,11 +246,12 @@ public final class TunnelPool implements Tunnels {
         if (!tunnel.circuit.inbound) thrift.onCellSent();
     }
 
-    void onCrowded(OwnTunnel tunnel) {
+    void onCrowded(OwnTunnel tunnel, boolean overloaded) {
         if (!tunnel.isInService()) return;
         double reserved = 0;
         for (OwnTunnel out : outboundLane.inUse()) reserved += out.circuit.rateClass.cellsPerSecond;
-        thrift.onCrowded(tunnel.number, Math.max(reserved, Demand.LEAST_TUNNELS * RateClass.CHAT.cellsPerSecond));
+        thrift.onCrowded(
+                tunnel.number, overloaded, Math.max(reserved, Demand.LEAST_TUNNELS * RateClass.CHAT.cellsPerSecond));
     }
 
     void onSent(OwnTunnel tunnel, Contact to) {

@@ -18,11 +18,21 @@ public interface Tunnels {
     /** Whether relays all round say that their lines are full. Nothing should be sent twice then. */
     boolean isCrowded();
 
-    /** False while the network is crowded and we have used our share: another message, or a new stream, must wait. */
-    boolean canAfford(boolean newStream);
+    /** Whether we can afford another message, or a new stream. */
+    Means means(boolean newStream);
 
-    /** Our share of a crowded network, in cells a second. */
-    double share();
+    /** How fast transfers may go in a crowded network, in cells a second. */
+    double transferRate();
+
+    /** Whether the crowd is more than a burst, so that new work is rationed. */
+    boolean isRationed();
+
+    enum Means {
+        ENOUGH,
+        /** Not now; but within seconds it will be known whether the crowd was only a burst. */
+        IN_DOUBT,
+        SPENT
+    }
 
     interface Listener {
         void onParcel(byte[] parcel);

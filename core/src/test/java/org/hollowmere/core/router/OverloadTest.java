@@ -34,6 +34,23 @@ class OverloadTest {
         assertThat(after).isGreaterThan(before * 9 / 10);
     }
 
+    @Test
+    void aBurstOfLongMessagesGetsNoShortOneRefused() throws Refused {
+        town.run(15_000);
+        var waiting = new ArrayList<Stream>();
+        for (int second = 0; second < 30; second++) {
+            for (int i = 0; i < talkers.size() && second < 20; i++) {
+                waiting.add(talkers.get(i).connect(talkers.get((i + 1) % talkers.size())));
+            }
+            for (Stream stream : waiting.stream().filter(Stream::hasRoom).toList()) {
+                stream.send(new Message(new byte[second == 0 ? 131_072 : 100]));
+                waiting.remove(stream);
+            }
+            town.run(1_000);
+        }
+        assertThat(delivered(talkers)).isEqualTo(20L * talkers.size());
+    }
+
     /** Says how many of the talkers' messages were confirmed. */
     private long run(int seconds) {
         long before = delivered(talkers);

@@ -192,12 +192,17 @@ final class FakeTunnels implements Tunnels {
     }
 
     @Override
-    public boolean canAfford(boolean newStream) {
-        return !inDebt;
+    public Means means(boolean newStream) {
+        return inDebt ? Means.SPENT : Means.ENOUGH;
     }
 
     @Override
-    public double share() {
+    public boolean isRationed() {
+        return false;
+    }
+
+    @Override
+    public double transferRate() {
         throw new AssertionError("this network is never crowded");
     }
 

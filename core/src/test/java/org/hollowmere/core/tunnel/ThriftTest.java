@@ -11,20 +11,43 @@ class ThriftTest {
 
     @Test
     void twoCrowdedTunnelsCannotThrottleADestination() {
-        for (int notice = 0; notice < 10; notice++) thrift.onCrowded(notice % 2, 1);
+        for (int notice = 0; notice < 10; notice++) thrift.onCrowded(notice % 2, true, 1);
         assertThat(thrift.isOn()).isFalse();
-        assertThat(thrift.allows(true)).isTrue();
+        assertThat(allows(true)).isTrue();
+    }
+
+    @Test
+    void aBurstHalvesTransfersAndRefusesNothing() {
+        for (int millis = 1; millis <= 10_000; millis++) {
+            timers.advance(millis);
+            thrift.onCellSent();
+        }
+        for (int tunnel = 0; tunnel < 4; tunnel++) thrift.onCrowded(tunnel, tunnel == 0, 1);
+        assertThat(thrift.transferRate()).isBetween(450.0, 550.0);
+        send(500, 5);
+        assertThat(thrift.isOn()).isTrue();
+        assertThat(allows(true)).isTrue();
     }
 
     @Test
     void refusesNewStreamsBeforeItHoldsUpMessages() {
         crowd();
-        assertThat(thrift.allows(true)).isFalse();
-        assertThat(thrift.allows(false)).isTrue();
+        assertThat(allows(true)).isFalse();
+        assertThat(allows(false)).isTrue();
         for (int cell = 0; cell < 60; cell++) thrift.onCellSent();
-        assertThat(thrift.allows(false)).as("a minute in debt").isTrue();
+        assertThat(allows(false)).as("a minute in debt").isTrue();
         thrift.onCellSent();
-        assertThat(thrift.allows(false)).isFalse();
+        assertThat(allows(false)).isFalse();
+    }
+
+    @Test
+    void refusalsProlongARationOnlyOnceRelaysHaveComplainedTwice() {
+        crowd();
+        assertThat(secondsUntilGreedIsAllowed()).isEqualTo(6);
+        crowd();
+        send(0, 4);
+        crowd();
+        assertThat(secondsUntilGreedIsAllowed()).isGreaterThan(20);
     }
 
     @Test
@@ -39,8 +62,8 @@ class ThriftTest {
         send(10, 40);
         send(500, 5);
         crowd();
-        assertThat(thrift.allows(true)).isTrue();
-        assertThat(thrift.share()).isBetween(10.0, 15.0);
+        assertThat(allows(true)).isTrue();
+        assertThat(cellsUntilRefused()).isBetween(200, 400);
     }
 
     @Test
@@ -51,7 +74,8 @@ class ThriftTest {
             send(10, 4);
         }
         crowd();
-        assertThat(thrift.share()).isEqualTo(1);
+        assertThat(thrift.transferRate()).isLessThan(4);
+        assertThat(allows(false)).isFalse();
     }
 
     private void send(int cellsPerSecond, int seconds) {
@@ -61,7 +85,23 @@ class ThriftTest {
         }
     }
 
+    private int secondsUntilGreedIsAllowed() {
+        int seconds = 0;
+        for (; !allows(true); seconds++) send(50, 1);
+        return seconds;
+    }
+
+    private int cellsUntilRefused() {
+        int cells = 0;
+        for (; allows(true); cells++) thrift.onCellSent();
+        return cells;
+    }
+
+    private boolean allows(boolean newStream) {
+        return thrift.means(newStream) == Tunnels.Means.ENOUGH;
+    }
+
     private void crowd() {
-        for (int tunnel = 0; tunnel < 3; tunnel++) thrift.onCrowded(tunnel, 1);
+        for (int tunnel = 0; tunnel < 3; tunnel++) thrift.onCrowded(tunnel, true, 1);
     }
 }

@@ -113,7 +113,7 @@ final class Conversations {
         if (it == null) return;
         byLabel.remove(it.label().toString());
         retire(it.label());
-        it.refuseMore(Reason.STREAM_CLOSED);
+        it.refuseMore(reason == Reason.NO_CAPACITY ? reason : Reason.STREAM_CLOSED);
         outbox.event("closed", "stream", it.label(), "reason", reason.code());
     }
 

@@ -36,7 +36,12 @@ final class StubTunnels implements Tunnels {
     public void makeWayFor(Contact router, List<Contact> notAsGuard) {}
 
     @Override
-    public double share() {
+    public boolean isRationed() {
+        return false;
+    }
+
+    @Override
+    public double transferRate() {
         return 1;
     }
 
@@ -46,8 +51,8 @@ final class StubTunnels implements Tunnels {
     }
 
     @Override
-    public boolean canAfford(boolean newStream) {
-        return true;
+    public Means means(boolean newStream) {
+        return Means.ENOUGH;
     }
 
     private record Stub(int guard) implements Tunnel.Outbound, Tunnel.Inbound {
