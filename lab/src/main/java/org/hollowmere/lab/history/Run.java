@@ -2,6 +2,7 @@ package org.hollowmere.lab.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What a history is the history of.
@@ -19,6 +20,12 @@ public record Run(
         boolean standInCrypto,
         String replay,
         Map<String, Number> notes) {
+    public Run noting(Map<String, Number> more) {
+        var all = new TreeMap<>(notes);
+        all.putAll(more);
+        return new Run(mode, scenario, destinations, standInCrypto, replay, all);
+    }
+
     public int routers() {
         return scenario.required("routers").asInt();
     }

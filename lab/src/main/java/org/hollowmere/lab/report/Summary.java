@@ -54,6 +54,10 @@ final class Summary {
                     "{cost.packets_per_router_s} packets per router a second, {cost.wire_bytes_per_confirmed_byte} wire"
                             + " bytes per confirmed byte"),
             new Template(
+                    "heap",
+                    "lab.heap_kb_per_router",
+                    "{lab.heap_kb_per_router} kB for an ordinary router, {lab.heap_kb_per_floodfill} for a floodfill"),
+            new Template(
                     "processes",
                     "cost.cpu_ms_per_router_s",
                     "{cost.cpu_ms_per_router_s} ms of CPU a second, {cost.pss_mb_median} MB of PSS (largest"

@@ -11,7 +11,6 @@ import org.hollowmere.core.router.Instruments;
 import org.hollowmere.core.router.Router;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.router.RouterSetup;
-import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
@@ -103,8 +102,12 @@ final class Life {
         return application;
     }
 
-    RouterStatus status() {
-        return router.status();
+    Router router() {
+        return router;
+    }
+
+    boolean isFloodfill() {
+        return planned.floodfill();
     }
 
     /** The floodfills that hold this router's hot destination, if it has one. */

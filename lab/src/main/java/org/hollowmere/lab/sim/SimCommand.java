@@ -3,6 +3,7 @@ package org.hollowmere.lab.sim;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.hollowmere.lab.history.Run;
 import org.hollowmere.lab.report.Reports;
 import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.Plan;
@@ -102,7 +103,12 @@ public final class SimCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         try {
             var progress = new Progress(plan, System.err, 1000L * statusSeconds);
-            return Reports.finish(directory, Simulation.run(plan, settings, directory, replay, progress), System.out);
+            var scales = new Scales(plan);
+            Run run = Simulation.run(plan, settings, directory, replay, (simulation, now) -> {
+                progress.onProgress(simulation, now);
+                scales.onProgress(simulation, now);
+            });
+            return Reports.finish(directory, run.noting(scales.notes()), System.out);
         } catch (RouterCrash crash) {
             crash.printStackTrace(System.err);
             System.err.println("To see it again: " + replay);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.hollowmere.core.router.Router;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.lab.drive.Director;
 import org.hollowmere.lab.history.History;
@@ -79,11 +80,18 @@ public final class Simulation {
 
     /** Of every router that is up. */
     List<RouterStatus> statuses() {
-        return shards.stream()
-                .flatMap(shard -> shard.machines.stream())
-                .flatMap(machine -> machine.life().stream())
-                .map(Life::status)
+        return lives().map(life -> life.router().status()).toList();
+    }
+
+    /** The floodfills that are up, or the other routers. */
+    List<Router> routers(boolean floodfills) {
+        return lives().filter(life -> life.isFloodfill() == floodfills)
+                .map(Life::router)
                 .toList();
+    }
+
+    private Stream<Life> lives() {
+        return shards.stream().flatMap(shard -> shard.machines.stream()).flatMap(machine -> machine.life().stream());
     }
 
     private void play(Path out, Watcher watcher) throws IOException, InterruptedException {

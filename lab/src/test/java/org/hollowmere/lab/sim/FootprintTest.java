@@ -1,0 +1,29 @@
+package org.hollowmere.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class FootprintTest {
+    private record Pair(Object left, Object right) {}
+
+    private record Fence(Object beyond) {}
+
+    private final Footprint footprint = new Footprint(type -> type != Fence.class);
+    private final byte[] card = new byte[100];
+
+    @Test
+    void whatIsSharedCountsOnceForEachOwner() {
+        assertThat(footprint.bytesOf(new Pair(card, card))).isEqualTo(16 + 112);
+        assertThat(footprint.bytesOf(new Object[] {card, new long[2]})).isEqualTo(24 + 112 + 32);
+    }
+
+    @Test
+    void itFollowsLambdasAndRingsButStopsAtAFence() {
+        var ring = new Object[1];
+        Supplier<Object> lambda = () -> ring;
+        ring[0] = new Pair(lambda, new Fence(card));
+        assertThat(footprint.bytesOf(lambda)).isEqualTo(16 + 16 + 16);
+    }
+}
