@@ -17,6 +17,7 @@ describes the code as it was when it was written. [The protocol](../docs/protoco
 - [Rebuild storms](rebuild-storms.md): when a tenth of the routers vanish at once.
 - [Stale leases](stale-leases.md): when a published tunnel has died.
 - [Hotspots](hotspots.md): when three destinations draw most of the lookups.
+- [A vanished destination](vanished-destinations.md): when all who were talking to it keep asking.
 - [Overload](overload.md): who must yield in a surge, and how soon.
 
 ## Links and cryptography

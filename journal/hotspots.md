@@ -31,3 +31,25 @@ packets a second. It also made overloaded small networks worse, which the fault 
 
 **The hot destination itself** takes larger tunnels, and up to 16 each way, as its load grows. The largest class is asked only of relays that claim eight times its
 rate, so never of a home line. One destination took 2,000 messages a second at 4,000 simulated routers with a p99 of 1,271 ms and no failure (`338a148`).
+
+A hot destination that dies is [a problem of its own](vanished-destinations.md).
+
+## Winning back the extra link
+
+A lookup's two asks went through different tunnels, the quickest pair and the slowest, so the second seldom won and there was no real race over the three links
+in between. Other ways to spend them were tried on `everyday`: 400 simulated routers with 60 floodfills, 180 s, seeds 1 and 2.
+
+| asks | lookup p50, ms | lookup p99 | all waits' p99 | packets a second | wire bytes a byte |
+| --- | --- | --- | --- | --- | --- |
+| quickest, slowest: as it was | 412, 367 | 695, 636 | 1,401, 1,276 | 75.9, 75.3 | 44.3, 43.8 |
+| quickest, and the same way out with the other way in | 402, 360 | 677, 622 | 1,399, 1,279 | 75.9, 75.2 | 44.2, 43.8 |
+| quickest, and both mixed pairs | 392, 351 | 656, 595 | 1,382, 1,246 | 77.9, 77.2 | 45.8, 45.3 |
+| quickest twice | 379, 333 | 654, 613 | 1,385, 1,243 | 76.0, 75.3 | 44.3, 43.8 |
+| **quickest twice, slowest** | 379, 336 | 658, 586 | 1,361, 1,249 | 77.9, 77.2 | 45.8, 45.3 |
+| quickest three times, slowest | 368, 320 | 662, 584 | 1,361, 1,252 | 79.9, 79.2 | 47.3, 46.8 |
+
+"Quickest twice" is free, but then one dead hop stops both asks, which these calm runs hardly show. The choice that was kept only adds to what was there, and only for a first
+contact, where there are fronts, in an uncrowded network. Fronts are still drawn at random, so it shows nobody anything new about the reader, though one more front and home see the lookup.
+
+Cold keys now pay nothing that can be measured. On the first 170 s of `hotspot` at 1,000 routers, seeds 21 to 23, first contacts to the others had a p99 of 1,621, 1,606 and 1,619 ms, against
+1,626, 1,607 and 1,623 with fronts and the third ask switched off. The price has moved to packets: 75 a second against 71 in that scenario, which is half first contacts.

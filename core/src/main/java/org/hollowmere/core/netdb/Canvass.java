@@ -2,7 +2,9 @@ package org.hollowmere.core.netdb;
 
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -19,6 +21,7 @@ final class Canvass {
     private final int[] timesAsked;
     private final BitSet denied = new BitSet();
     private final Predicate<RouterCard> wasSilent;
+    private final Set<RouterCard> emptyFronts = new HashSet<>();
     private int frontsAsked;
     private boolean lapsed;
 
@@ -51,6 +54,15 @@ final class Canvass {
     void onDenied(RouterCard home, boolean hadItLately) {
         denied.set(homes.indexOf(home));
         lapsed |= hadItLately;
+    }
+
+    void onHearsay(RouterCard front) {
+        emptyFronts.add(front);
+    }
+
+    /** No verdict, since anyone can be a front. */
+    boolean isDeniedByFronts() {
+        return emptyFronts.size() >= 2;
     }
 
     List<RouterCard> nearestNeverAsked() {

@@ -45,6 +45,7 @@ final class Floodfill {
     private final Shelf copies;
     private final AliasShelf aliases;
     private final HotKeys hotKeys;
+    private final Vigils vigils;
     private final Reassembly reassembly;
     private final Allowance work;
     private long adultAt = Timers.NEVER;
@@ -70,6 +71,7 @@ final class Floodfill {
         copies = new Shelf(essentials, MOST_COPIES);
         aliases = new AliasShelf(essentials.timers());
         hotKeys = new HotKeys(essentials);
+        vigils = new Vigils(essentials, links, table);
         reassembly = new Reassembly(essentials.timers());
         work = new Allowance(essentials.timers(), 3_000, 3_000);
     }
@@ -111,7 +113,21 @@ final class Floodfill {
         if (!(Request.read(in) instanceof Request.Lookup lookup) || !mayWork()) return;
         countLookup();
         LeaseRecord record = answer(lookup, shelf.fresh(lookup.key()));
-        if (record != null && table.at(table.place(front.endpoint())) != null) hotKeys.onFetch(front, record);
+        if (!isFloodfill(front) || !hotKeys.onFetch(lookup.key())) return;
+        if (record != null) hotKeys.subscribe(front, lookup.key(), record);
+        if (isQuiet(record)) hotKeys.sayQuiet(front, lookup.key());
+    }
+
+    void onWatch(Link front, BlindedKey key) {
+        if (!isFloodfill(front) || !mayWork()) return;
+        countLookup();
+        LeaseRecord record = instruments.answer(key, shelf.fresh(key));
+        hotKeys.subscribe(front, key, record);
+        if (isQuiet(record)) hotKeys.sayQuiet(front, key);
+    }
+
+    void onQuiet(Link home, BlindedKey key) {
+        if (home.dialled() != null && mayWork()) vigils.onQuiet(home, key);
     }
 
     void onPush(Link home, WireReader in) throws Malformed {
@@ -122,7 +138,9 @@ final class Floodfill {
             case Request.Renew renew -> copies.renewedBy(renew.proof());
             default -> throw new Malformed("not a record");
         };
-        if (copy != null) copies.put(copy);
+        if (copy != null && copies.put(copy) == Reply.Word.STORED && !isOverdue(copy)) {
+            vigils.onRenewed(copy.proof().key());
+        }
     }
 
     List<LeaseRecord> records() {
@@ -159,12 +177,13 @@ final class Floodfill {
         LeaseRecord held = shelf.fresh(lookup.key());
         LeaseRecord copy = held == null ? copies.fresh(lookup.key()) : null;
         RouterCard home = table.at(lookup.home());
+        if (held != null || (home != null && home.id().equals(links.id())) || vigils.isKept(lookup.key())) {
+            answer(lookup, held != null ? held : copy);
+            return;
+        }
         if (copy != null) {
             answer(lookup, copy);
-            if (essentials.time().now() - copy.proof().madeAt() < COPY_GOOD_FOR_MILLIS) return;
-        } else if (held != null || (home != null && home.id().equals(links.id()))) {
-            answer(lookup, held);
-            return;
+            if (!isOverdue(copy)) return;
         }
         Link link = home == null ? null : links.dial(home.contact());
         if (link == null || link.queued() > MOST_QUEUED) reply(lookup.replyTo(), Reply.Word.UNSURE);
@@ -181,6 +200,18 @@ final class Floodfill {
 
     private boolean wouldKnow() {
         return essentials.now() >= adultAt && !shelf.isOverrun();
+    }
+
+    private boolean isOverdue(LeaseRecord record) {
+        return essentials.time().now() - record.proof().madeAt() >= COPY_GOOD_FOR_MILLIS;
+    }
+
+    private boolean isQuiet(@Nullable LeaseRecord record) {
+        return record == null ? wouldKnow() : isOverdue(record);
+    }
+
+    private boolean isFloodfill(Link link) {
+        return table.at(table.place(link.endpoint())) != null;
     }
 
     /** An answer that would stand in a long queue is better not made: its asker will have moved on. */

@@ -5,6 +5,7 @@ import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A home floodfill's way of shedding a popular key: the floodfills that keep passing it lookups are sent the record,
@@ -32,19 +33,26 @@ final class HotKeys {
         subscribers = new Expiring<>(essentials.timers(), SUBSCRIPTION_MILLIS, MOST_KEYS);
     }
 
-    void onFetch(Link front, LeaseRecord record) {
-        BlindedKey key = record.proof().key();
+    /** Counts a fetch, and says whether the key is hot. */
+    boolean onFetch(BlindedKey key) {
         Count count = counts.get(key);
         if (count == null) {
             count = new Count();
             counts.put(key, count);
         }
-        if (++count.fetches < HOT_FROM) return;
+        return ++count.fetches >= HOT_FROM;
+    }
+
+    void subscribe(Link front, BlindedKey key, @Nullable LeaseRecord record) {
         Expiring<Endpoint, Link> fronts = subscribers.get(key);
         if (fronts == null) fronts = new Expiring<>(essentials.timers(), SUBSCRIPTION_MILLIS, MOST_SUBSCRIBERS);
         subscribers.put(key, fronts);
         fronts.put(front.endpoint(), front);
-        push(front, new Request.Store(record, null).toBytes());
+        if (record != null) push(front, new Request.Store(record, null).toBytes());
+    }
+
+    void sayQuiet(Link front, BlindedKey key) {
+        if (front.queued() <= MOST_QUEUED) front.send(NetDbFrame.of(NetDbFrame.QUIET, key.reveal()));
     }
 
     /** {@code change} is the store or renewal that was just accepted. */

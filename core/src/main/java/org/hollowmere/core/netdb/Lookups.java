@@ -33,6 +33,9 @@ public final class Lookups {
 
     private static final int MOST_AT_ONCE = 512;
 
+    /** Well under the 45 s of promise 4, since for so long two lying fronts can hide that an address is back. */
+    private static final long VERDICT_STANDS_MILLIS = 30_000;
+
     private record Known(Proof proof, LeaseSet leaseSet) {}
 
     private record Waiter(long newerThan, long requestedAt, Listener listener) {}
@@ -42,6 +45,9 @@ public final class Lookups {
     private final Errands errands;
     private final LookupObserver observer;
     private final Expiring<Address, Known> cache;
+    /** What enough homes have lately said of addresses that they did not have. */
+    private final Expiring<Address, Failure> verdicts;
+
     private final Map<Address, Pending> pending = new LinkedHashMap<>();
 
     public Lookups(Essentials essentials, FloodfillTable table, Errands errands, LookupObserver observer) {
@@ -50,9 +56,13 @@ public final class Lookups {
         this.errands = errands;
         this.observer = observer;
         this.cache = new Expiring<>(essentials.timers(), Proof.GOOD_FOR_MILLIS, 256);
+        this.verdicts = new Expiring<>(essentials.timers(), VERDICT_STANDS_MILLIS, 64);
     }
 
-    /** Answers once, later. The cache serves only a version above {@code newerThan}. */
+    /**
+     * Answers once, later. The cache serves only a version above {@code newerThan}, which is negative if the caller has
+     * none. One that has a version is after news and not a verdict, and may be told LAPSED on the word of fronts.
+     */
     public void lookUp(Address address, long newerThan, Listener listener) {
         var waiter = new Waiter(newerThan, essentials.now(), listener);
         essentials.timers().defer(() -> begin(address, waiter));
@@ -147,8 +157,31 @@ public final class Lookups {
             return true;
         }
 
+        /** When a popular destination dies, thousands keep asking, and must not all go to its eight homes. */
+        @Override
+        public boolean settleForNothing() {
+            Failure standing = standingFailure();
+            if (standing != null) fail(standing);
+            return standing != null;
+        }
+
+        @Override
+        public boolean isFirstContact() {
+            return standingFailure() == null;
+        }
+
         @Override
         public void onFailed(Failure failure) {
+            if (failure == Failure.NOT_FOUND || failure == Failure.LAPSED) verdicts.put(address, failure);
+            fail(failure);
+        }
+
+        /** What finding nothing would mean, if that is known without asking the homes. */
+        private @Nullable Failure standingFailure() {
+            return waiters.stream().allMatch(waiter -> waiter.newerThan >= 0) ? Failure.LAPSED : verdicts.get(address);
+        }
+
+        private void fail(Failure failure) {
             search.stop();
             if (settle()) return;
             pending.remove(address);
@@ -163,6 +196,7 @@ public final class Lookups {
             Known newest =
                     cached != null && usable(cached) != null && cached.proof.isNewerThan(found.proof) ? cached : found;
             cache.put(address, newest);
+            verdicts.remove(address);
             return newest;
         }
 

@@ -14,6 +14,7 @@ import org.hollowmere.core.tunnel.Ferry;
 import org.hollowmere.core.tunnel.Relay;
 import org.hollowmere.core.tunnel.RelayList;
 import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -87,6 +88,8 @@ public final class NetDb {
             case NetDbFrame.POST -> floodfill().onPost(link, in);
             case NetDbFrame.FETCH -> floodfill().onFetch(link, in);
             case NetDbFrame.PUSH -> floodfill().onPush(link, in);
+            case NetDbFrame.QUIET -> floodfill().onQuiet(link, in.end(new BlindedKey(in.bytes(Id.SIZE))));
+            case NetDbFrame.WATCH -> floodfill().onWatch(link, in.end(new BlindedKey(in.bytes(Id.SIZE))));
             default -> throw new Malformed("unknown frame");
         }
     }

@@ -20,6 +20,10 @@ final class NetDbFrame {
     static final int REGISTER = 17;
     /** Asks us to dial a router that wants to know whether strangers can. */
     static final int PROBE = 18;
+    /** Tells a front that a popular key is not being renewed here. */
+    static final int QUIET = 19;
+    /** Asks a home to push a key's record, now or whenever it comes. */
+    static final int WATCH = 20;
 
     private NetDbFrame() {}
 

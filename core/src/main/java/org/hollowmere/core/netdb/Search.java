@@ -7,7 +7,7 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
 import org.jspecify.annotations.Nullable;
 
-/** One lookup: it asks two floodfills at once, and walks outward from the key past those that are silent or say no. */
+/** One lookup: it asks a few floodfills at once, and walks outward from the key past those that are silent or say no. */
 final class Search {
     private static final long GIVE_UP_MILLIS = 9_000;
     private static final int AT_ONCE = 2;
@@ -34,8 +34,14 @@ final class Search {
 
         void onLateRecord(LeaseRecord record);
 
+        /** Whether someone who knows nothing of the address is waiting. */
+        boolean isFirstContact();
+
         /** Asks it to make do with what it has heard; true if it could. */
         boolean settle();
+
+        /** Asks it to fail on the word of fronts alone; true if it could, because their "not found" is no news. */
+        boolean settleForNothing();
 
         void onFailed(Lookups.Failure failure);
     }
@@ -52,6 +58,9 @@ final class Search {
     private final Timer timer;
     private final long startedAt;
     private int asks;
+    /** Asks that race the first through the same, quickest tunnels: one through slower tunnels seldom wins. */
+    private int rivals;
+
     private int rounds;
     private int misses;
     private boolean over;
@@ -94,10 +103,14 @@ final class Search {
         unanswered.clear();
         boolean crowded = errands.isCrowded();
         int count = crowded ? 1 : AT_ONCE + Math.min(rounds / 2, 2);
+        if (asks == 0 && !crowded && hasFronts() && listener.isFirstContact()) {
+            rivals = 1;
+            count += rivals;
+        }
         long patience = 0;
         for (int i = 0; i < count && (rounds == 0 ? errands.mayAsk() : errands.mayRetry()); i++) {
             // In a storm many lookups of a hot key come this far, so even now only every other ask goes to a home.
-            boolean throughFront = table.size() >= FRONTS_FROM && (rounds < ROUNDS_THROUGH_FRONTS || i % 2 == 1);
+            boolean throughFront = hasFronts() && (rounds < ROUNDS_THROUGH_FRONTS || i % 2 == 1);
             patience = Math.max(patience, ask(throughFront, true));
         }
         if (patience > 0) rounds++;
@@ -106,11 +119,13 @@ final class Search {
 
     /** Says how long the reply should take, or 0 if nobody could be asked. */
     private long ask(boolean throughFront, boolean mayRepeat) {
-        RouterCard home = canvass.next(card -> errands.way(asks, card) != null, throughFront, mayRepeat);
+        int turn = Math.max(0, asks - rivals);
+        RouterCard home = canvass.next(card -> errands.way(turn, card) != null, throughFront, mayRepeat);
         if (home == null) return 0;
         RouterCard front = throughFront ? table.anyNear(key.revealPrefix(), FRONT_BITS, essentials.random()) : null;
-        if (front == null || errands.way(asks, front, home) == null) front = home;
-        Errands.Way way = Objects.requireNonNull(errands.way(asks++, front, home));
+        if (front == null || errands.way(turn, front, home) == null) front = home;
+        Errands.Way way = Objects.requireNonNull(errands.way(turn, front, home));
+        asks++;
         boolean direct = front.equals(home);
         if (direct) canvass.onAsked(home);
         var ask = new Ask(way, front);
@@ -136,11 +151,13 @@ final class Search {
             Use use = listener.onRecord(record, !unanswered.isEmpty());
             if (use == Use.ENOUGH) stop();
             if (use != Use.USELESS) return;
-        } else if (home != null && (reply == Reply.Word.NOT_FOUND || reply == Reply.Word.LAPSED)) {
-            canvass.onDenied(home, reply == Reply.Word.LAPSED);
+        } else if (reply == Reply.Word.NOT_FOUND || reply == Reply.Word.LAPSED) {
+            if (home != null) canvass.onDenied(home, reply == Reply.Word.LAPSED);
+            if (hasFronts()) canvass.onHearsay(ask.floodfill);
         }
         misses++;
         if (canvass.isDeniedByEnough()) fail(canvass.denial());
+        else if (canvass.isDeniedByFronts() && listener.settleForNothing()) stop();
         else if (home != null || unanswered.isEmpty()) askOthersAtOnce();
     }
 
@@ -151,6 +168,10 @@ final class Search {
         while (canvass.denials() + unanswered.size() < wanted && errands.mayRetry()) {
             if (ask(false, false) == 0) return;
         }
+    }
+
+    private boolean hasFronts() {
+        return table.size() >= FRONTS_FROM;
     }
 
     private void giveUp() {

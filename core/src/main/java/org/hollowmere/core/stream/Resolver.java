@@ -18,7 +18,7 @@ public interface Resolver {
         /** NOT_FOUND if several floodfills said so; TIMEOUT or NOT_READY settle nothing. */
         void onFailed(Reason reason);
 
-        /** Not found, but it was there a moment ago, and its owner may only be between tunnels. */
+        /** Not found, but floodfills or the caller had it lately, and its owner may only be between tunnels. */
         default void onLapsed() {
             onFailed(Reason.NOT_FOUND);
         }

@@ -4,11 +4,14 @@ import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.netdb.BlindedKey;
+import org.hollowmere.core.netdb.LeaseRecord;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.tunnel.RelayInstruments;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
+import org.jspecify.annotations.Nullable;
 
 /** One router in a {@link Town}. */
 public final class Machine implements Town.Resident, Instruments {
@@ -16,6 +19,9 @@ public final class Machine implements Town.Resident, Instruments {
     public final Endpoint endpoint;
     /** What it does with cells and parcels that it should pass on. */
     public RelayInstruments conduct = new RelayInstruments() {};
+
+    /** As a floodfill, it says "not found" to every lookup that it answers. */
+    boolean deniesRecords;
 
     private final Town town;
     private final boolean floodfill;
@@ -105,6 +111,11 @@ public final class Machine implements Town.Resident, Instruments {
     @Override
     public void forward(Onward onward, byte[] buffer, int offset, int length) {
         conduct.forward(onward, buffer, offset, length);
+    }
+
+    @Override
+    public @Nullable LeaseRecord answer(BlindedKey key, @Nullable LeaseRecord held) {
+        return deniesRecords ? null : held;
     }
 
     private Router start(byte[] savedPeers) {
