@@ -70,23 +70,56 @@ easing.** It pays for that margin with a p90 three or four times as long during 
 
 With slow easing, `everyday` (400 routers) gave the same figures as before, to the digit, and `storm` a p99 of 1,506 ms against 1,507.
 
+## A burst is not a crowd
+
+With that design (`1597acf`) three things were still wrong on real routers. Small sends were refused on wide, idle lines just after ten 1 MiB messages,
+which failed `audit/run short` one time in three. Up to 6% of chat was refused in the audit's `overload`, some of it before the surge. And confirmations
+fell in that surge from 25 a second to 7, while every line was full.
+
+The first guess was that the notices came too soon. Sending them after 2 s instead of 0.5 did end the needless refusals, but `overload` then had 72,903
+timeouts for 45,337. One signal was doing two jobs: transfers must slow down *at once*, and refusing should *wait* until that has had its chance.
+
+Counting cells by their purpose, in a copy of the audit's plan in virtual time, showed what filled the lines. The crowd's transfers were held to a window,
+and a window slows only as queues grow. Half their pieces were second tries of pieces that still stood in a queue, and each piece drew a whole cell of acknowledgement.
+In `overload`, when a tenth of the routers died, whole records sent to floodfills rose from 30 a second to 388, where the lost tunnels explained about 100: late acknowledgements were taken for dead homes.
+
+So now a relay says *crowded* or *overloaded*, and [the two do different things](../docs/protocol/tunnels.md). One change at a time, simulated; "least" is the worst 10 s of the surge:
+
+| `overload --routers 300 --seed 1 --duration 450`; 226 confirmed a second before | least | mean | timeouts |
+| --- | --- | --- | --- |
+| one signal, no pacing | 258 | 473 | 9,436 |
+| two signals, paced transfers, acknowledgements held 200 ms | 302 | 514 | 7,795 |
+| … and 6 s, not 1.8, before a home is doubted | 312 | 524 | 6,768 |
+| … or a second more before a piece is sent again | 327 | 566 | 7,970 |
+| … or no moves off crawling tunnels (not kept) | 326 | 514 | 10,505 |
+| … or fewer loop tests (not kept) | 312 | 514 | 7,481 |
+| … or a ration of 1.6 times the habit (not kept) | 286 | 485 | 13,441 |
+| all but the last, with three tunnels needed for each signal and a ration on trial | 411 | 581 | 8,483 |
+
+The two about tunnels went out again because they undo cures from [the fault search](sim-fault-search.md), and promise 4 outranks a rate.
+A larger ration, the obvious way to raise the floor, lowered it.
+
+| the audit's plan in virtual time, means of six or eight seeds | chat's p90 in the surge, s | chat failed, of about 3,900 | the crowd's messages |
+| --- | --- | --- | --- |
+| `1597acf` (three seeds) | 13.2 | 40 | 111 |
+| two signals, overloaded only by 80% use | 10.6 | 29 | 153 |
+| … or by half a second of reserved traffic waiting | 7.8 | 26 | 157 |
+| … acknowledgements held, slower pace | 5.0 | 11 | 170 |
+| **as kept** | 4.5 | 3 | 216 |
+| relays also put first 3 cells a second of each tunnel older than 15 s (not kept) | 3.2 | 1 | 234 |
+| … and younger tunnels get nothing first (not kept) | 2.5 | 2 | 211 |
+
+**Seniority at the relays** is the only one of these that needs no help from the crowd, and the only one that protected the surge's first seconds, in which newcomers build and
+publish before anyone has been told anything. But a restarted destination is a newcomer too, and it is promised 45 s. It was not worth that risk.
+
+Even a burst can look like overload for a moment: seven messages of 64 KiB on 2 Mbit/s lines did. So a ration begins on trial, and new streams wait instead of being refused until relays
+complain a second time (`OverloadTest`).
+
 ## What is missed
 
-**Later runs on real routers were worse than those above.** In [the audit's last runs](../audit/README.md#the-final-run) the confirmed rate fell in the surge from 25 a
-second to 7, and from 30 to 16; on [200 real routers](scale.md#every-scenario), from 156 to 87. The floor under that rate holds at 1,000 simulated routers, and not in small networks.
-
-Conversations begun in the surge outlast it: 30 s after its end the load is still three and a half times the usual, and the network
-carries about twice. So about half of all messages are still refused, and the median wait of all is back within a fifth of normal only
-after 70 or 80 s. No sharing-out can change that. Accepted messages then have a median 8 to 42% above normal, and a p90 up to three
-times normal. The first minute of the surge is slow too, with a p90 of up to 28 s.
-
-## A burst is taken for a crowd
-
-Small sends are sometimes refused on wide, idle lines. In three runs of `audit/run short`, 3, 5 and 12 got `no_capacity`, and the last of those **failed**
-`failing_is_rare`, with 2 of 78. In that run the refusals began under 2 s after ten 1 MiB messages were sent at once. So `./check` can fail there.
-
-Calling a line crowded after 2 s again, instead of 0.5, gave no such refusal in three runs. But `ExplorerTest`'s seed 638 then failed, and `overload` at 1,000 simulated routers
-had 72,903 timeouts for 45,337, so it was not kept. Next: keep the early notice, which slows transfers, but refuse new streams only when a second round of notices has come.
+Conversations begun in the surge outlast it. They last 30 s on average, so 30 s after a tenfold surge the load is still 1 + 9/e, about four times the usual, and these lines
+carry about 2.5 times. Much is then still refused, and the median wait of all messages is back within a fifth of normal only after 60 to 90 s. No sharing-out can change that; only
+cheaper messages could.
 
 ## A relay short of CPU
 
