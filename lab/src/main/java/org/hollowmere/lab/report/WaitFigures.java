@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The main number and its companions, gathered from the conversations on several threads. */
 final class WaitFigures {
+    private static final double SETBACK_OVER_FLOOR = 1.25;
+
     private final Timeline timeline;
     private final SlowestWaits slowest;
     private final BitSet hot = new BitSet();
@@ -126,6 +128,9 @@ final class WaitFigures {
         writeAgainstFloor(report, "first_contact", first, floor.firstContact());
         writeAgainstFloor(report, "follow_up", followUps, floor.followUp());
         waits.put("worst_minute_p99", worstMinute).put("p99_9", all.percentile(99.9));
+        waits.put(
+                "longest_setback_s",
+                longestSetbackSeconds(SETBACK_OVER_FLOOR * floor.all().p99()));
         firstToHot.writeMillis(waits.putObject("first_contact_hot"));
         firstToOthers.writeMillis(waits.putObject("first_contact_other"));
         report.withObject("/over_floor")
@@ -174,6 +179,18 @@ final class WaitFigures {
             if (worst == null || p99 > worst) worst = p99;
         }
         return worst;
+    }
+
+    private int longestSetbackSeconds(double usualP99) {
+        int longest = 0;
+        int current = 0;
+        for (Distribution interval : byInterval) {
+            if (interval.count() == 0) continue;
+            Integer p99 = interval.percentile(99);
+            current = p99 == null || p99 > usualP99 ? current + 1 : 0;
+            longest = Math.max(longest, current);
+        }
+        return longest * Series.INTERVAL_MS / 1000;
     }
 
     private static Distribution sum(List<Distribution> parts) {

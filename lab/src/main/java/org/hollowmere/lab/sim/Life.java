@@ -94,7 +94,8 @@ final class Life {
         return (to, packet, length) -> {
             recorder.onPacketSent(length);
             desk.tally.packets++;
-            socket.send(clock.now(), directory.router(to), packet, length, desk.postbag);
+            boolean left = socket.send(clock.now(), directory.router(to), packet, length, desk.postbag);
+            if (!left && clock.forHistory() >= 0) desk.tally.overflowed++;
         };
     }
 

@@ -67,7 +67,9 @@ public final class Simulation {
                 "threads",
                 settings.threads(),
                 "packets",
-                simulation.tally().packets);
+                simulation.tally().packets,
+                "packets_over_uplink",
+                simulation.tally().overflowed);
         var scenario = new ObjectMapper().readTree(plan.scenario().json());
         return new Run("sim", scenario, destinations, settings.standInCrypto(), replay, notes);
     }

@@ -34,16 +34,17 @@ final class Socket {
         this.natHoles = line.nat() ? new IntLongHashMap() : null;
     }
 
-    void send(long now, int to, byte[] bytes, int length, Postbag postbag) {
+    /** False if the uplink's queue was full. */
+    boolean send(long now, int to, byte[] bytes, int length, Postbag postbag) {
         if (length > Packet.MAX_LENGTH) throw new IllegalArgumentException("a packet of " + length + " bytes");
         double leavesAt = Math.max((double) now, uplinkBusyUntil)
                 + 8.0 * (length + IP_AND_UDP_HEADERS) / wires.upKbit(router, upKbit);
-        if (leavesAt > (double) (now + MAX_QUEUE_MILLIS)) return;
+        if (leavesAt > (double) (now + MAX_QUEUE_MILLIS)) return false;
         uplinkBusyUntil = leavesAt;
-        if (to < 0) return;
+        if (to < 0) return true;
         openNat(now, to);
         double journey = wires.journey(router, to, random);
-        if (journey == Wires.LOST) return;
+        if (journey == Wires.LOST) return true;
         Packet packet = postbag.blank();
         System.arraycopy(bytes, 0, packet.bytes, 0, length);
         packet.length = length;
@@ -52,6 +53,7 @@ final class Socket {
         packet.serial = sent++;
         packet.arrivesAt = Math.max(now + 1, Math.round(leavesAt + journey));
         postbag.post(packet);
+        return true;
     }
 
     /** Takes a packet that arrives in the coming window. */

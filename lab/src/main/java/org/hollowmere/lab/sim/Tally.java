@@ -1,14 +1,18 @@
 package org.hollowmere.lab.sim;
 
-/** Running totals, for showing progress. The report's figures come from the history instead. */
+/** Running totals, for showing progress and for notes on the lab itself. Other figures come from the history. */
 final class Tally {
     long packets;
+    /** Packets lost to a full uplink, from the start of the traffic. */
+    long overflowed;
+
     long readyDestinations;
     long delivered;
     long failed;
 
     void add(Tally other) {
         packets += other.packets;
+        overflowed += other.overflowed;
         readyDestinations += other.readyDestinations;
         delivered += other.delivered;
         failed += other.failed;

@@ -43,6 +43,14 @@ class FiguresTest {
     }
 
     @Test
+    void aSetbackLastsUntilTheWaitsAreUsualAgain() throws IOException {
+        long[] waits = {5_000, 10, 5_000, 5_000, 10};
+        for (int i = 0; i < waits.length; i++) send(10_000L * i, 1, waits[i]);
+
+        assertThat(run.report().at("/wait_ms/longest_setback_s").asInt()).isEqualTo(20);
+    }
+
+    @Test
     void excusesFromSixtySecondsBeforeAnOutageToFortyFiveAfter() throws IOException {
         history.killed(100_000, 1);
         history.started(110_000, 1, true);
