@@ -1,7 +1,9 @@
 """Gathers what routers hold and tell, and searches it for destinations' addresses and keys."""
 
 import asyncio
+import contextlib
 import functools
+import http.client
 import json
 import multiprocessing
 import os
@@ -22,23 +24,25 @@ async def keep_asking(world):
     while True:
         await asyncio.sleep(20)
         for router in world.routers:
-            world.spawn(_ask(router))
+            world.spawn(_ask(world, router))
             await asyncio.sleep(0.2)
 
 
-async def _ask(router):
+async def _ask(world, router):
     reply = await ask_once(router, "relay_records", patience=5)
     if reply["ok"]:
         with open(_file(router, "relay_records"), "a") as file:
             file.write(json.dumps(reply["records"]) + "\n")
         await asyncio.to_thread(_save_metrics, router)
+        with contextlib.suppress(FileNotFoundError):
+            world.record.add("socket", router=router.index, mode=(router.data / "api.sock").stat().st_mode & 0o777)
 
 
 def _save_metrics(router):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
         text = direct.open(f"http://127.0.0.1:{router.port}/metrics", timeout=5).read()
-    except OSError:  # It has just been stopped. If none is ever saved, the judge says so.
+    except (OSError, http.client.HTTPException):  # It has just been stopped. If none is ever saved, the judge says so.
         return
     with open(_file(router, "metrics"), "ab") as file:
         file.write(text)
@@ -71,16 +75,16 @@ def _search(secrets, path):
 
 
 async def dump_and_search(world, every_heap):
-    """A host's heap and disk are the positive control. Its log, metrics and relay records must be clean too."""
+    """A host's heap and disk are the positive control. Its log, metrics, status and relay records must be clean too."""
     control = world.having("steady")[-1]
     pure = [router for router in world.having("floodfill", "relay") if router.process]
     dumped = [control] + (pure if every_heap else pure[:2] + pure[-2:])
-    await asyncio.gather(*(_ask(router) for router in world.routers))
+    await asyncio.gather(*(_ask(world, router) for router in world.routers))
     for router in dumped:
         await _dump_heap(world, router)
     places = [(router, "heap", _file(router, "heap")) for router in dumped]
     for router in world.routers:
-        places += [(router, kind, _file(router, kind)) for kind in ("log", "relay_records", "metrics")]
+        places += [(router, kind, _file(router, kind)) for kind in ("log", "relay_records", "metrics", "status")]
         if router is control or not router.hosts:
             places += [(router, "disk", path) for path in router.data.rglob("*") if path.is_file()]
     secrets = tuple(_secrets(world).items())

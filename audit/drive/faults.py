@@ -90,10 +90,7 @@ async def starve(world, router, niceness, seconds):
     )
     try:
         os.sched_setaffinity(hog.pid, core)
-        for thread in threads.iterdir():
-            with contextlib.suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread.name), core)
-                os.setpriority(os.PRIO_PROCESS, int(thread.name), niceness)
+        _schedule(threads, core, niceness)
         since, before = world.record.now(), _seconds_kept_waiting(threads)
         with world.record.span("starved", router.index):
             await asyncio.sleep(seconds)
@@ -102,6 +99,14 @@ async def starve(world, router, niceness, seconds):
     finally:
         hog.kill()
         hog.wait()
+    _schedule(threads, os.sched_getaffinity(0), os.nice(0))
+
+
+def _schedule(threads, cores, niceness):
+    for thread in threads.iterdir():
+        with contextlib.suppress(ProcessLookupError, PermissionError):  # Only root can raise a priority again.
+            os.sched_setaffinity(int(thread.name), cores)
+            os.setpriority(os.PRIO_PROCESS, int(thread.name), niceness)
 
 
 def _seconds_kept_waiting(threads):

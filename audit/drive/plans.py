@@ -3,7 +3,7 @@
 import asyncio
 import signal
 
-from . import evidence, faults
+from . import evidence, faults, witness
 from .traffic import MIB
 from .world import World
 
@@ -46,8 +46,11 @@ async def restarts(world, minutes):
 
 async def overload(world, minutes):
     """Every uplink is thin, and a crowd asks for more tunnels and bandwidth than there are."""
+    witness.learn_identities(world)
     await world.start(THIN_KBIT, 2048, odd_apps=False)
-    await asyncio.sleep(35)
+    await asyncio.sleep(33)
+    world.spawn(witness.watch(world, witness.paths_over_all(world), 47))
+    await asyncio.sleep(2)
     with world.record.span("overload"):
         await world.traffic.surge(45, per_host=10, size=32_768)
     await asyncio.sleep(50)
@@ -55,13 +58,18 @@ async def overload(world, minutes):
 
 async def starved(world, minutes):
     """Two relays get little of a core, while new destinations keep asking for tunnels."""
+    witness.learn_identities(world)
     await world.start(WIDE_KBIT, 8192, odd_apps=False)
-    await asyncio.sleep(10)
-    victims = zip(world.random.sample(world.having("relay"), 2), [12, 19])
-    starving = asyncio.gather(*(faults.starve(world, router, niceness, 60) for router, niceness in victims))
-    for _ in range(4):
-        await world.traffic.surge(15, per_host=2, size=8192)
-    await starving
+    await asyncio.sleep(33)
+    victims = world.random.sample(world.having("relay"), 2)
+    world.spawn(witness.watch(world, witness.paths_through(world, victims), 62))
+    await asyncio.sleep(2)
+    with world.record.span("starving"):
+        starving = asyncio.gather(*(faults.starve(world, *victim, 60) for victim in zip(victims, [12, 19])))
+        for _ in range(4):
+            await world.traffic.surge(15, per_host=2, size=8192)
+        await starving
+    await asyncio.sleep(50)
 
 
 async def calm(world, minutes):

@@ -3,10 +3,12 @@
 import asyncio
 import glob
 import os
+import re
 import shutil
 import signal
 import socket
 import subprocess
+from pathlib import Path
 
 FAKETIME = next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
 
@@ -36,8 +38,7 @@ class Router:
         self.data, self.old_copy = folder / str(index), folder / f"{index}.old"
         self.log, self.clock_file = folder / f"{index}.log", folder / f"{index}.clock"
         self.options = ["--floodfill"] if role == "floodfill" else []
-        self.process = None
-        self.copied_at = None
+        self.process = self.identity = self.copied_at = None
         self.busy = False  # A fault has claimed it.
 
     @property
@@ -117,6 +118,12 @@ class Router:
             await asyncio.to_thread(shutil.copytree, self.data, self.old_copy, ignore=shutil.ignore_patterns("*.sock"))
             self.copied_at = self.record.now()
             self._signal(signal.SIGCONT)
+
+    def note_memory(self):
+        """All that the process has written to and holds, within the Java heap or outside it."""
+        if self.process:
+            sizes = re.findall(r"(?:RssAnon|VmSwap):\s+(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())
+            self.record.add("memory", router=self.index, mib=sum(map(int, sizes)) >> 10)
 
     def set_clock(self, seconds):
         """The first call must come before the process starts."""

@@ -54,6 +54,8 @@ class Traffic:
             outcomes.append(session.send(stream, to, size, "hasty" if hasty else "talk", key))
             if key:
                 self.world.spawn(self._settle(sender, to, size, key, outcomes[-1]))
+            if ended:
+                self.world.record.add("given_up", to=to, unsent=count - index - 1, gap=gap)
             await asyncio.sleep(random.uniform(0, 2 * gap))
             if ended or self.world.winding_down:  # One message has gone after the failure, to see that it fails too.
                 break

@@ -1,6 +1,7 @@
 """A network of routers with its applications, from start to finish."""
 
 import asyncio
+import json
 import random
 from concurrent.futures import ThreadPoolExecutor
 
@@ -96,9 +97,12 @@ class World:
         while True:
             await asyncio.sleep(2)
             router.notice_crash()
+            router.note_memory()
             asked = self.record.now()
             status = await ask_once(router, "status")
             if status["ok"]:
+                with open(self.folder / f"{router.index}.status", "a") as file:
+                    file.write(json.dumps(status) + "\n")
                 wanted = {
                     name: status.get(name) for name in ("ready", "clock", "tunnels", "reserved_share", "counters")
                 }

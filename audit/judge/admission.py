@@ -6,6 +6,15 @@ from .delivery import unexcused
 from .history import percentile
 from .rules import rule
 
+ON_TIME_S = 1
+MEMORY_MIB = 192 + 80  # The largest heap, and all that a quiet router may use: see journal/router-footprint.md.
+CREDIT_PATIENCE_S = 20
+
+
+def pressures(history):
+    """When routers were short of bandwidth, or of CPU."""
+    return history.spans("overload") + history.spans("starving")
+
 
 def growth(history, counter, since=0, until=math.inf):
     """How much a counter grew at each router. It starts again at each of a router's starts."""
@@ -36,6 +45,27 @@ def confirmed_rate(history, since, until):
 def nothing_reserved_is_dropped(history):
     for router, cells in growth(history, "cells_dropped_in_reservation").items():
         yield cells and f"router {router} dropped {cells} cells within reservations"
+
+
+@rule
+def reserved_cells_arrive(history):
+    """A starved relay can be silent until its links fail. A tunnel may then end with what was in it, if it says so."""
+    for event in history.events["carried"]:
+        starved = event.broken and any(
+            history.during(["starved"], hop, event.broken - CREDIT_PATIENCE_S, event.broken) for hop in event.path
+        )
+        lost = [sent for sent in event.lost if not (starved and sent >= event.broken - CREDIT_PATIENCE_S)]
+        yield (lost or event.broken and not starved) and (
+            f"the tunnel through {event.path} lost {len(lost)} of {event.sent} parcels; broken at: {event.broken}"
+        )
+    if history.events["build"]:
+        yield not history.events["carried"] and "the audit got no tunnel of its own"
+
+
+@rule
+def strangers_are_answered(history):
+    for event in history.events["build"]:
+        yield not event.answer and f"no answer to the audit's build through {event.path}, at {event.asked:.0f} s"
 
 
 @rule
@@ -70,21 +100,47 @@ def short_of_cpu_refuses(history):
             )
 
 
+def chat_fates(history):
+    """Yields (when it was sent, when it ended, whether it failed) for all that the chat had to say to anyone online."""
+    for message in history.messages.values():
+        failure = message.rejected or next((end for end in message.outcomes if end.kind == "failed"), None)
+        reason = failure and (failure.error if message.rejected else failure.reason)
+        hung_up_on = message.purpose == "answer" and reason == "stream_closed"
+        if message.purpose != "surge" and (not message.to or message.to in history.holders) and not hung_up_on:
+            yield message.t, message.delivered or (failure.t if failure else math.inf), bool(failure)
+    for event in history.events["given_up"]:  # The rest of a conversation that a failure cut short.
+        if event.to in history.holders:
+            for turn in range(1, event.unsent + 1):
+                yield event.t + event.gap * turn, event.t + event.gap * turn, True
+
+
+def missing(history, since, until):
+    """The chat's messages that failed in an interval, or were overdue at its end."""
+    return sum(
+        (failed and since <= ended <= until) or sent + ON_TIME_S <= until < ended
+        for sent, ended, failed in chat_fates(history)
+    )
+
+
 @rule
 def goodput_holds(history):
-    for begin, end in history.spans("overload"):
+    """The rate may fall below that before the surge only as far as the chat itself happened to offer less."""
+    chat = [message for message in history.messages.values() if message.purpose != "surge"]
+    for begin, end in pressures(history):
         before = confirmed_rate(history, begin - 25, begin)
         for since in range(int(begin), int(end) - 14, 15):
-            rate = confirmed_rate(history, since, since + 15)
-            yield (
-                rate < before and f"{rate:.0f} confirmed a second from {since} s, against {before:.0f} before the surge"
+            until = since + 15
+            served = sum(since <= (message.delivered or math.inf) <= until for message in chat)
+            rate, offered = confirmed_rate(history, since, until), (served + missing(history, since, until)) / 15
+            yield rate < min(before, offered) and (
+                f"{rate:.1f} confirmed a second from {since} s, against {before:.1f} before, and {offered:.1f} offered"
             )
 
 
 @rule
 def waits_recover(history):
     """Normal is within twice the earlier p90, and a tenth of a second."""
-    for begin, end in history.spans("overload"):
+    for begin, end in pressures(history):
         before, after = (
             percentile(waits(history, *span), 0.9) for span in ((begin - 25, begin - 5), (end + 30, end + 50))
         )
@@ -92,3 +148,10 @@ def waits_recover(history):
             not after <= 2 * before + 0.1
             and f"the p90 wait was {before:.2f} s before, and {after:.2f} s half a minute after"
         )
+
+
+@rule
+def memory_is_bounded(history):
+    peaks = {event.router: event.mib for event in sorted(history.events["memory"], key=lambda event: event.mib)}
+    for router, mib in peaks.items():
+        yield mib > MEMORY_MIB and f"router {router} held {mib} MiB"

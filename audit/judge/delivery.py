@@ -60,6 +60,24 @@ def failure_ends_the_stream(history):
 
 
 @rule
+def nothing_passes_a_refusal(history):
+    for messages in history.streams.values():
+        for refused, *later in (messages[place:] for place, message in enumerate(messages) if message.rejected):
+            passed = next((message for message in later if message.accepted is not None), None)
+            yield passed and f"{describe(passed)} was accepted, though {refused.id} got {refused.rejected.error}"
+
+
+@rule
+def closed_comes_last(history):
+    """Only a mailbox's stored messages may follow it."""
+    closed = {(event.session, event.stream): event.t for event in reversed(history.events["closed"])}
+    for event in (event for kind in ("message", "delivered", "failed", "closed") for event in history.events[kind]):
+        if (event.session, event.stream) in closed and not (event.kind == "message" and event.reader.mailbox):
+            late = event.t > closed[event.session, event.stream]
+            yield late and f"`{event.kind}` came after `closed` on {event.stream}, at {event.t:.1f} s"
+
+
+@rule
 def receipt_means_acknowledged(history):
     for message in accepted(history):
         if message.delivered and not history.mailbox_at(message.to):

@@ -21,6 +21,19 @@ def connections_are_kept(history):
 
 
 @rule
+def open_is_answered_first(history):
+    for event in history.events["message"] + history.events["published"]:
+        early = event.t < history.sessions[event.session].opened
+        yield early and f"`{event.kind}` came before the reply to `open`, at {event.t:.1f} s"
+
+
+@rule
+def socket_is_private(history):
+    for event in history.events["socket"]:
+        yield event.mode & 0o077 and f"router {event.router}'s socket has mode {event.mode:o}"
+
+
+@rule
 def garbage_gets_no_answer(history):
     for event in history.events["garbage"]:
         yield event.answers and f"router {event.router} answered {event.answers} of {event.packets} packets of garbage"

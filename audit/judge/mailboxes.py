@@ -29,7 +29,10 @@ def confirmed_is_kept(history):
         mailbox = history.mailbox_at(copies[0].to)
         confirmed = next((letter for letter in reversed(copies) if letter.delivered), None)
         if confirmed and settled(history, mailbox) and not history.disks_lost(mailbox.router, confirmed.t):
-            taken = any(history.acks(seen) for letter in copies for seen in letter.sightings)
+            # A slow reader may still be holding it at the end. It was kept, and shown on the reader's last connection.
+            taken = any(
+                history.acks(seen) or seen.reader.until >= history.end for letter in copies for seen in letter.sightings
+            )
             excused = any(letter.sightings and history.disks_lost(mailbox.router, letter.t) for letter in copies)
             yield (
                 not (taken or excused)

@@ -68,6 +68,11 @@ def sample():
         "calm": line(115, "end", what="overload", router=None),
     }
     lines["refusals"] = status(110, 5, builds_accepted=3, builds_refused=2, own_builds_refused=2)
+    lines["build"] = line(101, "build", path=[3, 4, 5], asked=100, answer="accepted")
+    lines["carried"] = line(140, "carried", path=[3, 4, 5], sent=15, lost=[], broken=None)
+    lines["memory"] = line(110, "memory", router=5, mib=60)
+    lines["socket"] = line(110, "socket", router=5, mode=0o600)
+    lines["closed"] = line(6, "closed", session=1, stream="s", reason="stream_closed")
     lines["starved"] = line(115, "starved", router=5, since=100, waiting_share=0.9)
 
     lines |= {

@@ -13,6 +13,9 @@ from .verdict import judge
 
 UNKNOWN = dict(kind="failed", outcome="unknown", reason="timeout")
 SHOWN_AGAIN = dict(like="message 4", t=52, session=4)
+STARVING = line(100, "begin", what="starved", router=5)
+SHORT_OF_CPU = {"surge": dict(what="starving"), "calm": dict(what="starving")}
+LULL = {f"{step} 8": None for step in ("send", "accepted", "message", "ack", "acked", "outcome")}
 
 # A forgery changes the named lines' fields, removes a line (None), or adds one (a new name).
 FORGERIES = [
@@ -23,6 +26,8 @@ FORGERIES = [
     ("delivery.outcome_in_time", {"outcome 2": None}),
     ("delivery.outcome_in_time", {"outcome 2": dict(t=63.2)}),
     ("delivery.failure_ends_the_stream", {"outcome 1": UNKNOWN}),
+    ("delivery.nothing_passes_a_refusal", {"accepted 1": dict(kind="rejected", error="no_capacity")}),
+    ("delivery.closed_comes_last", {"closed": dict(t=2.045)}),
     ("delivery.receipt_means_acknowledged", {"ack 2": dict(t=3)}),
     ("delivery.not_delivered_is_certain", {"outcome 2": UNKNOWN | dict(outcome="not_delivered")}),
     ("delivery.not_delivered_is_certain", {"accepted 2": dict(kind="rejected", error="timeout")}),
@@ -56,16 +61,37 @@ FORGERIES = [
     ("restart.within_45_s", {"outcome 10": None}),
     ("restart.quick_when_healthy", {"outcome 10": dict(t=311.1)}),
     ("admission.nothing_reserved_is_dropped", {"told": dict(counters={"cells_dropped_in_reservation": 1})}),
+    ("admission.reserved_cells_arrive", {"carried": dict(lost=[104])}),
+    ("admission.reserved_cells_arrive", {"carried": dict(broken=105)}),
+    ("admission.reserved_cells_arrive", {"carried": dict(lost=[104]), "hog": STARVING}),
+    ("admission.reserved_cells_arrive", {"carried": dict(lost=[104], broken=130), "hog": STARVING}),
+    ("admission.reserved_cells_arrive", {"carried": None}),
+    ("admission.strangers_are_answered", {"build": dict(answer=None)}),
     ("admission.overload_is_refused", {"refusals": dict(counters=QUIET)}),
     ("admission.builds_are_answered", {"refusals": dict(counters={"own_builds_timed_out": 1})}),
     ("admission.short_of_cpu_refuses", {"refusals": dict(counters={"builds_accepted": 3})}),
     ("admission.goodput_holds", {"outcome 8": dict(t=120)}),
+    ("admission.goodput_holds", {"outcome 8": UNKNOWN}),
+    ("admission.goodput_holds", {"outcome 8": None, "accepted 8": dict(kind="rejected", error="no_capacity")}),
+    ("admission.goodput_holds", LULL | {"cut short": line(98, "given_up", to="B", unsent=5, gap=1)}),
+    ("admission.goodput_holds", SHORT_OF_CPU | {"outcome 8": dict(t=120)}),
     ("admission.waits_recover", {"outcome 9": dict(t=151)}),
+    ("admission.waits_recover", SHORT_OF_CPU | {"outcome 9": dict(t=151)}),
+    ("admission.memory_is_bounded", {"memory": dict(mib=273)}),
     ("health.no_crash", {"crash": line(9, "crash", router=5, code=3)}),
     ("health.no_crash", {"told": dict(counters={"internal_errors": 1})}),
     ("health.connections_are_kept", {"reader leaves": dict(by_app=False)}),
+    ("health.open_is_answered_first", {"open 2": dict(t=1.5)}),
+    ("health.socket_is_private", {"socket": dict(mode=0o660)}),
     ("health.garbage_gets_no_answer", {"garbage": dict(answers=1)}),
     ("health.the_audit_ran", {"lookup": None}),
+]
+
+# What the audit's own draws can cause, and no rule may hold against the routers.
+INNOCENT = [
+    LULL,
+    {"ack 5": None, "acked 5": None, "still held": dict(like="message 5", t=52, session=4, again=True)},
+    {"carried": dict(lost=[104], broken=106), "hog": STARVING},
 ]
 
 
@@ -104,7 +130,7 @@ def search_problems():
 
 
 def run():
-    problems = [f"{rule} complains of the sample" for rule in complaining({})]
+    problems = [f"{rule} wrongly objects to {change}" for change in [{}, *INNOCENT] for rule in complaining(change)]
     problems += [f"{rule} misses {forgery}" for rule, forgery in FORGERIES if rule not in complaining(forgery)]
     problems += [f"{rule} has no forgery" for rule in RULES.keys() - dict(FORGERIES).keys()]
     problems += search_problems()
