@@ -3,6 +3,7 @@ package org.hollowmere.core.netdb;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
@@ -30,6 +31,8 @@ final class Directory {
     /** When a whole network starts at once nobody has caught up, and after this long anyone's answer will do. */
     private static final long COLD_START_MILLIS = 1_500;
 
+    private static final long SILENCE_COUNTS_MILLIS = 4_000;
+
     private static final int WATCHED_SUCCESSORS = 2;
 
     private static final long YOUTH_MILLIS = 120_000;
@@ -48,6 +51,7 @@ final class Directory {
     private final Timer next;
     private final BitSet unfilled = new BitSet();
     private final Expiring<Long, Boolean> lostNeighbours;
+    private final Expiring<RouterId, Boolean> silent;
     private final Allowance alarms;
     private final long startedAt;
     private @Nullable Contact lastAnswered;
@@ -76,6 +80,7 @@ final class Directory {
         this.startedAt = essentials.now();
         this.next = essentials.timers().after(0, this::round);
         this.lostNeighbours = new Expiring<>(essentials.timers(), 5_000, 3);
+        this.silent = new Expiring<>(essentials.timers(), SILENCE_COUNTS_MILLIS, 128);
         this.alarms = new Allowance(essentials.timers(), 1.0 / INTERVAL_MILLIS * 1000, 1);
         unfilled.set(0, SLICES);
     }
@@ -147,7 +152,7 @@ final class Directory {
 
     /** When it is late, most peers are probably dead, so all are asked however few slices are missing. */
     private void catchUp() {
-        List<Contact> peers = peers(SLICES);
+        List<Contact> peers = peersToCatchUpFrom();
         if (peers.isEmpty()) return;
         int[] slices = unfilled.stream().toArray();
         int width = FloodfillTable.BUCKETS / SLICES;
@@ -161,6 +166,22 @@ final class Directory {
                     : peers.get(i % peers.size());
             ask(peer, slices[i % slices.length] * width, width, i < 2);
         }
+    }
+
+    /** The silent are left out while there is anyone else, if only a relay that some floodfill has listed. */
+    private List<Contact> peersToCatchUpFrom() {
+        List<Contact> first = peers(SLICES);
+        if (silent.size() == 0) return first;
+        var peers = new LinkedHashSet<Contact>();
+        peers(4 * SLICES).forEach(peer -> peers.add(peer.withoutEarlyKey()));
+        if (peers.stream().allMatch(peer -> silent.has(peer.id()))) {
+            essentials
+                    .sample(relays.all(), SLICES)
+                    .forEach(relay -> peers.add(relay.contact().withoutEarlyKey()));
+        }
+        List<Contact> willing = essentials.sample(
+                peers.stream().filter(peer -> !silent.has(peer.id())).toList(), SLICES);
+        return willing.isEmpty() ? first : willing;
     }
 
     private List<Contact> syncPeers(int count) {
@@ -216,15 +237,23 @@ final class Directory {
             @Override
             public void onFailure() {
                 relays.forget(peer.withoutEarlyKey());
-                if (isCaughtUp() && mayProbe && unanswered > 0) {
+                if (!isCaughtUp()) silent.put(peer.id(), true);
+                if (isCaughtUp() && mayProbe && (unanswered > 0 || isInTable(peer))) {
+                    interval = Math.min(interval, FLOODFILL_INTERVAL_MILLIS);
                     next.noLaterThan(essentials.now() + essentials.jitter(FLOODFILL_INTERVAL_MILLIS / 2));
                 }
             }
         });
     }
 
+    private boolean isInTable(Contact peer) {
+        RouterCard card = table.at(table.place(peer.endpoint()));
+        return card != null && card.id().equals(peer.id());
+    }
+
     private void onAnswer(Contact peer, Sync.Question question, Sync.Answer answer) {
         lastAnswered = peer;
+        silent.remove(peer.id());
         unanswered = 0;
         obituaries.onAlive(peer.id());
         relays.put(peer.withoutEarlyKey(), answer.relays());

@@ -134,7 +134,10 @@ final class Hearsay {
             if (card.issuedAt() > incumbent.issuedAt()) table.put(card);
         } else {
             // Two in one subnet. So that all tables agree, the place is the lower identity's while that one lives.
-            if (card.id().compareTo(incumbent.id()) < 0) obituaries.admitIfAlive(card);
+            // At one endpoint, only one of them can answer.
+            boolean sameEndpoint =
+                    card.contact().endpoint().equals(incumbent.contact().endpoint());
+            if (sameEndpoint || card.id().compareTo(incumbent.id()) < 0) obituaries.admitIfAlive(card);
             if (!incumbent.id().equals(presence.id())) obituaries.check(List.of(incumbent));
         }
     }

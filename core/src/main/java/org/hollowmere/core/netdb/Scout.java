@@ -18,7 +18,7 @@ public final class Scout implements RelayList {
     private static final int LEAST_RELAYS = 10;
     private static final long FIRST_INTERVAL_MILLIS = 1_500;
     private static final long INTERVAL_MILLIS = 60_000;
-    private static final long LEAST_HURRIED_INTERVAL_MILLIS = 6_000;
+    private static final long LEAST_HURRIED_INTERVAL_MILLIS = 2_000;
 
     private final Essentials essentials;
     private final FloodfillTable table;

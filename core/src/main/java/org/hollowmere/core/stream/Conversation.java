@@ -28,6 +28,9 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     /** For so long, a lookup may still name the incarnation before the one that opened this stream. */
     private static final long STALE_LOOKUP_MILLIS = 35_000;
 
+    /** Enough for a lookup and two tries. */
+    private static final long PASS_MILLIS = 10_000;
+
     private final Host host;
     private final Surroundings around;
     private final Address peer;
@@ -42,6 +45,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     private boolean knownToListener = true;
     private Verdict verdict = Verdict.ADMITTED;
     private long judgedAt = Long.MIN_VALUE;
+    private boolean hasPass;
     private boolean wantsRoom;
     private boolean closing;
     private boolean ended;
@@ -90,6 +94,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
             throw new Refused(Reason.TOO_LARGE);
         }
         if (!hasRoom()) throw new Refused(Reason.NO_CAPACITY);
+        if (isJustAdmitted()) hasPass = host.dispatcher().takePass();
         wake();
         long seq = outbox.add(message);
         if (verdict == Verdict.GIVEN_A_TURN && seq > 0) host.waitingList().onFollowUp();
@@ -122,6 +127,11 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     @Override
     public void rearm() {
         if (!ended) timer.noLaterThan(alarm());
+    }
+
+    @Override
+    public boolean hasPass() {
+        return hasPass && outbox.delivered() == 0 && around.now() - began < PASS_MILLIS;
     }
 
     @Override
@@ -191,7 +201,8 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     boolean destinationHasRoom() {
         return verdict != Verdict.ASK_AGAIN
                 && outbox.destinationHasMemory()
-                && !host.dispatcher().isOverloaded()
+                && (!host.dispatcher().isOverloaded()
+                        || (isJustAdmitted() && host.dispatcher().hasPass()))
                 && (isJustAdmitted() || around.tunnels().means(false) == Means.ENOUGH);
     }
 

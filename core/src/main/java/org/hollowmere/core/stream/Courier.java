@@ -27,6 +27,9 @@ final class Courier {
 
         /** {@link Courier#alarm} may have moved. */
         void rearm();
+
+        /** Whether it goes ahead of the queue for now. */
+        boolean hasPass();
     }
 
     private final Surroundings around;
@@ -51,6 +54,7 @@ final class Courier {
     private boolean lacksLeases;
     private boolean piecesStranded;
     private boolean walledIn;
+    private long lookedUpAt = Long.MIN_VALUE;
     private long retryAt = Timers.NEVER;
     private @Nullable End end;
 
@@ -89,6 +93,10 @@ final class Courier {
         return flight.awaited();
     }
 
+    boolean hasPass() {
+        return owner.hasPass();
+    }
+
     long peerGoneAt() {
         return questions.peerGoneAt();
     }
@@ -100,6 +108,7 @@ final class Courier {
 
     void onLookedUp(List<Lease> leases) {
         lacksLeases = false;
+        lookedUpAt = around.now();
         if (routes.onLookedUp(leases) && flight.silence() > 0) resendIf(flight.giveUpOn(_ -> true));
     }
 
@@ -220,6 +229,8 @@ final class Courier {
     }
 
     void sayEnd() {
+        // It would take a whole opening, for a peer that may never have heard of us.
+        if (!session.isEstablished() && dispatcher.isStarved()) return;
         Route route = around.time().isSure() ? routes.choose(Need.NOTHING, null) : null;
         if (route != null) send(route, answers.current(around.now()), List.of(), Need.NOTHING);
         else routes.makeWay(); // The last word holds receipts, and the peer will ask for it again.
@@ -243,6 +254,13 @@ final class Courier {
     /** The leases that may be tried can all be dead, while the one that lives is barred. */
     private void makeWayIfStuck() {
         if (around.now() - outbox.oldestAcceptedAt() >= STUCK_MILLIS) routes.makeWay();
+    }
+
+    /** Nothing goes unanswered while all leases rest, and yet the peer may have published better ones. */
+    private void lookAgainIfStuck() {
+        if (lacksLeases || around.now() - Math.max(outbox.oldestAcceptedAt(), lookedUpAt) < STUCK_MILLIS) return;
+        lacksLeases = true;
+        owner.wake();
     }
 
     private void resendIf(boolean lost) {
@@ -276,6 +294,7 @@ final class Courier {
             case RESTING -> {
                 retryAt = routes.restEndsAt();
                 makeWayIfStuck();
+                lookAgainIfStuck();
             }
             case NO_LEASE -> {
                 routes.makeWay();

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Bounce;
 import org.hollowmere.core.tunnel.Tunnel;
@@ -18,6 +19,7 @@ final class Dispatcher {
     private static final int SMALL_BACKLOG = 40;
     private static final int CROWDED_SMALL_BACKLOG = 5;
     private static final int LEAST_OVERLOAD = 40;
+    private static final int PASSES_PER_SECOND = 2;
     private static final long SLOW_WAIT_MILLIS = 250;
     private static final long CONGESTION_LASTS_MILLIS = 3_000;
     private static final long STARVED_WAIT_MILLIS = 1_000;
@@ -46,11 +48,13 @@ final class Dispatcher {
     private final Recent parcelsSent = new Recent();
     private final BusyLeases busyLeases = new BusyLeases();
     private final ArrayDeque<Send> recentSends = new ArrayDeque<>(2);
+    private final LinkedHashMap<Courier, Turn> express = new LinkedHashMap<>(2);
     private final LinkedHashMap<Courier, Turn> answers = new LinkedHashMap<>(2);
     private final LinkedHashMap<Courier, Turn> small = new LinkedHashMap<>(2);
     private final LinkedHashMap<Courier, Turn> bulk = new LinkedHashMap<>(2);
     private final TransferBrake brake;
     private final Timer nextSlot;
+    private final Allowance passes;
     private int smallBacklog;
     private boolean scheduled;
     private boolean tailServed;
@@ -62,6 +66,7 @@ final class Dispatcher {
     Dispatcher(Surroundings around) {
         this.around = around;
         this.brake = new TransferBrake(around, this::resume);
+        this.passes = new Allowance(around.timers(), PASSES_PER_SECOND, PASSES_PER_SECOND);
         this.nextSlot = around.timers().timer(this::resume);
     }
 
@@ -89,6 +94,18 @@ final class Dispatcher {
         return smallBacklog > LEAST_OVERLOAD && smallBacklog > parcelsSent.at(around.now());
     }
 
+    /**
+     * Whether a new stream may go ahead of the queue. After a rush, the queue and its retries can fill a thin line for
+     * a minute, and nothing that was begun meanwhile would get through.
+     */
+    boolean hasPass() {
+        return (isStarved() || isOverloaded()) && passes.has();
+    }
+
+    boolean takePass() {
+        return hasPass() && passes.take();
+    }
+
     private void onBusy() {
         congestedUntil = around.now() + CONGESTION_LASTS_MILLIS;
     }
@@ -101,7 +118,9 @@ final class Dispatcher {
     /** Queues a stream that has {@code backlog} parcels to send. One that is queued already keeps its place. */
     void request(Courier courier, int backlog) {
         Turn old = small.get(courier);
-        if (backlog <= (around.tunnels().isCrowded() ? CROWDED_SMALL_BACKLOG : SMALL_BACKLOG)) {
+        if (old == null && backlog <= CROWDED_SMALL_BACKLOG && courier.hasPass()) {
+            express.putIfAbsent(courier, new Turn(0, around.now()));
+        } else if (backlog <= (around.tunnels().isCrowded() ? CROWDED_SMALL_BACKLOG : SMALL_BACKLOG)) {
             bulk.remove(courier);
             small.put(courier, new Turn(backlog, old == null ? around.now() : old.since));
             smallBacklog += backlog - (old == null ? 0 : old.backlog);
@@ -113,6 +132,7 @@ final class Dispatcher {
     }
 
     void remove(Courier courier) {
+        express.remove(courier);
         answers.remove(courier);
         leave(small, courier);
         bulk.remove(courier);
@@ -156,6 +176,7 @@ final class Dispatcher {
     private void run() {
         scheduled = false;
         if (!around.time().isSure() || around.tunnels().inbound().isEmpty()) return;
+        serve(express, 1);
         serve(answers, 1);
         boolean crowded = around.tunnels().isCrowded();
         serve(small, crowded ? 1 : SMALL_BACKLOG + 1);

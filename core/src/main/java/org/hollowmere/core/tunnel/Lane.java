@@ -22,6 +22,8 @@ final class Lane {
     private static final long INBOUND_LINGER_MILLIS = 100_000;
     private static final long LAST_CALL_MILLIS = 10_000;
     private static final long OVERDUE_MILLIS = 1_700;
+    private static final long URGENT_PAUSE_MILLIS = 3_000;
+    private static final long BARRED_MILLIS = 7_000;
     private static final int MOST_AT_ONCE = 6;
     private static final int STRANDED_AFTER = 6;
     private static final int SHARES_RELAYS_AFTER = 3;
@@ -47,6 +49,8 @@ final class Lane {
     private int target;
     private int builtSoFar;
     private int failuresInARow;
+    private int refusalsInARow;
+    private long barredUntil = Long.MIN_VALUE;
     private long notBefore = Long.MIN_VALUE;
 
     Lane(TunnelPool pool, Circuits circuits, TunnelObserver observer, boolean inbound) {
@@ -91,11 +95,19 @@ final class Lane {
         next.noLaterThan(essentials.now());
     }
 
+    /** None of its tunnels may be used for someone, so for a while it is in as much of a hurry as if it had none. */
+    void onBarred() {
+        barredUntil = essentials.now() + BARRED_MILLIS;
+        notBefore = Math.min(notBefore, essentials.now() + URGENT_PAUSE_MILLIS);
+        next.noLaterThan(essentials.now());
+    }
+
     void onProven(OwnTunnel tunnel) {
         proving.remove(tunnel);
         int number = Objects.requireNonNull(building.remove(tunnel.circuit));
         observer.onBuildEnded(number, TunnelObserver.BuildResult.BUILT);
         failuresInARow = 0;
+        refusalsInARow = 0;
         notBefore = Long.MIN_VALUE;
         if (missing() > 0) serve(tunnel);
         else tunnel.close();
@@ -160,9 +172,13 @@ final class Lane {
                                 .count());
     }
 
+    private boolean isUrgent() {
+        return serving.isEmpty() || essentials.now() < barredUntil;
+    }
+
     /** With no tunnel at all, each failure adds a parallel try: in a half-dead network most paths have a dead hop. */
     private int buildsWanted() {
-        int extra = serving.isEmpty() ? failuresInARow : 0;
+        int extra = serving.isEmpty() || (isUrgent() && missing() > 0) ? failuresInARow : 0;
         return Math.min(missing() + extra, Math.max(MOST_AT_ONCE, wanted));
     }
 
@@ -232,6 +248,8 @@ final class Lane {
         building.remove(circuit);
         observer.onBuildEnded(number, result);
         failuresInARow++;
+        if (result == TunnelObserver.BuildResult.REFUSED) refusalsInARow++;
+        if (result == TunnelObserver.BuildResult.UNREACHABLE) pool.onUnreachable();
         notBefore = Math.max(notBefore, essentials.now() + essentials.jitter(pauseAfter(result)));
         next.noLaterThan(essentials.now());
     }
@@ -241,8 +259,8 @@ final class Lane {
      * yield.
      */
     private long pauseAfter(TunnelObserver.BuildResult result) {
-        if (result != TunnelObserver.BuildResult.REFUSED) return serving.isEmpty() || failuresInARow < 5 ? 0 : 1_000;
-        return Math.min(100L << Math.min(failuresInARow, 10), serving.isEmpty() ? 3_000 : 20_000);
+        if (result != TunnelObserver.BuildResult.REFUSED) return isUrgent() || failuresInARow < 5 ? 0 : 1_000;
+        return Math.min(100L << Math.min(refusalsInARow, 10), isUrgent() ? URGENT_PAUSE_MILLIS : 20_000);
     }
 
     private void serve(OwnTunnel tunnel) {

@@ -282,6 +282,7 @@ public final class TunnelPool implements Tunnels {
         avoided.put(router.id(), true);
         for (OwnTunnel tunnel : inUse) tunnel.circuit.hopsLike(router).forEach(hop -> avoided.put(hop.id(), true));
         if (inUse.stream().noneMatch(OwnTunnel::isDue) && budget.take()) lane.replace(inUse.getFirst());
+        lane.onBarred();
     }
 
     private Lane laneOf(OwnTunnel tunnel) {

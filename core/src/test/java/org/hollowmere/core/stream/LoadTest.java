@@ -64,6 +64,22 @@ class LoadTest {
     }
 
     @Test
+    void aNewStreamPassesTheQueueThatARushHasLeft() {
+        alice.uplinkParcels = 20;
+        alice.turn(() -> {
+            for (int i = 0; i < 300; i++) alice.app().trySend(alice.app().connect(bob.address), 100);
+        });
+        world.run(5_000);
+        Site carol = world.site();
+        alice.turn(() -> assertThat(alice.app().trySend(alice.app().connect(carol.address), 100))
+                .isTrue());
+        Letter fresh = world.ledger.letters.getLast();
+        world.run(4_000);
+        assertThat(fresh.delivered).isTrue();
+        assertThat(world.ledger.delivered()).isLessThan(100);
+    }
+
+    @Test
     void aReceiverThatStopsAcknowledgingHoldsABoundedAmountAndRecovers() {
         bob.ackMillis = 25_000;
         List<Site> senders = IntStream.range(0, 12).mapToObj(_ -> world.site()).toList();

@@ -22,6 +22,6 @@ class ExplorerTest {
             6014 | the only floodfill left was a hop of all the sender's tunnels
             """)
     void aMendedBugStaysMended(long seed, String bug) throws Exception {
-        assertThat(new Explorer(true).problems(seed)).as(bug).isEmpty();
+        assertThat(new Explorer(true).run(seed).problems()).as(bug).isEmpty();
     }
 }
