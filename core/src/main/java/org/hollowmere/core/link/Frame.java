@@ -15,6 +15,8 @@ final class Frame {
     long number;
     long packet;
     long queuedAt;
+    long firstPacket;
+    long firstSentAt;
     long sentAt;
     int attempts;
 

@@ -105,6 +105,21 @@ public final class Links {
         return station.uplink().crowding();
     }
 
+    /** What the operator said, or less while the line proves narrower. */
+    public double upKbit() {
+        return station.uplink().gauge().kbit();
+    }
+
+    /** Whether the line has lately carried less than its operator said. */
+    public boolean isNarrowed() {
+        return station.uplink().gauge().isNarrowed();
+    }
+
+    /** Whether it is asked to carry more than it can, and not just for a moment. */
+    public boolean isSwamped() {
+        return station.uplink().gauge().isChoked() || crowding() == Crowding.LASTING;
+    }
+
     public int count() {
         return table.size();
     }

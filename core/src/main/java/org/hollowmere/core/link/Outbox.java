@@ -21,6 +21,7 @@ final class Outbox {
     private final FrameQueue inFlight = new FrameQueue();
     private final RoundTrip roundTrip = new RoundTrip();
     private final CongestionWindow window = new CongestionWindow();
+    private final LineGauge.Voter voter = new LineGauge.Voter();
     private int count;
     private boolean futile;
     private long nextFrame;
@@ -95,8 +96,13 @@ final class Outbox {
             int end = at + Packets.FRAME_HEADER_SIZE + frame.length;
             if (end + Crypto.TAG > Packets.MAX_SIZE) break;
             waiting(frame.priority).remove(null, frame);
-            if (frame.attempts++ == 0) frame.number = nextFrame++;
-            else station.counters().resends++;
+            if (frame.attempts++ == 0) {
+                frame.number = nextFrame++;
+                frame.firstPacket = number;
+                frame.firstSentAt = now;
+            } else {
+                station.counters().resends++;
+            }
             frame.packet = number;
             frame.sentAt = now;
             inFlight.add(frame);
@@ -133,6 +139,8 @@ final class Outbox {
             if (frame.number < firstMissing || ReplayWindow.acknowledges(packet, at, newest - frame.packet)) {
                 inFlight.remove(before, frame);
                 window.onAcked(frame.cost(), flying);
+                boolean lost = frame.attempts > 1 && !ReplayWindow.acknowledges(packet, at, newest - frame.firstPacket);
+                station.uplink().gauge().onArrived(voter, frame, lost);
                 release(frame, now);
             } else {
                 before = frame;

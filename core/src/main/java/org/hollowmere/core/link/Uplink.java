@@ -36,7 +36,7 @@ final class Uplink {
     private final Timers timers;
     private final PacketSink network;
     private final Counters counters;
-    private final double nanosPerByte;
+    private final LineGauge gauge;
     private final ArrayDeque<LinkEnd> control = new ArrayDeque<>();
     private final ArrayDeque<LinkEnd> prompt = new ArrayDeque<>();
     private final ArrayDeque<LinkEnd> spare = new ArrayDeque<>();
@@ -57,10 +57,14 @@ final class Uplink {
         this.timers = timers;
         this.network = network;
         this.counters = counters;
-        nanosPerByte = 8e6 * 100 / USED_PERCENT / upKbit;
+        gauge = new LineGauge(timers, upKbit);
         origin = timers.now();
         usage = new Usage(origin);
         timer = timers.timer(this::flushSoon);
+    }
+
+    LineGauge gauge() {
+        return gauge;
     }
 
     /** Where a link assembles its packet. */
@@ -86,7 +90,7 @@ final class Uplink {
     }
 
     long backlogMillis() {
-        return (leadNanos() + (long) (promptBacklog * nanosPerByte)) / 1_000_000;
+        return (leadNanos() + (long) (promptBacklog * nanosPerByte())) / 1_000_000;
     }
 
     Crowding crowding() {
@@ -103,9 +107,10 @@ final class Uplink {
 
     void emit(Endpoint to, byte[] bytes, int length) {
         int size = length + (to.isIpv4() ? IPV4_HEADERS : IPV6_HEADERS);
-        long nanos = (long) (size * nanosPerByte);
+        long nanos = (long) (size * nanosPerByte());
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos()) + nanos;
         usage.onSent(nanos, timers.now());
+        gauge.onSent(size);
         counters.packetsSent++;
         counters.bytesSent += size;
         network.send(to, bytes, length);
@@ -150,6 +155,10 @@ final class Uplink {
 
     private ArrayDeque<LinkEnd> queue(Lane lane) {
         return lane == Lane.CONTROL ? control : lane == Lane.PROMPT ? prompt : spare;
+    }
+
+    private double nanosPerByte() {
+        return 8e6 * 100 / USED_PERCENT / gauge.kbit();
     }
 
     private long leadNanos() {

@@ -33,6 +33,8 @@ final class Floodfill {
 
     private static final int MOST_QUEUED = 256;
     private static final long MOST_BACKLOG_MILLIS = 1_000;
+    /** On a line that is failing, answers would leave nothing for the router's own work, and other homes can give them. */
+    private static final long MOST_NARROWED_BACKLOG_MILLIS = 60;
 
     private final Essentials essentials;
     private final byte[] secret;
@@ -216,7 +218,8 @@ final class Floodfill {
 
     /** An answer that would stand in a long queue is better not made: its asker will have moved on. */
     private boolean mayWork() {
-        return links.backlogMillis() < MOST_BACKLOG_MILLIS && work.take();
+        long most = links.isNarrowed() ? MOST_NARROWED_BACKLOG_MILLIS : MOST_BACKLOG_MILLIS;
+        return links.backlogMillis() < most && work.take();
     }
 
     private Reply someRelays() {

@@ -22,6 +22,7 @@ import org.hollowmere.core.tunnel.Circuits;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.tunnel.Ferry;
 import org.hollowmere.core.tunnel.Relay;
+import org.hollowmere.core.tunnel.RelayList;
 import org.hollowmere.core.tunnel.TunnelFrame;
 import org.hollowmere.core.tunnel.TunnelPool;
 import org.hollowmere.core.wire.Endpoint;
@@ -64,7 +65,14 @@ final class AssembledRouter implements Router, LinkListener {
                 this);
         var ferry = new Ferry(timers, links);
         relay = new Relay(
-                essentials, config.internet(), setup.identity(), config.upKbit(), links, ferry, setup.instruments());
+                essentials,
+                config.internet(),
+                setup.identity(),
+                config.upKbit(),
+                links,
+                ferry,
+                this::otherRelays,
+                setup.instruments());
         var introducers = new LinkedHashSet<>(saved.peers());
         for (RouterCard card : setup.bootstrap()) introducers.add(card.contact().withoutEarlyKey());
         var offer = new NetDb.Offer(config.endpoint(), config.internet(), config.floodfill(), config.upKbit());
@@ -184,6 +192,10 @@ final class AssembledRouter implements Router, LinkListener {
             records.add(new TreeMap<>(Map.of("kind", "link", "address", Relay.describe(neighbour))));
         }
         return records;
+    }
+
+    private List<RelayList.Entry> otherRelays() {
+        return netDb.relays().candidates();
     }
 
     private void send(Endpoint to, byte[] packet, int length) {

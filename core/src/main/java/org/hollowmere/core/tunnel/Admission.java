@@ -3,6 +3,7 @@ package org.hollowmere.core.tunnel;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timers;
@@ -41,6 +42,7 @@ final class Admission {
 
     private final double reservableKbit;
     private final LongSupplier backlogMillis;
+    private final BooleanSupplier inRetreat;
     private final Allowance requests;
     private final Promised total = new Promised();
     private final Promised toLarge = new Promised();
@@ -49,9 +51,10 @@ final class Admission {
     private int calmReportsAwaited;
     private boolean draining;
 
-    Admission(Timers timers, int upKbit, LongSupplier backlogMillis) {
+    Admission(Timers timers, int upKbit, LongSupplier backlogMillis, BooleanSupplier inRetreat) {
         this.reservableKbit = upKbit * RESERVABLE_SHARE;
         this.backlogMillis = backlogMillis;
+        this.inRetreat = inRetreat;
         this.requests = new Allowance(timers, 200, 400);
     }
 
@@ -65,7 +68,7 @@ final class Admission {
     Refusal reserve(long neighbour, RateClass rateClass) {
         if (draining) return Refusal.SHUTTING_DOWN;
         if (calmReportsAwaited > 0) return Refusal.CPU;
-        if (backlogMillis.getAsLong() > MOST_BACKLOG_MILLIS) return Refusal.BANDWIDTH;
+        if (backlogMillis.getAsLong() > MOST_BACKLOG_MILLIS || inRetreat.getAsBoolean()) return Refusal.BANDWIDTH;
         Refusal shortage = shortage(neighbour, rateClass);
         if (shortage != null) return shortage;
         total.add(rateClass, 1);

@@ -36,7 +36,7 @@ final class Lane {
     private final Demand demand;
     private final Allowance budget;
     private final Timer next;
-    /** Oldest first. Those past {@link #wanted} are spares, of which nobody outside knows. */
+    /** Those past {@link #wanted} are spares, of which nobody outside knows. */
     private final List<OwnTunnel> serving = new ArrayList<>();
 
     private final Map<OwnTunnel, Timer> alarms = new LinkedHashMap<>();
@@ -93,6 +93,13 @@ final class Lane {
     void replace(OwnTunnel tunnel) {
         tunnel.markDue();
         next.noLaterThan(essentials.now());
+    }
+
+    /** Puts a spare to use, in place of the last of those that were. */
+    void promote(OwnTunnel spare) {
+        serving.remove(spare);
+        serving.addFirst(spare);
+        pool.onChanged();
     }
 
     /** None of its tunnels may be used for someone, so for a while it is in as much of a hurry as if it had none. */
@@ -265,7 +272,7 @@ final class Lane {
 
     private void serve(OwnTunnel tunnel) {
         if (tunnel.circuit.rateClass.compareTo(demand.rateClass()) < 0) tunnel.markBuiltUnderLoad();
-        serving.add(tunnel);
+        serving.add(essentials.now() < barredUntil ? 0 : serving.size(), tunnel);
         observer.onInService(
                 tunnel.number, tunnel instanceof Tunnel.Inbound in ? in.lease().id() : 0);
         // Tunnels that are born together must not expire together, so the first ones are replaced early.

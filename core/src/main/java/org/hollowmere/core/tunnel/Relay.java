@@ -33,6 +33,7 @@ public final class Relay {
     private final Ferry ferry;
     private final RelayInstruments instruments;
     private final Admission admission;
+    private final Retreat retreat;
     private final BuildDesk desk;
     private final Set<Hop> hops = new LinkedHashSet<>();
     private final Map<Link, Integer> hopsByNearLink = new HashMap<>();
@@ -54,6 +55,7 @@ public final class Relay {
             int upKbit,
             Links links,
             Ferry ferry,
+            RelayList others,
             RelayInstruments instruments) {
         this.essentials = essentials;
         this.internet = internet;
@@ -61,7 +63,8 @@ public final class Relay {
         this.ferry = ferry;
         this.instruments = instruments;
         spareFrames = new SpareFrames(essentials.timers());
-        admission = new Admission(essentials.timers(), upKbit, links::backlogMillis);
+        retreat = new Retreat(essentials.timers(), links::isSwamped, links::upKbit, others);
+        admission = new Admission(essentials.timers(), upKbit, links::backlogMillis, retreat::isOn);
         desk = new BuildDesk(essentials, identity, links, ferry, admission, instruments, this);
     }
 
@@ -102,7 +105,7 @@ public final class Relay {
 
     public void drain() {
         admission.drain();
-        for (Hop hop : hops) hop.tell(new Notice(Notice.Kind.LEAVING));
+        tellLeaving();
     }
 
     public int tunnelCount() {
@@ -172,7 +175,8 @@ public final class Relay {
 
     void forward(RelayInstruments.Onward onward, byte[] buffer, int offset, int length) {
         forwarded++;
-        if (essentials.now() >= nextCrowdedNoticeAt) tellIfCrowded();
+        if (retreat.asksToLeave()) tellLeaving();
+        if (essentials.now() >= nextCrowdedNoticeAt && !retreat.isOn()) tellIfCrowded();
         instruments.forward(onward, buffer, offset, length);
     }
 
@@ -196,6 +200,10 @@ public final class Relay {
         if (crowding == Crowding.NONE) return;
         nextCrowdedNoticeAt = essentials.now() + CROWDED_ROUND_MILLIS;
         for (Hop hop : hops) hop.tellCrowded(crowding == Crowding.LASTING);
+    }
+
+    private void tellLeaving() {
+        for (Hop hop : hops) hop.tell(new Notice(Notice.Kind.LEAVING));
     }
 
     private long neighbour(Link link) {

@@ -21,6 +21,8 @@ public final class TunnelPool implements Tunnels {
      * one.
      */
     private static final double MAKE_WAY_PER_SECOND = 1 / 30.0;
+    /** Turning to a spare draws no new hops, but it may change the lease set. */
+    private static final double PROMOTIONS_PER_SECOND = 1 / 5.0;
     /** Where all lines are full, moving only adds builds. */
     private static final double MOVES_PER_SECOND = 1 / 60.0;
 
@@ -38,6 +40,7 @@ public final class TunnelPool implements Tunnels {
     private final Thrift thrift;
     private final Allowance makingWayOut;
     private final Allowance makingWayIn;
+    private final Allowance promotions;
     private final Allowance moves;
     private final Expiring<RouterId, Boolean> avoided;
     private List<Tunnel.Outbound> outbound = List.of();
@@ -61,6 +64,7 @@ public final class TunnelPool implements Tunnels {
         thrift = new Thrift(timers);
         makingWayOut = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
         makingWayIn = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
+        promotions = new Allowance(timers, PROMOTIONS_PER_SECOND, 4);
         moves = new Allowance(timers, MOVES_PER_SECOND, 3);
         avoided = new Expiring<>(timers, 30_000, 16);
     }
@@ -278,6 +282,12 @@ public final class TunnelPool implements Tunnels {
         Predicate<OwnTunnel> barred =
                 tunnel -> tunnel.hasHop(router) || notAsGuard.stream().anyMatch(tunnel.circuit::hasGuard);
         if (inUse.isEmpty() || !inUse.stream().allMatch(barred)) return;
+        OwnTunnel spare =
+                lane.serving().stream().filter(barred.negate()).findFirst().orElse(null);
+        if (spare != null && promotions.take()) {
+            lane.promote(spare);
+            return;
+        }
         for (Contact other : notAsGuard) avoided.put(other.id(), true);
         avoided.put(router.id(), true);
         for (OwnTunnel tunnel : inUse) tunnel.circuit.hopsLike(router).forEach(hop -> avoided.put(hop.id(), true));

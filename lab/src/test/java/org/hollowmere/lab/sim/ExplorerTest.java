@@ -20,6 +20,11 @@ class ExplorerTest {
             3051 | builds preferred unused relays, which were the hostile ones, and two leases had one gateway
             2047 | the last slice of the table was asked of one dead peer after another
             6014 | the only floodfill left was a hop of all the sender's tunnels
+            1007 | relays whose lines had narrowed sent little but resends, and kept their tunnels
+            3231 | the same, and lookups through them never came back
+            1420 | home relays that were swamped kept their tunnels while servers stood idle
+            3217 | a sender had no room for a new stream until a rush's whole queue had gone
+            9485 | thin relays said that the network was crowded, and every probe was refused
             """)
     void aMendedBugStaysMended(long seed, String bug) throws Exception {
         assertThat(new Explorer(true).run(seed).problems()).as(bug).isEmpty();
