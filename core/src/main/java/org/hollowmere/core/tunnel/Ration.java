@@ -8,10 +8,11 @@ import org.hollowmere.core.time.Timers;
  */
 final class Ration {
     private static final long LASTS_MILLIS = 20_000;
-    /** It ends so soon unless relays complain a second time, which they do after four seconds. */
+    /** On trial it ends so soon unless relays complain again, which they do after four seconds. */
     private static final long TRIAL_MILLIS = 6_000;
+    /** A burst that meets at one relay can be there for its second complaint, but hardly for its third. */
+    private static final long THIRD_TIME_MILLIS = 7_000;
 
-    private static final long SECOND_TIME_MILLIS = 3_000;
     private static final double DOUBLES_EVERY_MILLIS = 6_000;
     private static final double OVER_HABIT = 1.25;
     private static final double MOST_HABIT = 30;
@@ -33,6 +34,7 @@ final class Ration {
     private final Timers timers;
     private final long beganAt;
     private final double usual;
+    private boolean onTrial = true;
     private long endsAt;
     private long tightenedAt;
     private double least;
@@ -60,7 +62,7 @@ final class Ration {
     }
 
     boolean isOnTrial() {
-        return endsAt == beganAt + TRIAL_MILLIS;
+        return onTrial;
     }
 
     /** Any crowd takes back what the ration has grown by, but only one that {@code stays} prolongs it. */
@@ -68,7 +70,9 @@ final class Ration {
         catchUp();
         tightenedAt = timers.now();
         least = Math.max(reserved, usual * StrictMath.pow(0.5, (tightenedAt - beganAt) / HABIT_HALVES_IN_MILLIS));
-        if (stays && tightenedAt - beganAt >= SECOND_TIME_MILLIS) endsAt = tightenedAt + LASTS_MILLIS;
+        if (!stays) return;
+        onTrial = tightenedAt - beganAt < THIRD_TIME_MILLIS;
+        endsAt = tightenedAt + (onTrial ? TRIAL_MILLIS : LASTS_MILLIS);
     }
 
     void onCell() {
@@ -82,7 +86,7 @@ final class Ration {
         double toOpen = CELLS_TO_OPEN - OWED_WHILE_OPENING * Math.max(0, least - BUSY_FROM_CELLS_PER_SECOND);
         if (cells >= (newStream ? toOpen : -MOST_OWED * least)) return true;
         // While there is more demand than ration, letting go would only bring the crowd back at once.
-        if (!isOnTrial()) endsAt = Math.max(endsAt, timers.now() + LASTS_MILLIS / 2);
+        if (!onTrial) endsAt = Math.max(endsAt, timers.now() + LASTS_MILLIS / 2);
         return false;
     }
 

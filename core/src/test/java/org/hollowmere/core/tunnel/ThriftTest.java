@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.hollowmere.core.time.Timers;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ThriftTest {
     private final Timers timers = new Timers(0);
@@ -40,14 +42,15 @@ class ThriftTest {
         assertThat(allows(false)).isFalse();
     }
 
-    @Test
-    void refusalsProlongARationOnlyOnceRelaysHaveComplainedTwice() {
+    @ParameterizedTest
+    @CsvSource({"1, 6, 6", "2, 6, 6", "3, 21, 600"})
+    void refusalsProlongARationOnlyOnceRelaysHaveComplainedThreeTimes(int complaints, int least, int most) {
         crowd();
-        assertThat(secondsUntilGreedIsAllowed()).isEqualTo(6);
-        crowd();
-        send(0, 4);
-        crowd();
-        assertThat(secondsUntilGreedIsAllowed()).isGreaterThan(20);
+        for (int made = 1; made < complaints; made++) {
+            send(50, 4);
+            crowd();
+        }
+        assertThat(secondsUntilGreedIsAllowed()).isBetween(least, most);
     }
 
     @Test
