@@ -30,6 +30,7 @@ final class LinkEnd implements Link {
     private boolean alive = true;
     private int holds;
     private boolean heldByDialler;
+    private boolean apart;
 
     /** A packet must go even if it has no frames: an ack, a keepalive, a probe or a handshake message. */
     private boolean packetDue;
@@ -100,6 +101,15 @@ final class LinkEnd implements Link {
 
     long id() {
         return id;
+    }
+
+    void markApart() {
+        apart = true;
+    }
+
+    /** Whether it carries only this router's own tunnels. */
+    boolean isApart() {
+        return apart;
     }
 
     boolean isDialler() {

@@ -81,7 +81,9 @@ public final class Links {
 
     /** Always a new link, which {@link #dial} never returns. */
     public @Nullable Link dialApart(Contact to) {
-        return open(to, null);
+        LinkEnd link = open(to, null);
+        if (link != null) link.markApart();
+        return link;
     }
 
     /** Takes any UDP packet, and may change its bytes. */

@@ -48,6 +48,7 @@ final class Uplink {
     private final long origin;
     private boolean flushDue;
     private boolean behind;
+    private boolean ownWentLast;
     private long caughtUpAt;
     private long busyUntilNanos;
     private long promptBacklog;
@@ -144,13 +145,26 @@ final class Uplink {
             timer.noLaterThan(timers.now() + Math.ceilDiv(leadNanos() - lane.leadNanos / 2, 1_000_000));
             return false;
         }
-        LinkEnd link = queue(lane).remove();
+        LinkEnd link = lane == Lane.PROMPT && gauge.isNarrowed()
+                ? nextOnANarrowedLine()
+                : queue(lane).remove();
         link.markWaiting(lane, false);
         link.takeTurn(
                 prompt.isEmpty() && hasRoom(Lane.SPARE)
                         ? Priority.SPARE
                         : hasRoom(Lane.PROMPT) ? Priority.PROMPT : null);
         return true;
+    }
+
+    /** Every other turn goes to our own tunnels. Others' can move to another relay, and ours cannot. */
+    private LinkEnd nextOnANarrowedLine() {
+        LinkEnd first = prompt.element();
+        LinkEnd next = ownWentLast
+                ? first
+                : prompt.stream().filter(LinkEnd::isApart).findFirst().orElse(first);
+        prompt.remove(next);
+        ownWentLast = next.isApart();
+        return next;
     }
 
     private ArrayDeque<LinkEnd> queue(Lane lane) {

@@ -95,6 +95,15 @@ final class Lane {
         next.noLaterThan(essentials.now());
     }
 
+    /** One of its hops is failing, so it is used only if there is no spare. */
+    void abandon(OwnTunnel tunnel) {
+        tunnel.markFailing();
+        replace(tunnel);
+        if (!serving.contains(tunnel)) return;
+        putFailingLast();
+        pool.onChanged();
+    }
+
     /** Puts a spare to use, in place of the last of those that were. */
     void promote(OwnTunnel spare) {
         serving.remove(spare);
@@ -272,15 +281,17 @@ final class Lane {
 
     private void serve(OwnTunnel tunnel) {
         if (tunnel.circuit.rateClass.compareTo(demand.rateClass()) < 0) tunnel.markBuiltUnderLoad();
-        serving.add(essentials.now() < barredUntil ? 0 : serving.size(), tunnel);
+        serving.add(tunnel);
         observer.onInService(
                 tunnel.number, tunnel instanceof Tunnel.Inbound in ? in.lease().id() : 0);
         // Tunnels that are born together must not expire together, so the first ones are replaced early.
         long early = 40_000 + essentials.random().nextLong(builtSoFar++ < target ? 400_000 : 50_000);
         alarms.put(tunnel, essentials.timers().after(timeLeft(tunnel) - early, () -> onAlarm(tunnel)));
         // If a tunnel is making way, its place must not go to a spare that is in the way too.
-        if (serving.size() > wanted)
+        if (serving.size() > wanted) {
             serving.subList(wanted, serving.size()).sort(Comparator.comparing(pool::isInTheWay));
+        }
+        putFailingLast();
         if (serving.size() > wanted + spares) {
             serving.stream()
                     .filter(OwnTunnel::isDue)
@@ -289,6 +300,10 @@ final class Lane {
         }
         pool.onChanged();
         tunnel.suspect(); // Its far end may answer echoes and carry nothing else.
+    }
+
+    private void putFailingLast() {
+        serving.sort(Comparator.comparing(OwnTunnel::isFailing));
     }
 
     private void onAlarm(OwnTunnel tunnel) {

@@ -19,6 +19,7 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
     private final Timers timers;
     private boolean inService = true;
     private boolean builtUnderLoad;
+    private boolean failing;
     private boolean dueForReplacement;
 
     OwnTunnel(TunnelPool pool, Circuit circuit, int number, Essentials essentials) {
@@ -88,6 +89,14 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
 
     final void markBuiltUnderLoad() {
         builtUnderLoad = true;
+    }
+
+    final boolean isFailing() {
+        return failing;
+    }
+
+    final void markFailing() {
+        failing = true;
     }
 
     final void markDue() {

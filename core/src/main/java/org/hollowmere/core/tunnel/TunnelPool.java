@@ -231,7 +231,7 @@ public final class TunnelPool implements Tunnels {
 
     void replaceNow(OwnTunnel tunnel) {
         if (tunnel.isInService() && !tunnel.isDue()) tunnel.circuit.guard.onTunnelCutShort();
-        laneOf(tunnel).replace(tunnel);
+        laneOf(tunnel).abandon(tunnel);
     }
 
     /** It counts against the guard like any early end, or a guard could slow each path that it did not like. */
