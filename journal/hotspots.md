@@ -31,6 +31,8 @@ packets a second. It also made overloaded small networks worse, which the fault 
 
 **The hot destination itself** takes larger tunnels, and up to 16 each way, as its load grows. The largest class is asked only of relays that claim eight times its
 rate, so never of a home line. One destination took 2,000 messages a second at 4,000 simulated routers with a p99 of 1,271 ms and no failure (`338a148`).
+At 1,500 routers (`7554850`, seed 5, 120 s) one drew 80% of all conversations and reached about 1,975 a second in the last 10 s. The run's p99 was 1,400 ms, none failed, and no packet met a full uplink,
+since every router paces itself to its line. Relays did drop 4,078 cells that were over their tunnels' reservations, among 28 million packets.
 
 A hot destination that dies is [a problem of its own](vanished-destinations.md).
 

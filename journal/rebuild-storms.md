@@ -27,20 +27,23 @@ but need half as many tunnels again, which is over the budget of 16 for four des
 
 ## Is there feedback?
 
-A share of 1,000 simulated routers is killed at once (`d5f9176`, seed 24). *Thin* lines are 8, 1.5 and 1 Mbit/s, with no hot destinations. *Recovered* is
-when the p99 of each 10 s is first back under 2 s. No run broke a promise.
+A share of 1,000 simulated routers is killed at once (`7554850`, seed 24). *Thin* lines are 8, 1.5 and 1 Mbit/s, with no hot destinations. *Recovered* is
+the report's `longest_setback_s`: for how long the p99 of each 10 s was over 1.25 times the floor's. That includes the 10 s before the kill, whose last
+messages were still on their way. No run broke a promise.
 
 | lost | usual lines: attempts over need | refused | recovered, s | failed | thin lines: attempts over need | refused | recovered, s | failed |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 10% | 1.26 | 6 | 10 | 0 | 1.27 | 49 | 10 | 9 |
-| 20% | 1.71 | 14 | 10 | 0 | 1.86 | 564 | 40 | 875 |
-| 30% | 2.39 | 33 | 10 | 0 | 2.75 | 1,067 | 50 | 2,303 |
-| 40% | 3.34 | 18 | 20 | 0 | 3.59 | 744 | 50 | 2,360 |
-| 50% | 5.28 | 13 | 30 | 0 | 5.42 | 535 | 70 | 2,236 |
+| 10% | 1.26 | 8 | 20 | 0 | 1.41 | 130 | 30 | 1 |
+| 20% | 1.69 | 24 | 20 | 0 | 1.88 | 531 | 40 | 133 |
+| 30% | 2.37 | 15 | 20 | 0 | 2.74 | 1,035 | 40 | 492 |
+| 40% | 3.28 | 23 | 30 | 0 | 3.86 | 821 | 50 | 862 |
+| 50% | 5.33 | 20 | 40 | 0 | 6.25 | 838 | 50 | 1,155 |
 
 Drawing three hops blind would take 1.4, 2.0, 2.9, 4.6 and 8 tries, so there is no feedback, and the network recovers from every point. On thin
-lines the survivors keep their full load with fewer relays, and for up to a minute some sends are refused, all with `no_capacity`.
+lines the survivors keep their full load with fewer relays, and for up to 50 s some sends are refused, all with `no_capacity`. An earlier sweep, at `d5f9176`,
+had up to 2,360 of those, and took 70 s after the kill to recover from the worst.
 
+![time to recover](plots/sweep-recovery.svg)
 ![attempts, usual lines](plots/sweep-usual-build-attempts-per-s.svg) ![attempts, thin lines](plots/sweep-thin-build-attempts-per-s.svg)
 ![refusals, thin lines](plots/sweep-thin-builds-refused-per-s.svg) ![waits, thin lines](plots/sweep-thin-wait-p99-ms.svg)
 

@@ -24,9 +24,8 @@ on 32 cores that were doing other work too.
 
 Of the slowest 1% of waits, 87% are first contacts, which pay for a lookup's round trip. About one in nine met a dead hop. So what is left is distance.
 
-**The busiest floodfill passed by luck.** It is about 2 in most minutes, but the same scenario at 16,000 routers had one minute at **11.2**. The bump lasted 50 s, and
-looks like a popular destination dying while all who talked to it looked it up again: fronts cache a record, but not its absence. Having those late tries go
-through fronts too, tried at 1,500 routers, gave 6.4 for 7.0, and was not kept. Caching absence for a second or two at the fronts is what to try next.
+**The busiest floodfill passed by luck.** It is about 2 in most minutes, but the same scenario at 16,000 routers had one minute at **11.2**. The cause was
+[a popular destination dying](vanished-destinations.md), and with the cure that run's worst minute is 2.05.
 
 ## The hard cases
 
@@ -38,24 +37,26 @@ through fronts too, tried at 1,500 routers, gave 6.4 for 7.0, and was not kept. 
 | `peak`, with 4 hot destinations | 8,000 | 1,463 | 2,150 | 0 | 236 packets a second |
 | `everyday` at 2% loss, 400 s, `1781f47` | 8,000 | 1,487 | 1,539 | 0 | |
 
-`storm` meets all its own targets at the full size. But its busiest floodfill had 20.2 times the mean, and 6.2 at 16,000, which fits the guess above: a storm kills more popular destinations.
+`storm` meets all its own targets at the full size. But its busiest floodfill had 20.2 times the mean, and 6.2 at 16,000, since a storm kills more popular destinations. Those runs were before the cure.
 
 These are at `d5f9176` unless marked, and none broke a promise. **`hotspot` and `peak` have not been run at 40,000.** Each needs a large machine to itself for most of an hour,
 or several hours for `peak`. A `hotspot` was begun, and stopped after 280 s to make room for `everyday`.
 
 ## Growth
 
-| routers | p99, ms | a router: packets, kB a second | a floodfill: packets, kB a second | live heap for each router, kB |
-| --- | --- | --- | --- | --- |
-| 1,000 | 1,392 | 84.8, 40.7 | 246, 84 | not read |
-| 4,000 | 1,390 | 86.5, 41.0 | 263, 88 | 685 |
-| 16,000 | 1,397 | 88.3, 41.7 | 295, 102 | 644 |
-| 40,000 | 1,393 | 90.7, 43.3 | 337, 130 | 683 |
+| routers | p99, ms | a router: packets, kB a second | a floodfill: packets, kB a second | heap, kB: an ordinary router, the largest | a floodfill, the largest |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 | 1,368 | 86.7, 42.0 | 259, 93 | 460, 942 | 1,982, 2,629 |
+| 4,000 | 1,367 | 88.6, 42.2 | 270, 93 | 584, 1,184 | 2,743, 3,942 |
+| 16,000 | 1,371 | 90.5, 43.0 | 307, 109 | 856, 1,546 | 3,475, 4,954 |
+| 40,000, at `d5f9176` | 1,393 | 90.7, 43.3 | 337, 130 | | |
 
 ![packets](plots/growth-packets.svg) ![bytes](plots/growth-bytes.svg) ![memory](plots/growth-memory.svg)
 
-The three smaller runs are of 660 s. The heap is the simulator's, in which routers share cards, and it does not tell floodfills from the rest. A real router's
-tables are in [a busy machine](busy-machine.md#memory): 1 MB more with 2,400 floodfills than with 100.
+The three smaller runs are of 660 s, with the lookups of `7554850` but without the changes to relays and overload made just before it. The heap is all that each of up to 200
+routers of a kind could reach as the traffic ended, with [shared cards counted in full](../docs/lab.md#the-figures). It leaves out the JVM, which is most of a real process's 40 MB.
+From 4,000 to 16,000 an ordinary router grows by about 380 bytes for each floodfill in the network. That agrees with a real router's
+tables in [a busy machine](busy-machine.md#memory), 1 MB more with 2,400 floodfills than with 100, and would be 9 MB at 400,000: memory is not what breaks.
 
 **What would break first at 400,000** is the table of floodfills, since it is the one thing that grows with the network. Every router holds all of it, and every
 change reaches everyone. A floodfill's traffic already rises by about 1.2 kB a second for each thousand routers. At 400,000 there would be 24,000 floodfills, one of which

@@ -28,4 +28,9 @@ guard that kills a tunnel a little less. The next thing to try is to wait for th
 closed. I2P does not do that. The figures above are with `INBOUND_LINGER_MILLIS` raised to ten minutes in that commit, so that only deaths count.
 
 Senders do the rest: a bounce or silence moves a stream to another gateway, a second silence looks up again, and peers in a conversation are sent new leases.
-An address that nobody hosts fails as `not_found` in about 1.2 s (p99 3 to 5 s in `hostile`), for six to eight requests.
+An address that nobody hosts fails as `not_found` in about 1.2 s (p99 3 to 5 s in `hostile`), for six to eight requests, and three more where there are fronts.
+`RoutesTest` has a case for each of the senders' rules.
+
+**A flood of such lookups** costs the network about 215 packets each, and other people's messages little time. On `everyday` at 400 simulated routers with 60 floodfills (150 s, seed 5, `7554850`),
+`--set traffic.dead_share=10` makes ten for every real conversation. They failed as `not_found` in 1.2 s (p99 2.2 s, the slowest of 49,800 in 8.1 s). Real messages' p99 went from 1,370 to 1,395 ms and none failed;
+a floodfill's heap went from 1.0 to 1.15 MB. But a router sent 259 packets a second, not 80.

@@ -29,6 +29,8 @@ The guess was right, and there were two causes, which is why an earlier cure for
   fronts have nothing. So does one that follows a verdict by less than 30 s, which is what an application causes by trying again on a new stream.
 - **Fronts passed on every lookup** once their copy was 11 s old. Now a front is promised the next record by one home, and stops asking for 30 s.
 
+`everyday` at 16,000 routers, for 660 s on seed 1, then had its busiest floodfill between 1.84 and **2.05** times the mean in every minute, where it had had 11.2.
+
 Backing off was the simplest, but it only divides the load by a constant, and it would delay finding a destination that has come back.
 
 **Two designs were dropped on paper.** Caching absence for a second or two saves little at the full size, where each of 600 fronts is asked about once a second.
