@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class FloodfillTable {
     }
 
     long place(Endpoint endpoint) {
-        return scatter(internet.subnet(endpoint));
+        return internet.place(endpoint);
     }
 
     long place(RouterCard card) {
@@ -171,14 +172,6 @@ public final class FloodfillTable {
     }
 
     private void toggle(long place, RouterCard card) {
-        digests[bucket(place)] ^= (short) scatter(card.id().revealPrefix() + card.issuedAt());
-    }
-
-    /** SplitMix64's output function. It need not be one-way: anyone can try every subnet. */
-    private static long scatter(long value) {
-        long mixed = value + 0x9e3779b97f4a7c15L;
-        mixed = (mixed ^ mixed >>> 30) * 0xbf58476d1ce4e5b9L;
-        mixed = (mixed ^ mixed >>> 27) * 0x94d049bb133111ebL;
-        return mixed ^ mixed >>> 31;
+        digests[bucket(place)] ^= (short) Bytes.scatter(card.id().revealPrefix() + card.issuedAt());
     }
 }

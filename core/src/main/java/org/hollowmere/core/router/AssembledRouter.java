@@ -105,6 +105,7 @@ final class AssembledRouter implements Router, LinkListener {
 
     @Override
     public long finishTurn() {
+        circuits.onFloodfillsCounted(netDb.knownFloodfills());
         return timers.run();
     }
 

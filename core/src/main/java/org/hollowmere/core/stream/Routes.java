@@ -62,13 +62,13 @@ final class Routes {
     /** The peer's own word replaces all that was known. Says whether it withdrew any lease. */
     boolean onPushed(List<Lease> pushed) {
         boolean withdraws = leases.stream().anyMatch(lease -> find(pushed, lease) == null);
-        setLeases(pushed);
+        setLeases(lawful(pushed));
         return withdraws;
     }
 
     /** A lookup may be older than a push, so it only adds. Says whether it did. */
     boolean onLookedUp(List<Lease> found) {
-        var merged = new ArrayList<>(found);
+        var merged = new ArrayList<>(lawful(found));
         if (merged.size() > Cloves.MAX_LEASES) Collections.shuffle(merged, around.random());
         while (merged.size() > Cloves.MAX_LEASES) merged.removeLast();
         boolean news = merged.stream().anyMatch(lease -> find(leases, lease) == null);
@@ -316,6 +316,13 @@ final class Routes {
         route = new Route(tunnel, lease, around.now());
         used.add(route);
         return route;
+    }
+
+    /** The others must leave no trace in what we do, or a peer could use them to feel for our guards. */
+    private List<Lease> lawful(List<Lease> named) {
+        return named.stream()
+                .filter(lease -> around.tunnels().mayBeGateway(lease.gateway()))
+                .toList();
     }
 
     private void setLeases(List<Lease> next) {

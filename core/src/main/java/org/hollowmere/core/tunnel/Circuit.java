@@ -36,6 +36,9 @@ final class Circuit {
         void onNotice(Notice notice);
 
         void onLost();
+
+        /** The network has grown, and its hops are no longer allowed. */
+        void onOutgrown();
     }
 
     final Link link;
@@ -108,19 +111,21 @@ final class Circuit {
 
     boolean hasHop(Contact router) {
         for (Contact hop : hops) {
-            if (circuits.mayBeOneOperator(hop, router)) return true;
+            if (circuits.countsAs(hop, router)) return true;
         }
         return false;
     }
 
     List<Contact> hopsLike(Contact router) {
-        return hops.stream()
-                .filter(hop -> circuits.mayBeOneOperator(hop, router))
-                .toList();
+        return hops.stream().filter(hop -> circuits.countsAs(hop, router)).toList();
     }
 
     boolean hasGuard(Contact router) {
-        return circuits.mayBeOneOperator(hops.getFirst(), router);
+        return circuits.countsAs(hops.getFirst(), router);
+    }
+
+    void checkRings() {
+        if (user != null && !circuits.rings().allow(hops)) user.onOutgrown();
     }
 
     void onFrame(int type, byte[] buffer, int at, int length) throws Malformed {

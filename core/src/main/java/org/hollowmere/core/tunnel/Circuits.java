@@ -65,6 +65,12 @@ public final class Circuits {
         }
     }
 
+    /** When a network grows large enough to keep to {@link Rings}, the tunnels that do not are replaced. */
+    public void onFloodfillsCounted(int count) {
+        if (!rings().onFloodfillsCounted(count)) return;
+        for (Circuit circuit : List.copyOf(all)) circuit.checkRings();
+    }
+
     public List<RelayList.Entry> savedGuards() {
         return guards.saved();
     }
@@ -118,7 +124,9 @@ public final class Circuits {
         Link link = hops == null ? null : guard.link();
         if (hops == null || link == null) return null;
         // Two leases at one gateway are barred together, and die together.
-        if (isFarEnd.test(hops.getLast())) hops = List.of(hops.get(0), hops.get(2), hops.get(1));
+        if (isFarEnd.test(hops.getLast()) && !rings().arePreferred()) {
+            hops = List.of(hops.get(0), hops.get(2), hops.get(1));
+        }
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, (built, result) -> {
             results.merge(result, 1L, Long::sum);
             guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT);
@@ -147,8 +155,12 @@ public final class Circuits {
         return guards;
     }
 
-    boolean mayBeOneOperator(Contact one, Contact other) {
-        return chooser.mayBeOneOperator(one, other);
+    Rings rings() {
+        return chooser.rings();
+    }
+
+    boolean countsAs(Contact hop, Contact recipient) {
+        return rings().areStrict() ? rings().areNeighbours(hop, recipient) : chooser.mayBeOneOperator(hop, recipient);
     }
 
     Reputation reputation() {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
@@ -79,21 +80,31 @@ final class Guards {
     }
 
     private List<Guard> inUse(RateClass rateClass, int wanted) {
-        long distrusted = sample.stream().filter(Guard::isDistrusted).count();
-        if (distrusted >= Math.min(MOST_DISTRUSTED, sample.size())) sample.forEach(Guard::forgive);
+        long distrusted = eligible().filter(Guard::isDistrusted).count();
+        if (distrusted >= Math.min(MOST_DISTRUSTED, eligible().count())) sample.forEach(Guard::forgive);
         var usable = new ArrayList<Guard>();
         for (int i = 0; usable.size() < wanted && (i < sample.size() || add(rateClass)); i++) {
             Guard guard = sample.get(Math.min(i, sample.size() - 1));
-            if (rateClass.fits(guard.relay.upKbit()) && !guard.isDown() && !guard.isResting()) usable.add(guard);
+            boolean suits = isEligible(guard) && rateClass.fits(guard.relay.upKbit());
+            if (suits && !guard.isDown() && !guard.isResting()) usable.add(guard);
         }
         if (allWereDown && !usable.isEmpty()) {
             allWereDown = false;
             sample.forEach(Guard::probe); // Or whichever answered first would displace those before it for minutes.
         }
         if (!usable.isEmpty() || rateClass != RateClass.CHAT) return usable;
-        allWereDown |= !sample.isEmpty() && sample.stream().allMatch(Guard::isDown);
+        allWereDown |= !sample.isEmpty() && eligible().allMatch(Guard::isDown);
         // When all seem down, it is more likely our own line that was. Trying them is how we find that it is back.
-        return sample.stream().filter(guard -> !guard.isResting()).toList();
+        return eligible().filter(guard -> !guard.isResting()).toList();
+    }
+
+    private Stream<Guard> eligible() {
+        return sample.stream().filter(this::isEligible);
+    }
+
+    /** One that was drawn while the network was small may be in the wrong ring. */
+    private boolean isEligible(Guard guard) {
+        return chooser.rings().allow(guard.contact(), false);
     }
 
     private boolean add(RateClass rateClass) {

@@ -35,6 +35,7 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
     void start() {
         circuit.usedBy(this);
         echoes.start();
+        circuit.checkRings();
     }
 
     @Override
@@ -76,6 +77,11 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
     @Override
     public final void onLost() {
         pool.onLost(this);
+    }
+
+    @Override
+    public final void onOutgrown() {
+        pool.onOutgrown(this);
     }
 
     final boolean isDue() {

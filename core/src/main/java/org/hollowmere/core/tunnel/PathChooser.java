@@ -19,24 +19,31 @@ final class PathChooser {
     private final Internet internet;
     private final RelayList relays;
     private final Reputation reputation;
+    private final Rings rings;
 
     PathChooser(RandomGenerator random, Internet internet, RelayList relays, Reputation reputation) {
         this.random = random;
         this.internet = internet;
         this.relays = relays;
         this.reputation = reputation;
+        this.rings = new Rings(internet);
+    }
+
+    Rings rings() {
+        return rings;
     }
 
     /**
      * The guard and two more, no two from one subnet. Each relay's chance is multiplied by the destination's
-     * {@code liking} for it. They come from the destination's {@code own} relays, if it has any.
+     * {@code liking} for it. They come from the destination's {@code own} relays, if it has enough.
      */
     @Nullable
     List<Contact> pathFrom(
             Contact guard, RateClass rateClass, List<RelayList.Entry> own, ToDoubleFunction<RouterId> liking) {
+        List<RelayList.Entry> from = rings.areFilledBy(own) ? own : relays.candidates();
         var path = new ArrayList<>(List.of(guard));
         while (path.size() < Onion.HOPS) {
-            RelayList.Entry next = draw(own.isEmpty() ? relays.candidates() : own, rateClass, path, liking);
+            RelayList.Entry next = draw(from, rateClass, path, path.size() == Onion.HOPS - 1, liking);
             if (next == null) return null;
             path.add(next.contact());
         }
@@ -44,13 +51,14 @@ final class PathChooser {
     }
 
     RelayList.@Nullable Entry drawGuard(RateClass rateClass, List<Contact> apartFrom) {
-        return draw(relays.guardCandidates(), rateClass, apartFrom, _ -> 1);
+        return draw(relays.guardCandidates(), rateClass, apartFrom, false, _ -> 1);
     }
 
     private RelayList.@Nullable Entry draw(
             List<RelayList.Entry> candidates,
             RateClass rateClass,
             List<Contact> apartFrom,
+            boolean farEnd,
             ToDoubleFunction<RouterId> liking) {
         if (candidates.isEmpty()) return null;
         long cap = capacityCap(candidates, rateClass);
@@ -60,6 +68,7 @@ final class PathChooser {
             RouterId id = candidate.contact().id();
             if (!rateClass.fits(candidate.upKbit()) || isNear(candidate.contact(), apartFrom)) continue;
             double weight = Math.clamp(candidate.upKbit(), 1, cap) * reputation.weight(id) * liking.applyAsDouble(id);
+            weight *= rings.weight(candidate.contact(), farEnd);
             total += weight;
             if (random.nextDouble() * total < weight) chosen = candidate;
         }

@@ -4,7 +4,7 @@ import org.hollowmere.core.link.Contact;
 
 /** One of a destination's own tunnels. */
 public interface Tunnel {
-    /** A router in a hop's subnet counts as that hop: one operator can have many identities. */
+    /** A router at an address near a hop's counts as that hop: one operator can have many identities. */
     boolean hasHop(Contact router);
 
     /** There and back along its three links, when idle. */

@@ -80,6 +80,11 @@ public final class TunnelPool implements Tunnels {
     }
 
     @Override
+    public boolean mayBeGateway(Contact router) {
+        return circuits.rings().allow(router, true);
+    }
+
+    @Override
     public void makeWayFor(Contact router, List<Contact> notAsGuard) {
         makeWay(outboundLane, makingWayOut, router, notAsGuard);
         makeWay(inboundLane, makingWayIn, router, List.of());
@@ -239,6 +244,10 @@ public final class TunnelPool implements Tunnels {
         if (tunnel.isInService() && !tunnel.isDue() && !isLineBehind() && moves.take()) replaceNow(tunnel);
     }
 
+    void onOutgrown(OwnTunnel tunnel) {
+        laneOf(tunnel).replace(tunnel);
+    }
+
     void onLost(OwnTunnel tunnel) {
         if (tunnel.isInService() && !tunnel.isDue()) tunnel.circuit.guard.onTunnelCutShort();
         laneOf(tunnel).onLost(tunnel);
@@ -288,8 +297,11 @@ public final class TunnelPool implements Tunnels {
             lane.promote(spare);
             return;
         }
-        for (Contact other : notAsGuard) avoided.put(other.id(), true);
-        avoided.put(router.id(), true);
+        // With rings only a far end can be in the way, and the identities that a peer names must not steer our guards.
+        if (!circuits.rings().areStrict()) {
+            for (Contact other : notAsGuard) avoided.put(other.id(), true);
+            avoided.put(router.id(), true);
+        }
         for (OwnTunnel tunnel : inUse) tunnel.circuit.hopsLike(router).forEach(hop -> avoided.put(hop.id(), true));
         if (inUse.stream().noneMatch(OwnTunnel::isDue) && budget.take()) lane.replace(inUse.getFirst());
         lane.onBarred();

@@ -9,6 +9,9 @@ public interface Tunnels {
 
     List<Tunnel.Inbound> inbound();
 
+    /** By a public rule, which says nothing of our own hops. A lease at any other router must be ignored. */
+    boolean mayBeGateway(Contact router);
+
     /**
      * Says that {@code router} must be sent to, through no first hop that is among {@code notAsGuard}. In a direction
      * where no tunnel allows that, one will be replaced.

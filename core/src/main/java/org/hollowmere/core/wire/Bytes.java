@@ -53,4 +53,12 @@ public final class Bytes {
         random.nextBytes(bytes);
         return bytes;
     }
+
+    /** One step of SplitMix64. */
+    public static long scatter(long value) {
+        long mixed = value + 0x9e3779b97f4a7c15L;
+        mixed = (mixed ^ mixed >>> 30) * 0xbf58476d1ce4e5b9L;
+        mixed = (mixed ^ mixed >>> 27) * 0x94d049bb133111ebL;
+        return mixed ^ mixed >>> 31;
+    }
 }

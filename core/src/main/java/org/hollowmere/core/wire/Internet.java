@@ -26,6 +26,17 @@ public enum Internet {
         return endpoint.isIpv4() ? endpoint.low() >>> 16 & 0xffff : endpoint.high() >>> 32 | 1L << 32;
     }
 
+    /** A number that follows from the subnet alone, and is spread evenly. */
+    public long place(Endpoint endpoint) {
+        return Bytes.scatter(subnet(endpoint));
+    }
+
+    /** Like {@link #subnet}, for the smallest block that is routed by itself: a /24 of IPv4 or a /48 of IPv6. */
+    public long site(Endpoint endpoint) {
+        if (this == TESTNET) return subnet(endpoint);
+        return endpoint.isIpv4() ? endpoint.low() >>> 8 & 0xffffff : endpoint.high() >>> 16 | 1L << 48;
+    }
+
     private static boolean isGlobalIpv4(int address) {
         for (int[] block : RESERVED) {
             if ((address ^ block[0]) >>> (32 - block[1]) == 0) return false;

@@ -15,6 +15,7 @@ import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.tunnel.Tunnels;
 import org.jspecify.annotations.Nullable;
 
 /** An application that acknowledges everything at once, and a witness of what its destination does. */
@@ -45,6 +46,14 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
 
     public Destination destination() {
         return requireNonNull(destination);
+    }
+
+    public Tunnels tunnels() {
+        return ((HostedDestination) destination()).pool();
+    }
+
+    public LeaseSet leaseSet() {
+        return published.getLast();
     }
 
     public Stream connect(App peer) throws Refused {

@@ -76,6 +76,10 @@ public final class Town {
         return new Machine(this, Seed.generate(random), newSubnet(), false, ownUpKbit, bootstrap);
     }
 
+    public void addFloodfill() {
+        floodfills.add(new Machine(this, Seed.generate(random), newSubnet(), true, upKbit, bootstrap()));
+    }
+
     public List<RouterCard> bootstrap() {
         return floodfills.stream().map(Machine::introduction).toList();
     }

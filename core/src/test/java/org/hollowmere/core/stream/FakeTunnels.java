@@ -207,6 +207,11 @@ final class FakeTunnels implements Tunnels {
     }
 
     @Override
+    public boolean mayBeGateway(Contact router) {
+        return true;
+    }
+
+    @Override
     public void makeWayFor(Contact router, List<Contact> notAsGuard) {
         Predicate<Path> barred = path -> path.hasHop(router)
                 || (path instanceof Out out && notAsGuard.stream().anyMatch(out::hasGuard));

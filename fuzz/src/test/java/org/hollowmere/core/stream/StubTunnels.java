@@ -33,6 +33,11 @@ final class StubTunnels implements Tunnels {
     }
 
     @Override
+    public boolean mayBeGateway(Contact router) {
+        return true;
+    }
+
+    @Override
     public void makeWayFor(Contact router, List<Contact> notAsGuard) {}
 
     @Override

@@ -1,0 +1,94 @@
+package org.hollowmere.core.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.OpeningKeys;
+import org.hollowmere.core.garlic.Session;
+import org.hollowmere.core.garlic.Sessions;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.router.Intruder;
+import org.hollowmere.core.router.Town;
+import org.hollowmere.core.tunnel.Lease;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A peer that is its own endpoint and gateway. It names a gateway to its victim, and notes how it is answered. */
+final class Prober extends Intruder implements Sessions.Acceptor {
+    private static final int PARCEL = 9;
+
+    /** The endpoint that an answer came from, and the leases on offer in it. */
+    record Sighting(@Nullable Endpoint from, Set<Long> offer) {}
+
+    Sighting sighting = new Sighting(null, Set.of());
+
+    private final Sessions sessions;
+    private final Session session;
+    private final Lease target;
+    private @Nullable Endpoint lastHeard;
+
+    Prober(Town town, Endpoint at, Address victim, LeaseSet leaseSet) throws Malformed {
+        super(town, at);
+        var keys = new OpeningKeys(town.crypto, town.random, essentials.timers(), () -> {});
+        sessions = new Sessions(town.crypto, town.random, essentials.timers(), seed, 1, keys, this);
+        session = sessions.open(victim, leaseSet, this::onGarlic);
+        target = leaseSet.leases().getFirst();
+        session.opening(town.random).forEach(this::send);
+    }
+
+    Contact contact() {
+        return new Contact(links.id(), endpoint, null);
+    }
+
+    void askToBeAnsweredAt(Contact gateway) {
+        var lease = new Lease(gateway, 1, now() + 300_000);
+        send(session.seal(new Cloves(null, Cloves.Ask.ONCE, List.of(lease), List.of(), null).toBytes()));
+    }
+
+    void leave() {
+        var end = new Cloves.End(Reason.STREAM_CLOSED, 0, 0);
+        send(session.seal(new Cloves(null, null, List.of(), List.of(), end).toBytes()));
+    }
+
+    @Override
+    protected void onFrame(Link link, int type, WireReader body) throws Malformed {
+        if (type != PARCEL) return;
+        body.i64();
+        lastHeard = link.endpoint();
+        sessions.onParcel(body.rest());
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return false;
+    }
+
+    @Override
+    public Sessions.Reader accept(Session opened, Address peer, long incarnation) {
+        throw new AssertionError("it has no room");
+    }
+
+    private boolean onGarlic(int counter, WireReader in) {
+        try {
+            Set<Long> offer = Cloves.read(in).leases().stream().map(Lease::id).collect(Collectors.toSet());
+            if (sighting.from == null) sighting = new Sighting(lastHeard, offer);
+            return true;
+        } catch (Malformed e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private void send(byte[] parcel) {
+        byte[] frame =
+                new WireWriter().u8(PARCEL).i64(target.id()).bytes(parcel).toBytes();
+        requireNonNull(links.dial(target.gateway())).send(frame);
+    }
+}
