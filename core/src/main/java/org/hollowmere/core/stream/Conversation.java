@@ -56,7 +56,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
         this.around = host.around();
         this.peer = peer;
         this.outbox = new Outbox(around, host.sending());
-        this.inbox = new Inbox(host.receiving());
+        this.inbox = new Inbox(host.intake(), () -> abort(Reason.PEER_FULL));
         this.lookups = new LookupPacer(around, host.resolver());
         this.timer = around.timers().timer(this::tend);
         this.began = around.now();
@@ -325,7 +325,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
         if (ended) return;
         ended = true;
         List<Outbox.Failure> failures = outbox.failAll(neverHandedOver);
-        inbox.clear();
+        inbox.clear(around.now());
         host.roster().onEnded(this);
         boolean tells = tellPeer && courier != null && courier.hasSpoken();
         if (courier != null) courier.stop(new End(reason, inbox.receipts(), inbox.handedOver()));

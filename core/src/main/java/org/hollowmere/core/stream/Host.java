@@ -12,4 +12,4 @@ record Host(
         Roster roster,
         WaitingList waitingList,
         Memory sending,
-        Memory receiving) {}
+        Intake intake) {}

@@ -9,7 +9,7 @@ final class Memory {
     static final int TIGHT = 6 << 20;
     static final int FULL = 7 << 20;
 
-    /** A few pieces can claim all the rest for a minute, so the last is for messages that are whole when they come. */
+    /** A few pieces can claim all the rest for some seconds, so the last is for messages that are whole when they come. */
     static final int BRIM = 8 << 20;
 
     /** A sender accepts no more while a stream has this much without an outcome. Receivers rely on that. */

@@ -41,7 +41,7 @@ public final class Streams implements Tunnels.Listener {
                 new Roster(timers),
                 new WaitingList(around),
                 new Memory(),
-                new Memory());
+                new Intake());
         this.review = timers.timer(this::reviewRoutes);
     }
 

@@ -7,7 +7,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
-    private final Memory memory = new Memory();
+    private final Intake intake = new Intake();
 
     @Test
     void messagesThatAreBegunAndNeverFinishedDoNotShutOutAShortOne() throws Malformed {
@@ -19,6 +19,6 @@ class InboxTest {
     }
 
     private Fate beginOnANewStream(int size) throws Malformed {
-        return new Inbox(memory).add(new Piece(0, size, 0, new byte[Piece.length(size, 0)]), 0);
+        return new Inbox(intake, () -> {}).add(new Piece(0, size, 0, new byte[Piece.length(size, 0)]), 0);
     }
 }

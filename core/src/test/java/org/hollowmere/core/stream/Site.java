@@ -154,7 +154,7 @@ final class Site implements NetworkTime, Resolver {
                 }));
     }
 
-    private LeaseSet leaseSet(long age) {
+    LeaseSet leaseSet(long age) {
         Map.Entry<Long, LeaseSet> then = publications.floorEntry(world.now() - age);
         return (then == null ? publications.firstEntry() : then).getValue();
     }
