@@ -1,20 +1,35 @@
 package org.hollowmere.core.tunnel;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.function.Consumer;
 import org.hollowmere.core.time.Timers;
 
 /**
  * Items on their way into a tunnel. They are packed at the last moment, so the busier the tunnel, the fuller its cells.
+ * Their sources take turns, a cell at a time, so that one which floods the tunnel delays only itself.
  */
 final class CellPacker {
     private record Item(byte[] bytes, long since) {}
+
+    private static final class Source {
+        final long name;
+        final ArrayDeque<Item> items = new ArrayDeque<>(2);
+        long inLineSince;
+
+        Source(long name, long now) {
+            this.name = name;
+            this.inLineSince = now;
+        }
+    }
 
     private final Timers timers;
     private final CellSender sender;
     private final int payloadSize;
     private final Consumer<byte[]> emit;
-    private final ArrayDeque<Item> items = new ArrayDeque<>(2);
+    /** Those that have something waiting, the next to be served first. */
+    private final LinkedHashMap<Long, Source> line = new LinkedHashMap<>(2);
+
     private int bytes;
     private boolean flushDue;
 
@@ -26,8 +41,10 @@ final class CellPacker {
         this.emit = emit;
     }
 
-    void add(byte[] item) {
-        items.add(new Item(item, timers.now()));
+    void add(long source, byte[] item) {
+        line.computeIfAbsent(source, name -> new Source(name, timers.now()))
+                .items
+                .add(new Item(item, timers.now()));
         bytes += item.length;
         flushSoon();
     }
@@ -36,33 +53,55 @@ final class CellPacker {
         return Math.ceilDiv(bytes, payloadSize);
     }
 
-    long oldestWaitMillis() {
-        return items.isEmpty() ? 0 : timers.now() - items.element().since;
+    int itemsWaiting(long source) {
+        Source waiting = line.get(source);
+        return waiting == null ? 0 : waiting.items.size();
+    }
+
+    /** How long a source's oldest item has waited, or a turn takes if that is longer. */
+    long waitMillis(long source) {
+        if (line.isEmpty()) return 0;
+        Source waiting = line.get(source);
+        long since = next().inLineSince;
+        return timers.now() - (waiting == null ? since : Math.min(since, waiting.items.element().since));
     }
 
     void flushSoon() {
-        if (flushDue || items.isEmpty()) return;
+        if (flushDue || line.isEmpty()) return;
         flushDue = true;
         timers.defer(this::flush);
     }
 
     void clear() {
-        items.clear();
+        line.clear();
         bytes = 0;
     }
 
     private void flush() {
         flushDue = false;
-        while (!items.isEmpty() && sender.hasRoom()) {
-            byte[] payload = new byte[payloadSize];
-            int used = 0;
-            while (!items.isEmpty() && used + items.element().bytes.length <= payloadSize) {
-                byte[] item = items.remove().bytes;
-                System.arraycopy(item, 0, payload, used, item.length);
-                used += item.length;
-            }
-            bytes -= used;
-            emit.accept(payload);
+        while (!line.isEmpty() && sender.hasRoom()) emit.accept(pack());
+    }
+
+    private byte[] pack() {
+        byte[] payload = new byte[payloadSize];
+        Source first = next();
+        int used = 0;
+        while (!line.isEmpty() && used + next().items.element().bytes.length <= payloadSize) {
+            Source source = next();
+            byte[] item = source.items.remove().bytes;
+            System.arraycopy(item, 0, payload, used, item.length);
+            used += item.length;
+            if (source.items.isEmpty()) line.remove(source.name);
         }
+        bytes -= used;
+        if (!first.items.isEmpty()) {
+            first.inLineSince = timers.now();
+            line.putLast(first.name, first);
+        }
+        return payload;
+    }
+
+    private Source next() {
+        return line.values().iterator().next();
     }
 }

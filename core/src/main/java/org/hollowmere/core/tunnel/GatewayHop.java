@@ -8,9 +8,11 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
 /** The far end of an inbound tunnel: it takes parcels from anyone who has the lease, and says so when it cannot. */
-final class GatewayHop extends Hop implements CellSender.Listener, RelayInstruments.Onward {
+final class GatewayHop extends Hop implements CellSender.Listener {
     /** Borrowers are turned away once the queue has stood this long. */
     private static final long MOST_WAIT_MILLIS = 700;
+
+    private static final int FEW_PARCELS = 4;
 
     final long leaseId;
     private final CellSender sender;
@@ -29,22 +31,28 @@ final class GatewayHop extends Hop implements CellSender.Listener, RelayInstrume
 
     /**
      * False if the tunnel is busy. What is reserved always gets in: it drains at that rate, or the tunnel stalls and
-     * ends.
+     * ends. {@code source} is the sender's subnet.
      */
-    boolean offer(byte[] parcel, int at, int length) {
+    boolean offer(long source, byte[] parcel, int at, int length) {
         watchPace();
         boolean reserved = reservation.take();
-        boolean mayBorrow =
-                packer.oldestWaitMillis() < MOST_WAIT_MILLIS && packer.cellsWaiting() < terms.rateClass().window;
-        if (reserved || mayBorrow) relay.forward(this, parcel, at, length);
+        boolean taken = reserved || mayBorrow(source);
+        if (taken) relay.forward((bytes, from, count) -> enqueue(source, bytes, from, count), parcel, at, length);
         else relay.onDropped(reserved);
-        return reserved || mayBorrow;
+        return taken;
     }
 
-    @Override
-    public void send(byte[] parcel, int at, int length) {
+    /** A little more room is kept for those that have little waiting, so that a flood cannot shut them out. */
+    private boolean mayBorrow(long source) {
+        int window = terms.rateClass().window;
+        int most = packer.itemsWaiting(source) < FEW_PARCELS ? window + window / 4 : window;
+        return packer.waitMillis(source) < MOST_WAIT_MILLIS && packer.cellsWaiting() < most;
+    }
+
+    private void enqueue(long source, byte[] parcel, int at, int length) {
         if (isClosed()) return;
         packer.add(
+                source,
                 new WireWriter(length + 2).u16(length).bytes(parcel, at, length).toBytes());
         // A tunnel that trickles below its reservation is as broken as one that has stopped.
         if (packer.cellsWaiting() > 2 * terms.rateClass().window) breakOff();

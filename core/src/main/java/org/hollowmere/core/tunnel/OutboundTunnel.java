@@ -25,6 +25,9 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
 
     private static final long JAMMED_MILLIS = 700;
 
+    /** The one source of all that is sent. */
+    private static final long OWNER = 0;
+
     private final Crypto crypto;
     private final CellSender sender;
     private final CellPacker packer;
@@ -68,7 +71,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
 
     @Override
     public boolean isJammed() {
-        return packer.oldestWaitMillis() >= JAMMED_MILLIS;
+        return packer.waitMillis(OWNER) >= JAMMED_MILLIS;
     }
 
     private void add(Delivery delivery) {
@@ -76,7 +79,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
         if (hasHop(delivery.to())) throw new IllegalArgumentException("a hop must not also be the recipient");
         if (circuit.isClosed() || packer.cellsWaiting() >= MOST_WAITING) return;
         pool.onSent(this, delivery.to());
-        packer.add(delivery.toBytes());
+        packer.add(OWNER, delivery.toBytes());
     }
 
     @Override
@@ -99,11 +102,11 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     /** What a tunnel has taken cannot be held back later, so behind a full line it takes one cell at a time. */
     private boolean hasRoomBelow(int cells) {
         if (packer.cellsWaiting() == 0 && sender.isIdle()) return true;
-        return packer.cellsWaiting() < cells && packer.oldestWaitMillis() < MOST_WAIT_MILLIS && !pool.isLineBehind();
+        return packer.cellsWaiting() < cells && packer.waitMillis(OWNER) < MOST_WAIT_MILLIS && !pool.isLineBehind();
     }
 
     private void watchPace() {
-        if (pace.hasCrawled(timers.now(), !sender.hasRoom() || packer.oldestWaitMillis() >= MOST_WAIT_MILLIS)) {
+        if (pace.hasCrawled(timers.now(), !sender.hasRoom() || packer.waitMillis(OWNER) >= MOST_WAIT_MILLIS)) {
             pool.onCrawling(this);
         }
     }

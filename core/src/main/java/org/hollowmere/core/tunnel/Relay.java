@@ -140,7 +140,7 @@ public final class Relay {
         Delivery.checkLength(length);
         long reference = Bytes.i64(buffer, at);
         GatewayHop gateway = byLeaseId.get(leaseId);
-        if (gateway != null && gateway.offer(buffer, at, length)) return;
+        if (gateway != null && gateway.offer(neighbour(link), buffer, at, length)) return;
         if (link.queued() < 64) {
             link.send(TunnelFrame.bounce(reference, gateway == null ? Bounce.UNKNOWN : Bounce.BUSY));
         }

@@ -83,6 +83,18 @@ class FloodTest {
         town.relays.get(9).host().tell(journalist, new byte[1]);
     }
 
+    @Test
+    void openingsStraightAtTheGateways() throws Malformed, Refused {
+        List<Knocker> mob =
+                IntStream.range(0, 8).mapToObj(_ -> new Knocker(town)).toList();
+        withstand("openings, 1,920 a second", 2_500, () -> {
+            for (int i = 0; i < 6; i++) {
+                for (Knocker member : mob) member.knock(journalist);
+            }
+        });
+        assertThat(journalist.destination().status().streams()).isGreaterThan(1_000);
+    }
+
     private void withstand(String name, long millis, Flood flood) throws Malformed, Refused {
         long p99 = talk(millis, flood);
         System.out.printf("%s: p99 %d ms, against %d ms%n", name, p99, calmP99);
