@@ -63,7 +63,7 @@ public final class Sessions {
         this.envelope = new Envelope(crypto, self.address(), incarnation);
         this.openingKeys = openingKeys;
         this.acceptor = acceptor;
-        this.waiting = new WaitingRoom(timers);
+        this.waiting = new WaitingRoom(timers, random);
         this.toll = new Toll(timers, openingKeys);
         this.stamps = new Stamps(crypto, timers);
     }

@@ -35,6 +35,9 @@ final class Circuit {
 
         void onNotice(Notice notice);
 
+        /** Something came that no honest hop would have sent. */
+        void onForgery();
+
         void onLost();
 
         /** The network has grown, and its hops are no longer allowed. */
@@ -241,8 +244,11 @@ final class Circuit {
                 tunnel.onLost();
             } else if (notice.isForAnyHop() || hop + 1 == Onion.HOPS) {
                 tunnel.onNotice(notice);
+            } else {
+                tunnel.onForgery();
             }
             return;
         }
+        tunnel.onForgery();
     }
 }

@@ -30,7 +30,10 @@ final class InboundTunnel extends OwnTunnel implements Tunnel.Inbound {
         window.onDeparted();
         int number = 0;
         for (HopCipher cipher : circuit.ciphers) number = cipher.unmask(buffer, at, HopCipher.CELL);
-        if (!circuit.ciphers.getLast().openInward(number, buffer, at, HopCipher.CELL)) return;
+        if (!circuit.ciphers.getLast().openInward(number, buffer, at, HopCipher.CELL)) {
+            onForgery();
+            return;
+        }
         pool.onCell(this);
         var in = new WireReader(buffer, at + HopCipher.INWARD_PAYLOAD_AT, HopCipher.INWARD_PAYLOAD);
         if (Bytes.u16(buffer, at + HopCipher.INWARD_PAYLOAD_AT) == 0) echoes.onEcho();
@@ -45,6 +48,12 @@ final class InboundTunnel extends OwnTunnel implements Tunnel.Inbound {
 
     @Override
     public void onCredit(WireReader in) {}
+
+    /** A gateway is given nothing to deliver. */
+    @Override
+    void onBounce(long target, Bounce bounce) {
+        onForgery();
+    }
 
     @Override
     void askForEcho() {

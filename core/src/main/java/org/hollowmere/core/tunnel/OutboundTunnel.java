@@ -33,6 +33,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     private final CellPacker packer;
     private final Timers timers;
     private final Pace pace;
+    private final Addressees addressees = new Addressees();
     private boolean roomAwaited;
 
     OutboundTunnel(TunnelPool pool, Circuit circuit, int number, Essentials essentials) {
@@ -78,8 +79,14 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
         // The rule that promise 2 rests on. Callers choose their tunnel by it; this is the last line of defence.
         if (hasHop(delivery.to())) throw new IllegalArgumentException("a hop must not also be the recipient");
         if (circuit.isClosed() || packer.cellsWaiting() >= MOST_WAITING) return;
+        addressees.add(delivery.target(), timers.now());
         pool.onSent(this, delivery.to());
         packer.add(OWNER, delivery.toBytes());
+    }
+
+    @Override
+    void onBounce(long target, Bounce bounce) {
+        if (addressees.has(target, timers.now())) pool.onBounce(target, bounce);
     }
 
     @Override

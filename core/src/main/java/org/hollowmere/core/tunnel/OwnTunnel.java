@@ -1,6 +1,7 @@
 package org.hollowmere.core.tunnel;
 
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timers;
 
 /** A built circuit in a destination's service, until it is lost or replaced. */
@@ -17,6 +18,9 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
     final LoopTests.Standing standing = new LoopTests.Standing();
     final Echoes echoes;
     private final Timers timers;
+    /** An honest cell can come too late to be told from a replay. */
+    private final Allowance forgeries;
+
     private boolean inService = true;
     private boolean builtUnderLoad;
     private boolean failing;
@@ -27,6 +31,7 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
         this.circuit = circuit;
         this.number = number;
         this.timers = essentials.timers();
+        this.forgeries = new Allowance(timers, 1 / 30.0, 3);
         long buildMillis = timers.now() - circuit.startedAt;
         this.echoes = new Echoes(timers, this, buildMillis);
         this.expiresAt = (essentials.time().now() - buildMillis + LIFETIME_MILLIS) / 60_000 * 60_000;
@@ -67,11 +72,14 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
             case CROWDED, OVERLOADED -> pool.onCrowded(this, notice.kind() == Notice.Kind.OVERLOADED);
             case CRAWLING -> pool.onCrawling(this);
             case LEAVING -> pool.replaceNow(this);
-            default -> {
-                // A gateway was given nothing to deliver, so it could only be fishing for a reaction.
-                if (!circuit.inbound) pool.onBounce(notice.target(), notice.bounce());
-            }
+            default -> onBounce(notice.target(), notice.bounce());
         }
+    }
+
+    /** No hop can check what goes inward, but the guard can count it, so a far end may be using it as a signal. */
+    @Override
+    public final void onForgery() {
+        if (!forgeries.take()) onLost();
     }
 
     @Override
@@ -120,4 +128,6 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
     }
 
     abstract void askForEcho();
+
+    abstract void onBounce(long target, Bounce bounce);
 }

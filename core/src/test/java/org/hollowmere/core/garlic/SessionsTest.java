@@ -156,6 +156,30 @@ class SessionsTest {
     }
 
     @Test
+    void noiseDoesNotPushOutHalfAnOpening() throws Malformed {
+        List<byte[]> parts = alice.open(bob).opening(random);
+        bob.take(parts.subList(0, 1));
+        for (int i = 0; i < 10_000; i++) bob.take(List.of(Bytes.random(random, 128)));
+        bob.take(parts.subList(1, 2));
+        assertThat(bob.accepted).hasSize(1);
+    }
+
+    @Test
+    void aRoomfulOfForgedHalvesBetweenTheTwoLeavesAnOpeningAChance() throws Malformed {
+        var envelope = new Envelope(crypto, bob.address, bob.incarnation);
+        Opening forged = make(alice.address, alice.seed, new Opening.Party(bob.address, bob.incarnation))
+                .opening();
+        List<List<byte[]>> honest = new ArrayList<>();
+        while (honest.size() < 100) honest.add(alice.open(bob).opening(random));
+        honest.forEach(parts -> bob.take(parts.subList(0, 1)));
+        for (int i = 0; i < 5_000; i++)
+            bob.take(forged.parcels(random.nextLong(), envelope, random).subList(1, 2));
+        honest.forEach(parts -> bob.take(parts.subList(1, 2)));
+        System.out.printf("%d of 100 openings outlived 5,000 forged halves in 0 ms%n", bob.accepted.size());
+        assertThat(bob.accepted).hasSizeGreaterThan(10);
+    }
+
+    @Test
     void parcelsAreReadOnceInAnyOrderAcrossEpochs() throws Malformed {
         Session session = alice.open(bob);
         bob.take(session.opening(random));
