@@ -31,6 +31,8 @@ describes the code as it was when it was written. [The protocol](../docs/protoco
 - [Cells](tunnel-cells.md) that carry no mark, and tunnels that are known to work.
 - [Path bias](path-bias.md): guards that fail paths, and relays that lie about their lines.
 - [One operator](tunnel-one-operator.md): why a hop is known by its subnet too.
+- [Rings](tunnel-rings.md): keeping a peer from feeling for guards.
+- [Turns at a gateway](gateway-turns.md): a conversation beside a flood of openings.
 - [Silent guards](tunnel-silent-guards.md): starting up among relays that drop.
 - [A budget of builds](tunnel-build-budget.md) for the whole router.
 
@@ -46,6 +48,7 @@ describes the code as it was when it was written. [The protocol](../docs/protoco
 - [Proof of work](garlic-proof-of-work.md) for openings, under a flood only.
 - [Copies and routes](stream-copies-and-routes.md): when to send twice, and a route that anonymity forbids.
 - [Congestion](stream-congestion.md): transfers, busy gateways and overload.
+- [Hoarding](stream-hoarding.md): messages that are begun and never finished.
 - [Walled in](stream-walled-in.md): a stream that its own earlier tries had barred.
 
 ## The daemon and its applications
