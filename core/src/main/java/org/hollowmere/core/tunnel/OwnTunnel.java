@@ -79,7 +79,7 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
     /** No hop can check what goes inward, but the guard can count it, so a far end may be using it as a signal. */
     @Override
     public final void onForgery() {
-        if (!forgeries.take()) onLost();
+        if (!forgeries.take()) pool.replaceNow(this);
     }
 
     @Override

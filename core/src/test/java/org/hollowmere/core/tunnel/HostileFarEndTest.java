@@ -78,6 +78,7 @@ class HostileFarEndTest {
             }
             town.run(200);
         }
+        town.run(1_000);
         assertThat(tunnel.isInService()).isFalse();
     }
 
