@@ -77,8 +77,8 @@ final class Rings {
         return internet.site(hop.endpoint()) == internet.site(recipient.endpoint());
     }
 
-    /** One subnet in three, as one hop in three is a far end. */
+    /** One subnet in four. One hop in three is a far end, but endpoints send parcels, which are shorter than cells. */
     private boolean isOuter(Contact relay) {
-        return Long.remainderUnsigned(internet.place(relay.endpoint()), 3) == 0;
+        return Long.remainderUnsigned(internet.place(relay.endpoint()), 4) == 0;
     }
 }

@@ -116,7 +116,7 @@ class GuardProbeTest {
     }
 
     private static boolean isOuter(Endpoint endpoint) {
-        return Long.remainderUnsigned(Internet.PUBLIC.place(endpoint), 3) == 0;
+        return Long.remainderUnsigned(Internet.PUBLIC.place(endpoint), 4) == 0;
     }
 
     private static Endpoint shift(Endpoint endpoint, int addresses) {
