@@ -23,3 +23,9 @@ a queue with one of them. That is still a miss, for half a second. So is a flood
 **The waiting room.** Half an opening waited among all parcels of unknown tag, and the oldest went first, so 700 parcels of noise pushed it out. Noise now has a bench
 of its own. Forged halves still compete, but while all are under 2 s old the one to go is drawn at random. Of 100 openings with 5,000 forged halves between their two,
 23 got in, against none (`SessionsTest`), and a sender tries again.
+
+**Forgeries.** A tunnel that brought a fourth false cell or notice was at first dropped on the spot. In `hostile --routers 1000 --duration 300`, where a twentieth of the relays replay,
+that lost 3,004 tunnels with no hop killed, against 1,693 (simulated). The signal has been seen by then anyway, so it is now replaced like any other, and 1,768 are lost.
+
+**Two seeds of the fault search moved.** With turns, 638 and 3051 missed promise 4 at the commit where I first tried them, and they passed again after unrelated changes. I found no
+cause in the turns. Without them, changing one timeout by 1 to 3 ms moved 638's slowest restart between 29 and 51 s, and 3051's between 10 and 41 s.
