@@ -31,6 +31,7 @@ final class LinkEnd implements Link {
     private int holds;
     private boolean heldByDialler;
     private boolean apart;
+    private boolean chosen;
 
     /** A packet must go even if it has no frames: an ack, a keepalive, a probe or a handshake message. */
     private boolean packetDue;
@@ -103,6 +104,14 @@ final class LinkEnd implements Link {
         return id;
     }
 
+    boolean isChosen() {
+        return chosen || apart;
+    }
+
+    Outbox outbox() {
+        return outbox;
+    }
+
     void markApart() {
         apart = true;
     }
@@ -137,7 +146,9 @@ final class LinkEnd implements Link {
         wrapping.addPostage(bytes);
     }
 
-    void waivePostage() {
+    /** We would have dialled it anyway, whatever any stranger asked for. */
+    void markChosen() {
+        chosen = true;
         wrapping.waivePostage();
     }
 

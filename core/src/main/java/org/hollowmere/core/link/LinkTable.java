@@ -3,6 +3,7 @@ package org.hollowmere.core.link;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,17 @@ final class LinkTable {
 
     int size() {
         return all.size();
+    }
+
+    /** Up to so many proven links that we dialled for our own reasons: guards first, and otherwise at random. */
+    List<LinkEnd> chosen(int count) {
+        var chosen = new ArrayList<>(
+                all.stream().filter(link -> link.isChosen() && link.isProven()).toList());
+        Collections.shuffle(chosen, random);
+        return chosen.stream()
+                .sorted(Comparator.comparing(link -> !link.isApart()))
+                .limit(count)
+                .toList();
     }
 
     List<Endpoint> provenEndpoints() {

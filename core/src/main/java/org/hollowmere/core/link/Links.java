@@ -41,7 +41,8 @@ public final class Links {
         this.internet = internet;
         id = new RouterId(crypto.signer(identity.reveal()).publicKey());
         table = new LinkTable(internet, random);
-        var uplink = new Uplink(timers, upKbit, network, counters);
+        var uplink = new Uplink(
+                timers, new LineGauge(timers, upKbit, new Witnesses(timers, table::chosen)), network, counters);
         station = new Station(crypto, timers, uplink, new FramePool(), table, listener, counters);
         gate = new EarlyGate(crypto, random, time, timers.now());
         doorman = new Doorman(station, random, internet, id, upKbit);
@@ -68,7 +69,7 @@ public final class Links {
      */
     public @Nullable Link dial(Contact to) {
         LinkEnd link = shared(to, false);
-        if (link != null) link.waivePostage();
+        if (link != null) link.markChosen();
         return link;
     }
 

@@ -1,6 +1,7 @@
 package org.hollowmere.core.link;
 
 import java.util.List;
+import java.util.Objects;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Link.Departure;
 import org.hollowmere.core.link.Link.Priority;
@@ -15,13 +16,14 @@ final class Outbox {
     private static final int MAX_RTT_MILLIS = 5_000;
     private static final int MAX_ATTEMPTS = 32;
 
+    final LineGauge.Voter voter = new LineGauge.Voter();
+
     private final Station station;
     private final FrameQueue prompt = new FrameQueue();
     private final FrameQueue spare = new FrameQueue();
     private final FrameQueue inFlight = new FrameQueue();
     private final RoundTrip roundTrip = new RoundTrip();
     private final CongestionWindow window = new CongestionWindow();
-    private final LineGauge.Voter voter = new LineGauge.Voter();
     private int count;
     private boolean futile;
     private long nextFrame;
@@ -140,7 +142,7 @@ final class Outbox {
                 inFlight.remove(before, frame);
                 window.onAcked(frame.cost(), flying);
                 boolean lost = frame.attempts > 1 && !ReplayWindow.acknowledges(packet, at, newest - frame.firstPacket);
-                station.uplink().gauge().onArrived(voter, frame, lost);
+                station.uplink().gauge().onArrived(this, frame, lost);
                 release(frame, now);
             } else {
                 before = frame;
@@ -161,7 +163,10 @@ final class Outbox {
     }
 
     void resendOvertaken(long now) {
-        while (overtakenAt() <= now) window.onLost(resendOldest());
+        while (overtakenAt() <= now) {
+            station.uplink().gauge().onFate(this, Objects.requireNonNull(inFlight.first()), true);
+            window.onLost(resendOldest());
+        }
     }
 
     /** When the oldest frame in flight has waited too long, unless acks are still coming in. */

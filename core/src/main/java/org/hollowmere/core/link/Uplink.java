@@ -53,12 +53,11 @@ final class Uplink {
     private long busyUntilNanos;
     private long promptBacklog;
 
-    Uplink(Timers timers, int upKbit, PacketSink network, Counters counters) {
-        if (upKbit <= 0) throw new IllegalArgumentException("the uplink needs a rate");
+    Uplink(Timers timers, LineGauge gauge, PacketSink network, Counters counters) {
         this.timers = timers;
         this.network = network;
         this.counters = counters;
-        gauge = new LineGauge(timers, upKbit);
+        this.gauge = gauge;
         origin = timers.now();
         usage = new Usage(origin);
         timer = timers.timer(this::flushSoon);

@@ -93,8 +93,11 @@ final class Publication {
                 .filter(home -> !home.doubted)
                 .min(Comparator.comparingLong(home -> home.answeredAt))
                 .orElse(null);
+        // Where hardly any answer, the fault is probably ours, and they could not ask for a new version either.
+        long unasked =
+                ACKS_NEEDED - homes.stream().filter(home -> !home.doubted).count();
         for (Home home : homes) {
-            home.refilled = false;
+            home.refilled = home.doubted && home.sentVersion != newest.version() && unasked-- > 0;
             send(home, record, home == witness);
         }
         if (homes.stream().allMatch(home -> home.doubted)) homes.forEach(home -> errands.makeWayFor(home.card));

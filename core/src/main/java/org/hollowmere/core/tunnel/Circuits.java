@@ -109,6 +109,10 @@ public final class Circuits {
         return links.backlogMillis() > BEHIND_MILLIS;
     }
 
+    boolean isLineNarrowed() {
+        return links.isNarrowed();
+    }
+
     /** Null if no path can be drawn just now. */
     @Nullable
     Circuit build(

@@ -92,7 +92,7 @@ public final class TunnelPool implements Tunnels {
 
     @Override
     public boolean isCrowded() {
-        return thrift.isOn();
+        return thrift.isOn() || circuits.isLineNarrowed();
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.hollowmere.core.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.core.link.Link.Priority.PROMPT;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,24 @@ class LineGaugeTest {
         var deaf = neighbours.stream().limit(6).map(node -> node.endpoint).toList();
         network.drop = packet -> deaf.contains(packet.to()) && network.random.nextDouble() < 0.7;
         assertNeverNarrowed();
+    }
+
+    @Test
+    void norIsACrowdOfStrangersThatSaysSo() {
+        List<Node> liars = Stream.generate(network::add).limit(40).toList();
+        var links = new ArrayList<Link>();
+        for (Node liar : liars) {
+            liar.dial(server).send(Node.frame(1, 8));
+            network.run(200);
+            links.add(server.lastHeardOn());
+        }
+        var deaf = liars.stream().map(node -> node.endpoint).toList();
+        network.drop = packet -> deaf.contains(packet.to()) && network.random.nextDouble() < 0.75;
+        for (int second = 0; second < 20; second++) {
+            for (Link link : links) Node.send(link, 0, 8, PROMPT);
+            work(1);
+            assertThat(server.links.isNarrowed()).isFalse();
+        }
     }
 
     @Test
