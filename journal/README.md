@@ -65,6 +65,7 @@ describes the code as it was when it was written. [The protocol](../docs/protoco
 
 - [Windows](sim-windows.md): one deterministic simulation on many threads.
 - [Stand-in cryptography](sim-stand-in-crypto.md) for large simulations.
+- [A line that narrows](narrow-lines.md), and relays that step aside.
 - [The fault search](sim-fault-search.md): what it has found.
 - [The history](lab-history.md): small enough to keep, carry and check.
 - [The checker](lab-checker.md): showing that it can fail.

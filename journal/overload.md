@@ -113,7 +113,8 @@ A larger ration, the obvious way to raise the floor, lowered it.
 publish before anyone has been told anything. But a restarted destination is a newcomer too, and it is promised 45 s. It was not worth that risk.
 
 Even a burst can look like overload for a moment: seven messages of 64 KiB on 2 Mbit/s lines did. So a ration begins on trial, and new streams wait instead of being refused until relays
-complain a second time (`OverloadTest`).
+complain a third time (`OverloadTest`). At first a second was enough, but seven messages of 128 KiB outlasted that with one seed in 24, and 52 short ones were then refused on idle lines.
+Now it happens with none of 60. Only making streams wait for 15 s was worse: they used up the ration as it grew, and 8 of 60 failed.
 
 ## What is missed
 
