@@ -1,6 +1,8 @@
 """Router processes, their disks and their wall clocks."""
 
 import asyncio
+import contextlib
+import functools
 import glob
 import os
 import re
@@ -13,10 +15,21 @@ from pathlib import Path
 FAKETIME = next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
 
 
+@functools.cache
+def _own_block():
+    """The lowest hundred ports that no other audit has, and a socket that keeps others out while this one runs."""
+    lock = socket.socket(socket.AF_UNIX)
+    for first in range(10_000, 30_000, 100):
+        with contextlib.suppress(OSError):
+            lock.bind(f"\0hollowmere-audit-{first}")
+            return first, lock
+    raise OSError("no free ports")
+
+
 def free_ports(count):
     """Ports below the ephemeral range, so that none is taken while its router is down."""
     ports = []
-    for port in range(10_000 + os.getpid() % 200 * 100, 32_000):
+    for port in range(_own_block()[0], 32_000):
         with socket.socket(type=socket.SOCK_DGRAM) as udp, socket.socket() as tcp:
             try:
                 udp.bind(("127.0.0.1", port))
