@@ -12,7 +12,7 @@ begins another. The floodfills are 40% of the routers so that it has 100 fronts:
   --set 'events=[{"at_s":60,"kind":"kill","who":"hot_hosts","count":1},{"at_s":60,"kind":"surge","for_s":120,"hot_share":0}]'
 ```
 
-All is simulated, on seed 1, and on 2 and 3 where there are more figures. The busiest floodfill had about 100 requests in the minute before. With the usual share of floodfills
+The table is simulated, on seed 1, and on 2 and 3 where there are more figures. The busiest floodfill had about 100 requests in the minute before. With the usual share of floodfills
 the *mean* would be about 215, so the count matters here more than the ratio, which was already 2.5 to 3.0.
 
 | design | the busiest floodfill's requests in that minute | in the next | over the mean |
@@ -30,6 +30,9 @@ The guess was right, and there were two causes, which is why an earlier cure for
 - **Fronts passed on every lookup** once their copy was 11 s old. Now a front is promised the next record by one home, and stops asking for 30 s.
 
 `everyday` at 16,000 routers, for 660 s on seed 1, then had its busiest floodfill between 1.84 and **2.05** times the mean in every minute, where it had had 11.2.
+
+On 120 real processes on one machine, 72 of them floodfills, with 60% of conversations to the one that dies, the busiest had 1,984 requests in that minute at `1597acf` and 405 at `9b6a06b`:
+6.8 and 3.5 times the mean. That is one run of each, and other things changed between those commits; the waits' p99 was 1,457 and 1,493 ms, so the third ask's gain did not show there.
 
 Backing off was the simplest, but it only divides the load by a constant, and it would delay finding a destination that has come back.
 
