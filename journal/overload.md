@@ -116,6 +116,17 @@ Even a burst can look like overload for a moment: seven messages of 64 KiB on 2 
 complain a third time (`OverloadTest`). At first a second was enough, but seven messages of 128 KiB outlasted that with one seed in 24, and 52 short ones were then refused on idle lines.
 Now it happens with none of 60. Only making streams wait for 15 s was worse: they used up the ration as it grew, and 8 of 60 failed.
 
+**On real routers**, old and new in turn on an idle machine of 32 cores: `./hollowmere bench scenarios/overload.json --routers 200 --duration 290 --set warmup_s=60`.
+Before the surge 155 messages a second were confirmed, and no run broke a promise.
+
+| | least confirmed a second | mean | timeouts |
+| --- | --- | --- | --- |
+| `1597acf` | 165, 160, 164 | 241, 238, 248 | 7,164, 7,132, 6,079 |
+| `bdcefb7` | 194, 194, 210 | 325, 318, 326 | 3,481, 3,705, 2,935 |
+
+So on an idle machine the old design just held too; its 87 a second in [an earlier run](scale.md#every-scenario) was of the whole scenario, on 8 cores. At the scenario's own 4,000 routers, simulated
+(`7554850`, 480 s), 3,050 a second before the surge became at least 4,583 in it.
+
 ## What is missed
 
 Conversations begun in the surge outlast it. They last 30 s on average, so 30 s after a tenfold surge the load is still 1 + 9/e, about four times the usual, and these lines
