@@ -25,6 +25,7 @@ describes the code as it was when it was written. [The protocol](../docs/protoco
 - [Calling libsodium](crypto-libsodium.md) without allocating.
 - [Early frames](link-early-frames.md): sending before the handshake is answered.
 - [Repair and congestion](link-repair-and-congestion.md): how a link resends, backs off and gives up.
+- [Postage](link-postage.md): why a router cannot be made to flood a bystander.
 
 ## Tunnels
 
@@ -34,12 +35,14 @@ describes the code as it was when it was written. [The protocol](../docs/protoco
 - [Rings](tunnel-rings.md): keeping a peer from feeling for guards.
 - [Turns at a gateway](gateway-turns.md): a conversation beside a flood of openings.
 - [Silent guards](tunnel-silent-guards.md): starting up among relays that drop.
+- [Rent](tunnel-rent.md): taking back reservations that nobody uses.
 - [A budget of builds](tunnel-build-budget.md) for the whole router.
 
 ## The network database
 
 - [The table](netdb-table.md): knowing the floodfills, the relays and the time.
 - [A cold start](netdb-cold-start.md): a network that started as two.
+- [Junk](netdb-junk.md): publishing at a floodfill that an attacker has filled.
 - [Marking](marking-by-floodfills.md): what a floodfill may tell one router alone.
 
 ## Garlic and streams

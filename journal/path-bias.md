@@ -24,3 +24,15 @@ because [a restart among relays that drop](tunnel-silent-guards.md) needs it.
 
 **Capacity.** Claims were capped at twice the median. On the scenarios' lines 39% of relays are servers, so 20% of liars moved the median to a
 server's, and took 40% of each position. At twice the lower quartile they take 26%.
+
+**Both together** still gained four times, since a guard that fails paths needs a friend at the far end, and lying finds it one sooner. For an
+attacker with 20% who does both:
+
+| claims count up to | both ends |
+| --- | --- |
+| twice the lower quartile | 16.2% |
+| the lower quartile for guards, and twice that for other hops (2,000 routers) | 11.8% |
+| **the lower quartile** | 6.8% |
+
+So on the scenarios' lines a server now gets no more ordinary tunnels than a home line. That [does not show in the waits](link-postage.md), even at
+four times the traffic, but it leaves servers idler. Busy and hot tunnels keep the old cap, and what lying gains there was not measured.

@@ -1,0 +1,29 @@
+# Rent for reservations
+
+**Problem.** A build of some 400 bytes held a reservation at three relays for ten minutes. So about a hundred bytes a second kept a relay's 512
+places taken, and at 8 Mbit/s twenty busy tunnels did as much (finding 2 of [the review](../docs/review.md)).
+
+**Options.** Only the last was built. The figures are arithmetic, for each relay that is kept full.
+
+| option | what it costs the attacker | against it |
+| --- | --- | --- |
+| work for builds, rising to 22 bits as the second half fills | 250,000 hashes a second | One graphics card fills all 22,000 relays. Thin relays are nearly full of honest tunnels, whose owners would pay. |
+| overbooking | what it really sends | A tunnel that wakes may find no room, so a reservation would no longer be one. |
+| end the least used tunnel for each newcomer | a little more than an idle owner sends | Anyone could then end honest tunnels at any relay, and watch whether a known address loses a lease: a way to find guards. |
+| warn idle tunnels when the relay fills, and have their owners pad | whatever is asked | A gateway would see the padding begin when its accomplice filled the guard. |
+| **a fixed rent that honest owners always pay** | 7 KB a second by building anew every 10 s, or 10 by a cell every 20 s | It can be no higher than what an idle destination sends anyway. |
+
+Large tunnels cannot pay in proportion, since an honest one idles for minutes after a transfer. So together they get at most half of a relay.
+
+**What it costs.** Simulated, at seed 1, before and after this change alone:
+
+| | before | after |
+| --- | --- | --- |
+| `everyday --routers 1000 --duration 300`: p99 | 1,388 ms | 1,399 ms |
+| packets a router a second | 82.5 | 82.7 |
+| `overload --routers 400`, where 2% flood builds: builds refused | 1,779 of 11,720 | 200 of 10,092 |
+| messages confirmed | 271,125 | 268,479 |
+
+`SquatterTest` mounts the attack, and checks that an owner with nothing to say loses no tunnel by it.
+
+**What remains.** The attack is some sixty times dearer, and not gone. An attacker who behaves like 512 idle users cannot be told from them.
