@@ -33,6 +33,7 @@ final class Directory {
 
     private static final long SILENCE_COUNTS_MILLIS = 4_000;
 
+    private static final int SYNCS_AFTER_ONE_SILENCE = 3;
     private static final int WATCHED_SUCCESSORS = 2;
 
     private static final long YOUTH_MILLIS = 120_000;
@@ -176,7 +177,7 @@ final class Directory {
         peers(4 * SLICES).forEach(peer -> peers.add(peer.withoutEarlyKey()));
         if (peers.stream().allMatch(peer -> silent.has(peer.id()))) {
             essentials
-                    .sample(relays.all(), SLICES)
+                    .sample(relays.listed(), SLICES)
                     .forEach(relay -> peers.add(relay.contact().withoutEarlyKey()));
         }
         List<Contact> willing = essentials.sample(
@@ -191,6 +192,9 @@ final class Directory {
         }
         if (peers.size() < count || count > 1) peers.addAll(essentials.sample(introducers, 1));
         if (count > 1) essentials.sample(obituaries.longDead(), 1).forEach(card -> peers.add(card.contact()));
+        // If no floodfill that we know is left, a relay may have been dialled by one that has a new key.
+        if (count > SYNCS_AFTER_ONE_SILENCE)
+            essentials.sample(relays.all(), 2).forEach(relay -> peers.add(relay.contact()));
         return peers;
     }
 
@@ -254,6 +258,7 @@ final class Directory {
     private void onAnswer(Contact peer, Sync.Question question, Sync.Answer answer) {
         lastAnswered = peer;
         silent.remove(peer.id());
+        if (!isCaughtUp()) introduce(peer);
         unanswered = 0;
         obituaries.onAlive(peer.id());
         relays.put(peer.withoutEarlyKey(), answer.relays());

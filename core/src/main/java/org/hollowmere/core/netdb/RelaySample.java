@@ -98,6 +98,11 @@ final class RelaySample implements RelayList {
         return candidates;
     }
 
+    /** All that the lists name, also those for which a table is needed to tell whether they belong there. */
+    List<RouterCard> listed() {
+        return lists.values().stream().flatMap(List::stream).toList();
+    }
+
     private void merge() {
         changed = false;
         var byPlace = new LinkedHashMap<Long, RouterCard>();
