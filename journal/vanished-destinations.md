@@ -30,6 +30,7 @@ The guess was right, and there were two causes, which is why an earlier cure for
 - **Fronts passed on every lookup** once their copy was 11 s old. Now a front is promised the next record by one home, and stops asking for 30 s.
 
 `everyday` at 16,000 routers, for 660 s on seed 1, then had its busiest floodfill between 1.84 and **2.05** times the mean in every minute, where it had had 11.2.
+`storm` at 4,000 routers (540 s, seed 2, `9b6a06b`) had 1.75 at worst, with no failure; there is no figure from before at that size.
 
 On 120 real processes on one machine, 72 of them floodfills, with 60% of conversations to the one that dies, the busiest had 1,984 requests in that minute at `1597acf` and 405 at `9b6a06b`:
 6.8 and 3.5 times the mean. That is one run of each, and other things changed between those commits; the waits' p99 was 1,457 and 1,493 ms, so the third ask's gain did not show there.
