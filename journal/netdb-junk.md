@@ -19,3 +19,7 @@ memory of what was pushed out: an older record is taken back only while its own 
 
 **Figures.** In `JunkTest` both floodfills of a network are filled, and a new destination publishes and is written to before any junk has lapsed. The
 first version of that test also passed without the cure: it left a few seats free, and the destination found them by trying again.
+
+**Strangers.** `PUSH` is now taken only from a floodfill's subnet, and links that are not proven get at most two thirds of the work. In `PosingTest`, 6,000
+forged requests a second kept renewals out without that. `FETCH` is still taken from anyone: it gives nothing that a lookup does not, and
+a front that its home has not heard of yet would otherwise get silence.

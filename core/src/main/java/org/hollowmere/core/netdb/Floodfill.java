@@ -50,6 +50,10 @@ final class Floodfill {
     private final Vigils vigils;
     private final Reassembly reassembly;
     private final Allowance work;
+
+    /** Early frames can come from a forged address, so they get only a part of the work. Renewals are never early. */
+    private final Allowance workForUnproven;
+
     private long adultAt = Timers.NEVER;
     private long lookups;
     private long stores;
@@ -76,6 +80,7 @@ final class Floodfill {
         vigils = new Vigils(essentials, links, table);
         reassembly = new Reassembly(essentials.timers());
         work = new Allowance(essentials.timers(), 3_000, 3_000);
+        workForUnproven = new Allowance(essentials.timers(), 2_000, 2_000);
     }
 
     void onServing() {
@@ -86,7 +91,7 @@ final class Floodfill {
         long name = in.i64();
         byte[] envelope = reassembly.add(name, in);
         if (envelope == null) return;
-        if (!mayWork()) {
+        if (!mayWork(link)) {
             bounce(link, name, Bounce.BUSY);
             return;
         }
@@ -112,7 +117,7 @@ final class Floodfill {
     }
 
     void onFetch(Link front, WireReader in) throws Malformed {
-        if (!(Request.read(in) instanceof Request.Lookup lookup) || !mayWork()) return;
+        if (!(Request.read(in) instanceof Request.Lookup lookup) || !mayWork(front)) return;
         countLookup();
         LeaseRecord record = answer(lookup, shelf.fresh(lookup.key()));
         if (!isFloodfill(front) || !hotKeys.onFetch(lookup.key())) return;
@@ -121,7 +126,7 @@ final class Floodfill {
     }
 
     void onWatch(Link front, BlindedKey key) {
-        if (!isFloodfill(front) || !mayWork()) return;
+        if (!isFloodfill(front) || !mayWork(front)) return;
         countLookup();
         LeaseRecord record = instruments.answer(key, shelf.fresh(key));
         hotKeys.subscribe(front, key, record);
@@ -129,11 +134,11 @@ final class Floodfill {
     }
 
     void onQuiet(Link home, BlindedKey key) {
-        if (home.dialled() != null && mayWork()) vigils.onQuiet(home, key);
+        if (home.dialled() != null && mayWork(home)) vigils.onQuiet(home, key);
     }
 
     void onPush(Link home, WireReader in) throws Malformed {
-        byte[] request = home.dialled() == null ? null : reassembly.add(in.i64(), in);
+        byte[] request = home.dialled() == null || !isFloodfill(home) ? null : reassembly.add(in.i64(), in);
         if (request == null || !work.take()) return;
         LeaseRecord copy = switch (Request.read(new WireReader(request))) {
             case Request.Store store -> store.record();
@@ -217,9 +222,9 @@ final class Floodfill {
     }
 
     /** An answer that would stand in a long queue is better not made: its asker will have moved on. */
-    private boolean mayWork() {
+    private boolean mayWork(Link asker) {
         long most = links.isNarrowed() ? MOST_NARROWED_BACKLOG_MILLIS : MOST_BACKLOG_MILLIS;
-        return links.backlogMillis() < most && work.take();
+        return links.backlogMillis() < most && (asker.isProven() || workForUnproven.take()) && work.take();
     }
 
     private Reply someRelays() {

@@ -93,6 +93,11 @@ public final class Town {
         residents.put(at, resident);
     }
 
+    /** Whoever was at this address can still send from it, but hears nothing and gets no turns. */
+    public void evict(Endpoint at) {
+        residents.remove(at);
+    }
+
     /** From now on, every packet that is sent is added to the list. */
     public List<Packet> capture() {
         var packets = new ArrayList<Packet>();
