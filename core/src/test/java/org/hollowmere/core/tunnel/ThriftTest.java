@@ -66,7 +66,7 @@ class ThriftTest {
         send(500, 5);
         crowd();
         assertThat(allows(true)).isTrue();
-        assertThat(cellsUntilRefused()).isBetween(200, 400);
+        assertThat(cellsUntilRefused()).as("a ration of 10 to 15 a second").isBetween(213, 343);
     }
 
     @Test
@@ -79,6 +79,14 @@ class ThriftTest {
         crowd();
         assertThat(thrift.transferRate()).isLessThan(4);
         assertThat(allows(false)).isFalse();
+    }
+
+    @Test
+    void itFadesToTheReservationAndNoFurther() {
+        var ration = new Ration(timers, 10, 1);
+        timers.advance(1_600_000);
+        ration.tighten(1, true);
+        assertThat(ration.least()).isEqualTo(1);
     }
 
     private void send(int cellsPerSecond, int seconds) {
