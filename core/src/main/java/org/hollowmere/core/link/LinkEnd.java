@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a link: it reads and writes the link's packets, and keeps its one alarm set. */
 final class LinkEnd implements Link {
+    /** Or a neighbour that was chosen once could keep its link, and in time outnumber those that let theirs lapse. */
+    private static final long CHOSEN_FOR_MILLIS = 300_000;
+
     /** Later probes are bare, since a neighbour that has missed this many is probably gone. */
     private static final int PROBES_WITH_A_FRAME = 4;
 
@@ -31,7 +34,7 @@ final class LinkEnd implements Link {
     private int holds;
     private boolean heldByDialler;
     private boolean apart;
-    private boolean chosen;
+    private long chosenUntil = Long.MIN_VALUE;
 
     /** A packet must go even if it has no frames: an ack, a keepalive, a probe or a handshake message. */
     private boolean packetDue;
@@ -105,7 +108,7 @@ final class LinkEnd implements Link {
     }
 
     boolean isChosen() {
-        return chosen || apart;
+        return apart || now() < chosenUntil;
     }
 
     Outbox outbox() {
@@ -148,7 +151,10 @@ final class LinkEnd implements Link {
 
     /** We would have dialled it anyway, whatever any stranger asked for. */
     void markChosen() {
-        chosen = true;
+        chosenUntil = now() + CHOSEN_FOR_MILLIS;
+    }
+
+    void waivePostage() {
         wrapping.waivePostage();
     }
 

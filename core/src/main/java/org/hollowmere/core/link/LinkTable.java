@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -44,13 +45,15 @@ final class LinkTable {
         return all.size();
     }
 
-    /** Up to so many proven links that we dialled for our own reasons: guards first, and otherwise at random. */
+    /** Up to so many proven links that we dialled for our own reasons, one to a subnet: guards first, and otherwise at random. */
     List<LinkEnd> chosen(int count) {
         var chosen = new ArrayList<>(
                 all.stream().filter(link -> link.isChosen() && link.isProven()).toList());
         Collections.shuffle(chosen, random);
+        var subnets = new HashSet<Long>();
         return chosen.stream()
                 .sorted(Comparator.comparing(link -> !link.isApart()))
+                .filter(link -> subnets.add(subnet(link)))
                 .limit(count)
                 .toList();
     }

@@ -68,8 +68,19 @@ public final class Links {
      * dialled, a key is bad, or there is no room.
      */
     public @Nullable Link dial(Contact to) {
-        LinkEnd link = shared(to, false);
+        LinkEnd link = unpaid(to);
         if (link != null) link.markChosen();
+        return link;
+    }
+
+    /** As {@link #dial}, when another could have put us up to it. That makes it none of our {@link Witnesses}. */
+    public @Nullable Link dialPrompted(Contact to) {
+        return unpaid(to);
+    }
+
+    private @Nullable LinkEnd unpaid(Contact to) {
+        LinkEnd link = shared(to, false);
+        if (link != null) link.waivePostage();
         return link;
     }
 

@@ -38,7 +38,7 @@ final class Calls {
     }
 
     void call(Contact to, int type, byte[] question, Caller caller) {
-        Link link = links.dial(to);
+        Link link = type == NetDbFrame.PING ? links.dialPrompted(to) : links.dial(to);
         if (link == null) {
             essentials.timers().defer(caller::onFailure);
             return;

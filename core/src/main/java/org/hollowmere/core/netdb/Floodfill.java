@@ -192,7 +192,7 @@ final class Floodfill {
             answer(lookup, copy);
             if (!isOverdue(copy)) return;
         }
-        Link link = home == null ? null : links.dial(home.contact());
+        Link link = home == null ? null : links.dialPrompted(home.contact());
         if (link == null || link.queued() > MOST_QUEUED) reply(lookup.replyTo(), Reply.Word.UNSURE);
         else link.send(NetDbFrame.of(NetDbFrame.FETCH, lookup.toBytes()));
     }

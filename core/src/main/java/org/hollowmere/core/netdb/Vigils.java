@@ -53,7 +53,7 @@ final class Vigils {
     private void watch(BlindedKey key) {
         List<RouterCard> homes = homes(key);
         RouterCard home = homes.get(essentials.random().nextInt(homes.size()));
-        Link link = home.id().equals(links.id()) ? null : links.dial(home.contact());
+        Link link = home.id().equals(links.id()) ? null : links.dialPrompted(home.contact());
         if (link == null) return;
         asked.put(key, link);
         link.send(NetDbFrame.of(NetDbFrame.WATCH, key.reveal()));

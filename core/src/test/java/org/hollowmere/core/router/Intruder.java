@@ -60,7 +60,7 @@ public class Intruder implements Town.Resident, LinkListener, NetworkTime {
     public final void onClosed(Link link, boolean failed) {}
 
     @Override
-    public final void hear(Town.Packet packet) {
+    public void hear(Town.Packet packet) {
         essentials.timers().advance(town.now());
         links.receive(packet.from(), packet.bytes().clone(), packet.bytes().length);
     }

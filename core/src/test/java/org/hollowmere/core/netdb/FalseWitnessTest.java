@@ -1,0 +1,93 @@
+package org.hollowmere.core.netdb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.router.Intruder;
+import org.hollowmere.core.router.Machine;
+import org.hollowmere.core.router.Town;
+import org.hollowmere.core.tunnel.HostileOwner;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** One address gets a floodfill to dial it twenty times, and then loses most of what it is sent. */
+class FalseWitnessTest {
+    private final Town town = new Town(8, 20);
+    private final Machine victim = town.floodfills.get(3);
+
+    @Test
+    void oneSubnetCannotConvinceARouterThatItsLineHasNarrowed() throws Malformed {
+        for (Machine relay : town.relays.subList(0, 8)) relay.host();
+        town.run(130_000);
+        Endpoint home = town.newSubnet();
+        var mob = new ArrayList<Witness>();
+        for (int i = 0; i < 20; i++) mob.add(new Witness(new Endpoint(home.high(), home.low(), 8000 + i)));
+        for (Witness witness : mob) sync(witness.dial(victim), new byte[0], 1);
+        town.run(500);
+        // Each card outranks the last for the subnet's one place, so each is pinged.
+        mob.sort(Comparator.comparing((Witness witness) -> witness.card.id()).reversed());
+        for (Witness witness : mob) {
+            sync(witness.dial(victim), witness.card.toBytes(), 1);
+            town.run(300);
+        }
+        town.run(2_000);
+        assertThat(mob).filteredOn(witness -> witness.dialledBack != null).hasSizeGreaterThan(10);
+
+        var owner = new HostileOwner(town, victim);
+        long refusedBefore = buildsRefused();
+        for (int second = 0; second < 20; second++) {
+            mob.forEach(Witness::askForMuch);
+            if (second % 5 == 4) owner.request(null);
+            town.run(1_000);
+        }
+        assertThat(buildsRefused()).isEqualTo(refusedBefore);
+    }
+
+    private long buildsRefused() {
+        return victim.router().status().counters().getOrDefault("builds_refused", 0L);
+    }
+
+    private static void sync(Link link, byte[] card, int buckets) {
+        byte[] question = new Sync.Question(0, new int[buckets], false, false, card).toBytes();
+        link.send(new WireWriter().u8(NetDbFrame.SYNC).i64(0).bytes(question).toBytes());
+    }
+
+    private final class Witness extends Intruder {
+        final RouterCard card;
+
+        @Nullable
+        Link dialledBack;
+
+        private boolean lying;
+
+        Witness(Endpoint at) {
+            super(FalseWitnessTest.this.town, at);
+            var contact = new Contact(links.id(), endpoint, null);
+            card = RouterCard.issue(town.crypto.signer(seed.reveal()), contact, true, 100_000, now(), town.crypto);
+        }
+
+        void askForMuch() {
+            lying = true;
+            if (dialledBack != null && dialledBack.isAlive()) sync(dialledBack, new byte[0], 256);
+        }
+
+        @Override
+        public void hear(Town.Packet packet) {
+            if (!lying || packet.bytes().length <= 500 || town.random.nextDouble() >= 0.7) super.hear(packet);
+        }
+
+        @Override
+        protected void onFrame(Link link, int type, WireReader body) throws Malformed {
+            if (type != NetDbFrame.PING) return;
+            dialledBack = link;
+            Calls.answer(link, body.i64(), new Pong(now(), link.endpoint(), true).toBytes());
+        }
+    }
+}
