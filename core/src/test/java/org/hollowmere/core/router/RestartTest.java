@@ -41,6 +41,17 @@ class RestartTest {
     }
 
     @Test
+    void aFloodfillThatOutlivesAllWhoKnewItIsFoundThroughTheRelays() {
+        var town = new Town(4, 20);
+        new Machine(town, Seed.generate(town.random), town.newSubnet(), true, 100_000, town.bootstrap());
+        town.run(FIRST_ROUND_MILLIS);
+        town.floodfills.forEach(floodfill -> town.cutOff.add(floodfill.endpoint));
+        App app = town.relays.getFirst().open(Seed.generate(town.random));
+        town.run(90_000);
+        assertThat(app.destination().isReady()).isTrue();
+    }
+
+    @Test
     void aDestinationWhoseRelaysTurnOutDeadFetchesNewLists() {
         var town = new Town(6, 20);
         App app = town.relays.getFirst().host();

@@ -25,6 +25,7 @@ class ExplorerTest {
             1420 | home relays that were swamped kept their tunnels while servers stood idle
             3217 | a sender had no room for a new stream until a rush's whole queue had gone
             9485 | thin relays said that the network was crowded, and every probe was refused
+            1291 | the tunnels in use were barred, and each replacement became a spare
             """)
     void aMendedBugStaysMended(long seed, String bug) throws Exception {
         assertThat(new Explorer(true).run(seed).problems()).as(bug).isEmpty();
