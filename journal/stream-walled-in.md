@@ -50,7 +50,7 @@ seeds one took 5 s or more. The relay to be avoided was given the same small cha
 of the replaced tunnel went to the oldest spare, which often had the same hop. With both put right, the slowest contact of a
 run has a median of 0.3 s, and 9.5 s at worst (200 seeds). In `HamletTest` one replacement makes way 40 times of 40, against 30.
 
-## When the old tunnels are dead: not cured
+## When the old tunnels are dead
 
 `DeliveryIT` in virtual time failed for 3 of 600 seeds. A harsher run made it common: 16 routers, 12 open streams of small messages, and a
 relay killed every 2.4 s. A stream timed out in 22 of 400 seeds. In nearly all, the sender had tried a dead lease through two to four
@@ -59,4 +59,5 @@ guards, and the peer's living gateways were then all among those. Nothing change
 The peer must not rebuild on being asked, or anyone could make it draw hops again and again. So I tried having it draw two gateways
 again by itself, 7 to 23 s after losing an inbound tunnel, only among 32 relays or fewer. That left 1 of 400. But it adds builds just when a
 small network is short of them: in seed 1420 of the fault search 7% more, and a restart took 50 s and not 34. Doing without after any refused
-build kept the 1 of 400, but that seed passed on one version of the router and took 46 s on the next. So it was not kept.
+build kept the 1 of 400, but that seed passed on one version of the router and took 46 s on the next. Both went by refusals *since the loss*, which a router
+may not yet have met. What is kept does without if even the smallest tunnel was refused in the last minute. A hop that kills a tunnel in so small a network now causes three builds, not one.

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a router's destinations cannot help having in common: its guards, its links to them, and its view of relays. */
 public final class Circuits {
+    private static final long SCARCE_MILLIS = 60_000;
     /**
      * A tunnel pays for this many tries. With half the network dead one in eight succeeds, before anything is learnt.
      */
@@ -39,6 +40,7 @@ public final class Circuits {
     private final Set<Circuit> all = new LinkedHashSet<>();
     private final LongObjectHashMap<Circuit> byId = new LongObjectHashMap<>();
     private final Map<TunnelObserver.BuildResult, Long> results = new EnumMap<>(TunnelObserver.BuildResult.class);
+    private long scarceUntil = Long.MIN_VALUE;
 
     public Circuits(Essentials essentials, Internet internet, Links links, RelayList relays) {
         this.essentials = essentials;
@@ -133,6 +135,9 @@ public final class Circuits {
         }
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, (built, result) -> {
             results.merge(result, 1L, Long::sum);
+            if (result == TunnelObserver.BuildResult.REFUSED && rateClass == RateClass.CHAT) {
+                scarceUntil = essentials.now() + SCARCE_MILLIS;
+            }
             guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT);
             if (result == TunnelObserver.BuildResult.BUILT) tries.spend(-TRIES_PER_TUNNEL);
             builder.onBuildEnded(built, result);
@@ -153,6 +158,15 @@ public final class Circuits {
     void forget(Circuit circuit) {
         all.remove(circuit);
         byId.remove(circuit.id);
+    }
+
+    /** Whether relays have lately had no room even for the smallest tunnel. */
+    boolean areScarce() {
+        return essentials.now() < scarceUntil;
+    }
+
+    int knownRelays() {
+        return chooser.knownRelays();
     }
 
     Guards guards() {

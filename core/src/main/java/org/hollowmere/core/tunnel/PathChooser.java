@@ -86,6 +86,10 @@ final class PathChooser {
         return Math.max(ORDINARY_KBIT, (rateClass == RateClass.CHAT ? 1L : 2L) * claims[(claims.length - 1) / 4]);
     }
 
+    int knownRelays() {
+        return relays.candidates().size();
+    }
+
     boolean mayBeOneOperator(Contact one, Contact other) {
         return one.id().equals(other.id()) || internet.subnet(one.endpoint()) == internet.subnet(other.endpoint());
     }

@@ -38,6 +38,7 @@ public final class TunnelPool implements Tunnels {
     private final Lane inboundLane;
     private final LoopTests tests;
     private final Thrift thrift;
+    private final Redraw redraw;
     private final Allowance makingWayOut;
     private final Allowance makingWayIn;
     private final Allowance promotions;
@@ -61,6 +62,7 @@ public final class TunnelPool implements Tunnels {
         outboundLane = new Lane(this, circuits, observer, false);
         inboundLane = new Lane(this, circuits, observer, true);
         tests = new LoopTests(circuits.essentials(), outboundLane, inboundLane, this::excusesDelay);
+        redraw = new Redraw(this, circuits, inboundLane);
         thrift = new Thrift(timers);
         makingWayOut = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
         makingWayIn = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
@@ -134,6 +136,7 @@ public final class TunnelPool implements Tunnels {
     public void close() {
         closed = true;
         tests.close();
+        redraw.close();
         outboundLane.close();
         inboundLane.close();
         relist();
@@ -250,6 +253,7 @@ public final class TunnelPool implements Tunnels {
 
     void onLost(OwnTunnel tunnel) {
         if (tunnel.isInService() && !tunnel.isDue()) tunnel.circuit.guard.onTunnelCutShort();
+        if (inboundLane.inUse().contains(tunnel)) redraw.onInboundLost();
         laneOf(tunnel).onLost(tunnel);
     }
 
