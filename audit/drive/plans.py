@@ -72,6 +72,17 @@ async def starved(world, minutes):
     await asyncio.sleep(50)
 
 
+async def starved_early(world, minutes):
+    """The same in a network that has only just formed, too soon to know its usual rate and waits."""
+    await world.start(WIDE_KBIT, 8192, odd_apps=False)
+    await asyncio.sleep(10)
+    victims = zip(world.random.sample(world.having("relay"), 2), [12, 19])
+    starving = asyncio.gather(*(faults.starve(world, router, niceness, 60) for router, niceness in victims))
+    for _ in range(4):
+        await world.traffic.surge(15, per_host=2, size=8192)
+    await starving
+
+
 async def calm(world, minutes):
     """No faults, for longer than a tunnel lives. In a storm no lease lasts long enough to expire."""
     await world.start(WIDE_KBIT, MIB)
@@ -100,7 +111,7 @@ async def short(world, minutes):
     )
 
 
-PLANS = {plan.__name__: plan for plan in (storm, restarts, overload, starved, calm, short)}
+PLANS = {plan.__name__: plan for plan in (storm, restarts, overload, starved, starved_early, calm, short)}
 
 
 async def run(name, launcher, folder, routers, seed, minutes):
