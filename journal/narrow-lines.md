@@ -39,7 +39,7 @@ About 220 seeds that had taken over 18 s were run twice each with other keys. Th
 
 ## What it cost
 
-Nothing that could be measured, before the witnesses were added. `overload --routers 400 --duration 450` confirmed 245,400 messages against 245,291, and its worst 10 s of the
+Little, except perhaps in `chaos`. These runs are from before the witnesses were added. `overload --routers 400 --duration 450` confirmed 245,400 messages against 245,291, and its worst 10 s of the
 surge had 444 a second against 445.
 
 | 1,000 routers, before and after | p99, ms | failed | slowest restart, s |
@@ -52,3 +52,6 @@ surge had 444 a second against 445.
 The difference in `chaos` is all in the half minute after its links degrade. That event alone, with six seeds, gave p99s of 11.7, 17.2, 9.4, 16.6, 16.1 and 18.2 s before, and
 15.5, 20.3, 21.3, 18.3, 14.2 and 18.2 after. Turning off the gauge and the retreat, or three other cures one at a time, did not bring the worst of these back. So it may be chance, but
 that is not shown.
+
+With every cure, and [the rings](../docs/threat-model.md) that came meanwhile (`7c89d85`), the four p99s were 1,356, **3,109**, 1,539 and **5,333** ms, with no failure, and the slowest restart took 14.9 s. With the rings and without the last two
+changes, `restart` had 2,778 ms and 16.6 s. Each is one run.

@@ -1,7 +1,7 @@
 # What the fault search has found
 
 `./hollowmere sim --explore --seeds 10000`, simulated, so the counts do not depend on the machine. A seed takes about two seconds
-of one core. **The goal of no failure in 10,000 seeds is missed: 18 fail**, all on promise 4, at `48a370b`.
+of one core. **The goal of no failure in 10,000 seeds is missed: 5 fail**, all on promise 4, at `16d7579`.
 
 | router | seeds | fail | |
 | --- | --- | --- | --- |
@@ -13,9 +13,14 @@ of one core. **The goal of no failure in 10,000 seeds is missed: 18 fail**, all 
 | and bugs 5 to 7, with fewer turns | 3,800 | 7 | 0.18% |
 | and bug 8, with still fewer turns | 4,200 | 6 | 0.14%, from seed 3,801 on |
 | and bugs 9 and 10: `48a370b` | 10,000 | 18 | 0.18% |
+| and bugs 11 to 19: `16d7579` | 10,000 | 5 | 0.05% |
 
-Other changes landed between the rows, and any change moves seeds, so the last four rows cannot be told apart. Bugs 5 to 10 were
+Other changes landed between the rows, and any change moves seeds, so the four rows near 0.2% cannot be told apart. Bugs 5 to 10 were
 each seen in a trace, but no gain from them was measured.
+
+Failures are too few to steer by, so for bugs 11 to 19 the measure was the whole tail. At `48a370b`, 5,357 seeds had a restart, and the slowest took over 20 s in 192 and over
+30 s in 50; now 17 take over 30 s, failures included. The seeds that had been slow were run again with other keys, which shows a rare failure in a minute or two. **That is also a warning**:
+of 273 such runs at `7c89d85`, 2 failed, both with seeds that pass as they are. Another 10,000 seeds, or any change to the router, may well find one or two more.
 
 ## The bugs
 
@@ -33,8 +38,18 @@ The restarted destination was nearly always ready within 10 s, and the trouble w
 | 8 | 3231 | Made by the cure for 2: streams kept a tunnel jammed, and no lookup left at all. | One a second always may. |
 | 9 | 1007 | A first retry waited over 20 s, a round trip borrowed from another stream. | At most 5 s. |
 | 10 | 6014 | The only floodfill left was a hop of every tunnel. | Lookups and publications have a tunnel replaced (`HamletTest`). |
+| 11 | 1007, 3231 | A relay whose line had narrowed sent little but resends, and kept its tunnels. | [It finds out, and steps aside](narrow-lines.md). |
+| 12 | 1420, 9485 | Swamped home relays kept their tunnels beside idle servers, and their notices got probes refused. | They step aside too. |
+| 13 | 3217 | A sender on a thin line had no room for a new stream until a rush's queue and its retries had gone. | Two new streams a second pass the queue. Serving the newest first, and letting the waiting in slowly, left 8430 failing. |
+| 14 | 107 | A destination was never told that its relays were dead: the call had been lost in an earlier change. It kept its lists for a minute. | It is told, and a lane that no message can use builds as if it were empty (`RestartTest`). |
+| 15 | 2415 | A starting router went on asking the dead, and a table of dead floodfills was mended only every 20 s. | The silent are left out, and silence hurries the next round (`RestartTest`). |
+| 16 | 1291, 2651 | A barred or failing tunnel stayed in use beside good spares. | A spare takes its place at once. |
+| 17 | 8525 | A destination that doubted all its homes waited for them to ask for its new version, and dead leases stayed published. | Three a round are sent it whole. |
+| 18 | 8105 | All of a peer's leases rested, so nothing went unanswered and nobody looked up its new ones. | A message that is stuck looks up every 5 s. |
+| 19 | 7641 | No known floodfill answered, and nobody asked the relays, which knew of one with a new key. | They are asked. |
 
-`ExplorerTest` keeps these seeds, except 3231 and 1007, which still fail for want of capacity; so bugs 8 and 9 have no test.
+`ExplorerTest` keeps these seeds, except those of bugs 14, 15 and 19, which have tests of their own in `RestartTest`, and those of 17 and 18, **which have no test**.
+Seeds 7641, 8105 and 8525 are so hard that a change could fail them without bringing the bug back.
 
 ## What it cost, and what lost
 
@@ -54,16 +69,23 @@ router). Moving off every relay that says that it is crowded doubled the builds,
 taken out again. At 1,000 routers `everyday` and `storm` have p99s of 1,419 and 1,424 ms, no failure, and 85.1 and 97.3
 packets per router a second.
 
-## The 18 that remain
+## What remains
 
 | seeds | why | reached after |
 | --- | --- | --- |
-| 7616, 7641, 8137, 9653 | The disk was wiped, and every floodfill on the bootstrap list was dead, cut off, or wiped and so had a new identity. | 55 s, or never |
-| 705, 1420, 3217, 5722, 8430, 9161 | The sender is on 1 Mbit/s, relays for others, and has 20 to 770 streams waiting, in five after a tenfold surge. | 45 to 66 s |
-| 351, 1007, 2313, 3231, 8105, 8525 | Many relays are cut to 500 kbit/s, mostly with 20% loss. Replacements meet them again, and the moves run out. | 47 to 73 s |
-| 8989, 9485 | Thrift refused all 23 probes, and no turn came. Other peers had probably used them up; that was not traced. | 48 and 59 s |
+| 7616, 9653 | Every floodfill in the network was wiped, or dead. | never |
+| 8137 | The disk was wiped, and so had been, or had died, all six floodfills on the bootstrap list. | never |
+| 5964 | A tenfold surge left the sender with 450 streams, as a third of the routers restarted. | 53 s |
+| 8366 | 42% of the routers died one by one just after the restart, and took the destination's tunnels as it built them. | 49 s |
 
-The first row is outside what [the promise assumes](../docs/promises.md), though the checker does not excuse it. Such a router could
-join only by trusting whatever key answers at an old address, which would hand it to anyone on its path. It also explains `everyday` at
+The last two are real misses, and their causes are only what a first look at the traces showed. The search has not been repeated since `16d7579`, and later changes will have moved such seeds.
+The first three are outside what [the promise assumes](../docs/promises.md), though the checker does not excuse them. The lab's list is what the scenario format says: floodfills that
+were up at the first start. A wiped router then knows no key that any live router has, and four ways back were thought through and not built:
+
+- *Trust whatever answers at an old address*, or *whoever still dials ours*. Anyone on the path could then give the router a network of their own.
+- *Have a neighbour show a voucher* signed by a floodfill on the list. Anyone can get one by being a relay, so it is the same with more steps.
+- *Write live peers into the bootstrap list.* It would pass, but only because the scenario spares that file when it wipes the disk.
+
+An operator can do better than the lab, since any router's card will do: put relays on the list too. The same explains `everyday` at
 30 routers with `floodfill_share=0.3` and 30% wiped at 10, 20, 30 and 40 s: all nine floodfills lose their identities, and the ten
-routers that never became sure of the time had nobody to ask. The other 14 are real misses.
+routers that never became sure of the time had nobody to ask.
