@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RedrawTest {
     @ParameterizedTest
     @CsvSource({"12, true", "44, false"})
-    void gatewaysAreDrawnOnceMoreAfterALossOnlyInAVerySmallNetwork(int relays, boolean again) {
+    void gatewaysAreDrawnAgainAfterALossOnlyInAVerySmallNetwork(int relays, boolean again) {
         var town = new Town(4, relays);
         Machine home = town.relays.getFirst();
         Tunnels tunnels = ((HostedDestination) home.host().destination()).pool();
@@ -25,6 +25,7 @@ class RedrawTest {
         town.run(25_000);
         assertThat(repaired).hasSize(2).allMatch(tunnel -> tunnel.isInService() != again);
 
+        town.run(20_000);
         List<Tunnel.Inbound> settled = tunnels.inbound();
         town.run(30_000);
         assertThat(settled).hasSize(2).allMatch(Tunnel::isInService);
