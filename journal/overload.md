@@ -1,7 +1,7 @@
 # Overload: who must yield, and how soon
 
 **The aim.** In a surge, confirmed messages a second never fall below the rate before it, and waits are normal 30 s after it.
-The first is met at 400 and 1,000 routers. **The second is missed**; see the end.
+The first is met in the scenario, but not at the start of the audit's harsher surge. **The second is missed**; see the end.
 
 ## Thrift
 
@@ -124,10 +124,13 @@ Before the surge 155 messages a second were confirmed, and no run broke a promis
 | `1597acf` | 165, 160, 164 | 241, 238, 248 | 7,164, 7,132, 6,079 |
 | `bdcefb7` | 194, 194, 210 | 325, 318, 326 | 3,481, 3,705, 2,935 |
 
-So on an idle machine the old design just held too; its 87 a second in [an earlier run](scale.md#every-scenario) was of the whole scenario, on 8 cores. At the scenario's own 4,000 routers, simulated
+So on an idle machine the old design just held too; on 8 cores, which the surge fills, it had fallen to 87 a second, and [the new one](scale.md#every-scenario) falls to 122. At the scenario's own 4,000 routers, simulated
 (`7554850`, 480 s), 3,050 a second before the surge became at least 4,583 in it.
 
 ## What is missed
+
+In [the audit's surge](../audit/README.md#the-latest-runs) confirmations still dip, by up to two fifths, nearly always in the first 15 s. Seniority at the relays is what to try next, with
+an exception for a restart that a newcomer cannot claim.
 
 Conversations begun in the surge outlast it. They last 30 s on average, so 30 s after a tenfold surge the load is still 1 + 9/e, about four times the usual, and these lines
 carry about 2.5 times. Much is then still refused, and the median wait of all messages is back within a fifth of normal only after 60 to 90 s. No sharing-out can change that; only

@@ -25,7 +25,8 @@ on 32 cores that were doing other work too.
 Of the slowest 1% of waits, 87% are first contacts, which pay for a lookup's round trip. About one in nine met a dead hop. So what is left is distance.
 
 **The busiest floodfill passed by luck.** It is about 2 in most minutes, but the same scenario at 16,000 routers had one minute at **11.2**. The cause was
-[a popular destination dying](vanished-destinations.md), and with the cure that run's worst minute is 2.05.
+[a popular destination dying](vanished-destinations.md), and with the cure that run's worst minute is 2.05. At `0f44f6a`, the first 300 s at the full size gave a p50 of 680 ms, a p99 of **1,375**,
+a busiest floodfill of 1.83, 89.2 packets a second, and no failure in 9.0 million or violation. That is too short for a tunnel to expire.
 
 ## The hard cases
 
@@ -33,14 +34,14 @@ Of the slowest 1% of waits, 87% are first contacts, which pay for a lookup's rou
 | --- | --- | --- | --- | --- | --- |
 | `storm`, `1781f47` | **40,000** | 1,569 | 3,426 | 0 | repair p99 8.9 s, builds 1.41 times the need, dead lease p99 8.9 s, every gateway dead in 1 lookup of 1,170 |
 | `storm` | 16,000 | 1,561 | 3,368 | 0 | repair p99 8.9 s, builds 1.41 times the need, dead lease p99 8.9 s, every gateway dead in 1 lookup of 1,040 |
-| `hotspot` | 16,000 | 1,555 | 1,594 | 0 | busiest floodfill 2.1; first contacts' p99 1,558 to the hot, 1,643 to others |
-| `peak`, with 4 hot destinations | 8,000 | 1,463 | 2,150 | 0 | 236 packets a second |
+| `hotspot`, `16d7579` | **40,000** | 1,539 | 2,296 | 0 | busiest floodfill 1.7; first contacts' p99 1,559 to the hot, 1,615 to others; no packet met a full uplink |
+| `peak`, `7554850` | **40,000** | 1,427 | 2,072 | 0 | 84 million messages; busiest floodfill 1.77, repair p99 8.0 s, 252 packets a second |
 | `everyday` at 2% loss, 400 s, `1781f47` | 8,000 | 1,487 | 1,539 | 0 | |
 
 `storm` meets all its own targets at the full size. But its busiest floodfill had 20.2 times the mean, and 6.2 at 16,000, since a storm kills more popular destinations. Those runs were before the cure.
 
-These are at `d5f9176` unless marked, and none broke a promise. **`hotspot` and `peak` have not been run at 40,000.** Each needs a large machine to itself for most of an hour,
-or several hours for `peak`. A `hotspot` was begun, and stopped after 280 s to make room for `everyday`.
+These are at `d5f9176` unless marked, and none broke a promise. `hotspot` took 28 minutes on 26 threads, and `peak` 53. A first `peak` filled the launcher's 62 GB of heap during
+the storm, and was given up; it needs `HOLLOWMERE_JAVA_OPTS="-XX:ObjectAlignmentInBytes=32 -Xmx90g -Xmn18g"`.
 
 ## Growth
 
@@ -49,7 +50,7 @@ or several hours for `peak`. A `hotspot` was begun, and stopped after 280 s to m
 | 1,000 | 1,368 | 86.7, 42.0 | 259, 93 | 460, 942 | 1,982, 2,629 |
 | 4,000 | 1,367 | 88.6, 42.2 | 270, 93 | 584, 1,184 | 2,743, 3,942 |
 | 16,000 | 1,371 | 90.5, 43.0 | 307, 109 | 856, 1,546 | 3,475, 4,954 |
-| 40,000, at `d5f9176` | 1,393 | 90.7, 43.3 | 337, 130 | | |
+| 40,000: 300 s, at `0f44f6a` | 1,375 | 89.2, 42.5 | 366, 141 | 1,355, 2,815 | 4,334, 7,141 |
 
 ![packets](plots/growth-packets.svg) ![bytes](plots/growth-bytes.svg) ![memory](plots/growth-memory.svg)
 
@@ -69,21 +70,27 @@ own, which [agreement among three](marking-by-floodfills.md) now gives, and woul
 
 ## Every scenario
 
-Each at its full length, with its own seed. None of these sixteen runs broke a promise. Simulated at `48a370b` (`storm` at `1781f47`), real at `1a0b2d0`.
+Each at its full length, with its own seed, at `736637c`. None of these sixteen runs broke a promise. The real ones each had 8 cores, which `peak`, `chaos` and `overload` filled at times.
+In brackets is the p99 of an earlier router: `48a370b` or `1781f47` simulated, and `1a0b2d0` real.
 
 | scenario | 4,000 simulated: p99, ms | failed | slowest restart, s | 200 real: p99, ms | failed | slowest restart, s |
 | --- | --- | --- | --- | --- | --- | --- |
-| `everyday` | 1,387 | 0 | | 1,434 | 0 | |
-| `storm` | 1,557 | 0 | | 1,446 | 0 | |
-| `hotspot` | 1,590 | 0 | | 1,677 | 0 | |
-| `peak` | 1,480 | 0 | | 1,469 | 0 | |
-| `restart` | 3,466 | 0 | 17.7 | 4,095 | 0 | 21.7 |
-| `hostile` | 1,534 | 0 | 8.8 | 1,666 | 0 | 10.8 |
-| `chaos` | 4,538 | 0 | 8.9 | 4,451 | 0 | 8.7 |
-| `overload` | for ever | 68% | | for ever | 70% | |
+| `everyday` | 1,353 (1,387) | 0 | | 1,448 (1,434) | 0 | |
+| `storm` | 1,473 (1,557) | 0 | | 1,421 (1,446) | 0 | |
+| `hotspot` | 1,543 (1,590) | 0 | | **1,947** (1,677) | 0 | |
+| `peak` | 1,449 (1,480) | 0 | | 1,567 (1,469) | 0 | |
+| `restart` | 3,462 (3,466) | 0 | 16.9 | **5,907** (4,095) | 0 | 14.6 |
+| `hostile` | 1,466 (1,534) | 0 | 8.9 | 1,676 (1,666) | 0 | 10.8 |
+| `chaos` | 4,911 (4,538) | 0 | 7.0 | **9,170** (4,451) | 0 | 10.8 |
+| `overload` | for ever | 64% | | for ever | 65% | |
 
-`overload` offers several times what its lines can carry, and over nine in ten of its failures are refusals at once. But **on the 200 real routers the confirmed rate fell
-to 87 a second in the surge, from 156 before it**, which it should never do. At 1,000 simulated routers it held (853 against 746). See [overload](overload.md).
+**The three in bold are much worse than before, and why is not known.** Each is one run, and they were not made in turn with the old router. `chaos` and `restart` at 1,000 simulated routers
+were also slower, by 27% and 18%. [Relays that step aside](narrow-lines.md) are the first thing to rule out.
+
+`overload` offers several times what its lines can carry, and over nine in ten of its failures are refusals at once. On the 200 real routers, with their 8 cores full, **the confirmed rate fell
+to 122 a second in the surge, from 155 before it**, which it should never do. On 32 cores, and simulated, it holds: see [overload](overload.md).
+
+These networks of 200 have too few floodfills for [rings](tunnel-rings.md). With 60, `chaos` on real routers (`b932750`, 360 s) had no failure and no violation.
 
 ## Real against simulated, on `everyday`
 

@@ -1,7 +1,7 @@
 # What the fault search has found
 
 `./hollowmere sim --explore --seeds 10000`, simulated, so the counts do not depend on the machine. A seed takes about two seconds
-of one core. **The goal of no failure in 10,000 seeds is missed: 5 fail**, all on promise 4, at `16d7579`.
+of one core. **The goal of no failure in 10,000 seeds is missed: 3 fail**, all on promise 4, at `8be0f1e`.
 
 | router | seeds | fail | |
 | --- | --- | --- | --- |
@@ -14,6 +14,7 @@ of one core. **The goal of no failure in 10,000 seeds is missed: 5 fail**, all o
 | and bug 8, with still fewer turns | 4,200 | 6 | 0.14%, from seed 3,801 on |
 | and bugs 9 and 10: `48a370b` | 10,000 | 18 | 0.18% |
 | and bugs 11 to 19: `16d7579` | 10,000 | 5 | 0.05% |
+| `8be0f1e` | 10,000 | 3 | 0.03%; 13 more took over 30 s |
 
 Other changes landed between the rows, and any change moves seeds, so the four rows near 0.2% cannot be told apart. Bugs 5 to 10 were
 each seen in a trace, but no gain from them was measured.
@@ -78,7 +79,7 @@ packets per router a second.
 | 5964 | A tenfold surge left the sender with 450 streams, as a third of the routers restarted. | 53 s |
 | 8366 | 42% of the routers died one by one just after the restart, and took the destination's tunnels as it built them. | 49 s |
 
-The last two are real misses, and their causes are only what a first look at the traces showed. The search has not been repeated since `16d7579`, and later changes will have moved such seeds.
+The last two are real misses, and their causes are only what a first look at the traces showed. They are from `16d7579`. At `8be0f1e` they pass, but nothing was done for them: changes move such seeds.
 The first three are outside what [the promise assumes](../docs/promises.md), though the checker does not excuse them. The lab's list is what the scenario format says: floodfills that
 were up at the first start. A wiped router then knows no key that any live router has, and four ways back were thought through and not built:
 

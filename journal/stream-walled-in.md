@@ -61,3 +61,7 @@ again by itself, 7 to 23 s after losing an inbound tunnel, only among 32 relays 
 small network is short of them: in seed 1420 of the fault search 7% more, and a restart took 50 s and not 34. Doing without after any refused
 build kept the 1 of 400, but that seed passed on one version of the router and took 46 s on the next. Both went by refusals *since the loss*, which a router
 may not yet have met. What is kept does without if even the smallest tunnel was refused in the last minute. A hop that kills a tunnel in so small a network now causes three builds, not one.
+
+One new draw was not enough on real routers: `audit/run short` still failed 2 of 72 runs. In one the new gateways seem to have been barred too, and in the other no draw came, probably because a burst
+had left the destination thrifty. With two draws, held back only by a ration, it passed 72 of 72. That is too few to tell a cure from luck, and the cause is still there: only
+[rings](tunnel-rings.md) remove it, and they need a larger network.
