@@ -84,8 +84,9 @@ In brackets is the p99 of an earlier router: `48a370b` or `1781f47` simulated, a
 | `chaos` | 4,911 (4,538) | 0 | 7.0 | **9,170** (4,451) | 0 | 10.8 |
 | `overload` | for ever | 64% | | for ever | 65% | |
 
-**The three in bold are much worse than before, and why is not known.** Each is one run, and they were not made in turn with the old router. `chaos` and `restart` at 1,000 simulated routers
-were also slower, by 27% and 18%. [Relays that step aside](narrow-lines.md) are the first thing to rule out.
+**The three in bold are much worse than before.** For two of them it seems to be the machines: on the same ones, `1597acf` had 6,901 ms and 53 failures in `restart` (`8be0f1e`: 6,372 and none),
+and 15,949 and 144 in `chaos`. Each is one run, and `hotspot` was not compared. Simulated at 1,000 routers, `chaos` and `restart` did get slower, by 27% and 18%, and why is not known.
+[Relays that step aside](narrow-lines.md) are the first thing to rule out.
 
 `overload` offers several times what its lines can carry, and over nine in ten of its failures are refusals at once. On the 200 real routers, with their 8 cores full, **the confirmed rate fell
 to 122 a second in the surge, from 155 before it**, which it should never do. On 32 cores, and simulated, it holds: see [overload](overload.md).
