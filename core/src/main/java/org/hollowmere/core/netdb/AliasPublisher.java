@@ -4,6 +4,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Label;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +80,8 @@ final class AliasPublisher {
             ReturnAddress replyTo = errands.awaitReply(way, reply -> {
                 if (reply == Reply.Word.STORED) onStored.run();
             });
-            errands.send(way, homes.get(i), new Request.StoreAlias(slot, entry, replyTo));
+            errands.send(
+                    way, homes.get(i), new Request.StoreAlias(slot, entry, replyTo), Label.of(Label.Purpose.ALIAS));
         }
     }
 

@@ -8,6 +8,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Label;
 
 /**
  * One lookup of an alias. It asks the nearest floodfills first, then all that could have it, and takes any true entry.
@@ -78,7 +79,7 @@ final class AliasSearch {
             Errands.Way way = saidNo.contains(home.id()) ? null : errands.way(rounds + i, home);
             if (way == null) continue;
             ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(home, day, reply));
-            errands.send(way, home, new Request.FindAlias(slot, replyTo));
+            errands.send(way, home, new Request.FindAlias(slot, replyTo), Label.of(Label.Purpose.ALIAS));
             patience = Math.max(patience, Math.max(1, way.expectedMillis()));
         }
         return patience;

@@ -8,6 +8,7 @@ import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.Tunnel;
 import org.hollowmere.core.tunnel.Tunnels;
 import org.hollowmere.core.wire.Bytes;
@@ -121,7 +122,7 @@ public final class Errands {
         return address;
     }
 
-    void send(Way way, RouterCard floodfill, Request request) {
+    void send(Way way, RouterCard floodfill, Request request, Label label) {
         // Only a lookup is in a hurry. Without early keys, four renewals share a cell.
         boolean lookup = request instanceof Request.Lookup || request instanceof Request.FindAlias;
         Contact to = lookup ? floodfill.contact() : floodfill.contact().withoutEarlyKey();
@@ -132,7 +133,7 @@ public final class Errands {
                 if (!lookup) homeKeys.put(to.id(), key);
             }
             byte[] envelope = RequestEnvelope.seal(essentials, key, request.toBytes());
-            for (byte[] part : Parts.split(essentials.random().nextLong(), envelope)) way.out.post(to, part);
+            for (byte[] part : Parts.split(essentials.random().nextLong(), envelope)) way.out.post(to, part, label);
         } catch (Malformed _) {
             // A floodfill with a useless key is one more that does not answer.
         }

@@ -10,6 +10,7 @@ import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Bounce;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Label;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +145,8 @@ final class Publication {
         errands.send(
                 way,
                 home.card,
-                whole ? new Request.Store(current, replyTo) : new Request.Renew(current.proof(), replyTo));
+                whole ? new Request.Store(current, replyTo) : new Request.Renew(current.proof(), replyTo),
+                new Label(Label.Purpose.PUBLICATION, this, List.of(version), null));
         if (whole) home.sentVersion = version;
     }
 

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.RelayList;
 
 /**
@@ -71,7 +72,7 @@ public final class Scout implements RelayList {
             return;
         }
         ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(floodfill.contact(), reply));
-        errands.send(way, floodfill, new Request.FindRelays(replyTo));
+        errands.send(way, floodfill, new Request.FindRelays(replyTo), Label.of(Label.Purpose.DIRECTORY));
         interval = Math.min(interval * 3 / 2, INTERVAL_MILLIS);
         next.after(essentials.jitter(interval));
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Label;
 import org.jspecify.annotations.Nullable;
 
 /** One lookup: it asks a few floodfills at once, and walks outward from the key past those that are silent or say no. */
@@ -131,7 +132,8 @@ final class Search {
         var ask = new Ask(way, front);
         unanswered.add(ask);
         ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(ask, direct ? home : null, reply));
-        errands.send(way, front, new Request.Lookup(key, table.place(home), replyTo));
+        var label = new Label(Label.Purpose.LOOKUP, this, List.of(0L), home.contact());
+        errands.send(way, front, new Request.Lookup(key, table.place(home), replyTo), label);
         return Math.max(1, way.expectedMillis());
     }
 

@@ -11,6 +11,7 @@ import org.hollowmere.core.stream.Outbox.Slice;
 import org.hollowmere.core.stream.Routes.Need;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.Bounce;
+import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.Lease;
 import org.jspecify.annotations.Nullable;
 
@@ -275,7 +276,7 @@ final class Courier {
             return false;
         }
         List<byte[]> parts = session.opening(around.random());
-        route.tunnel.send(route.lease, parts.get(nextPart));
+        route.tunnel.send(route.lease, parts.get(nextPart), Label.of(Label.Purpose.OPENING));
         dispatcher.onSent(this, route.lease.id(), 1);
         if (metBusyGateway) {
             route.restsUntil = around.now() + around.random().nextLong(LEAST_REST_MILLIS, 2 * LEAST_REST_MILLIS);
@@ -336,8 +337,8 @@ final class Courier {
     private void carry(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {
         boolean greets = route.edition != edition;
         route.edition = edition;
-        var burst =
-                new ArrayList<>(greets && trickledIn != edition ? session.opening(around.random()) : List.<byte[]>of());
+        List<byte[]> opening = greets && trickledIn != edition ? session.opening(around.random()) : List.of();
+        var burst = new ArrayList<>(opening);
         List<Piece> pieces = slices.stream().map(outbox::pieceOf).toList();
         List<Lease> leases = end == null ? offer.unconfirmed() : List.of();
         var cloves = new Cloves(ack, ask, leases, pieces, end);
@@ -348,8 +349,14 @@ final class Courier {
         burst.add(seal(route, cloves, slices));
         // A busy gateway takes the head of a burst and drops its tail, so the parcels take turns at being first.
         if (metBusyGateway && burst.size() > 1) Collections.rotate(burst, ++rotations);
-        for (byte[] parcel : burst) route.tunnel.send(route.lease, parcel);
+        for (byte[] parcel : burst) route.tunnel.send(route.lease, parcel, label(opening.contains(parcel), pieces));
         dispatcher.onSent(this, route.lease.id(), burst.size());
+    }
+
+    private Label label(boolean opening, List<Piece> pieces) {
+        Label.Purpose purpose = pieces.isEmpty() ? Label.Purpose.ACK : Label.Purpose.MESSAGE;
+        List<Long> messages = pieces.stream().map(Piece::seq).toList();
+        return new Label(opening ? Label.Purpose.OPENING : purpose, outbox, messages, null);
     }
 
     private byte[] seal(Route route, Cloves cloves, List<Slice> slices) {

@@ -101,7 +101,7 @@ final class LoopTests {
         Timer timeout = essentials.timers().after(patience, () -> onLost(name));
         loops.put(name, new Loop(suspect, partner, lease.id(), essentials.now(), timeout));
         suspect.standing.underTest = true;
-        out.send(lease, parcel);
+        out.send(lease, parcel, Label.of(Label.Purpose.PROBE));
     }
 
     private void onLost(long name) {

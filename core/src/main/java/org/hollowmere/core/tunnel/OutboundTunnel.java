@@ -48,13 +48,13 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     }
 
     @Override
-    public void send(Lease to, byte[] parcel) {
-        add(new Delivery(to.gateway(), to.id(), parcel));
+    public void send(Lease to, byte[] parcel, Label label) {
+        add(new Delivery(to.gateway(), to.id(), parcel), label);
     }
 
     @Override
-    public void post(Contact floodfill, byte[] bytes) {
-        add(new Delivery(floodfill, Delivery.TO_FLOODFILL, bytes));
+    public void post(Contact floodfill, byte[] bytes, Label label) {
+        add(new Delivery(floodfill, Delivery.TO_FLOODFILL, bytes), label);
     }
 
     @Override
@@ -75,12 +75,12 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
         return packer.waitMillis(OWNER) >= JAMMED_MILLIS;
     }
 
-    private void add(Delivery delivery) {
+    private void add(Delivery delivery, Label label) {
         // The rule that promise 2 rests on. Callers choose their tunnel by it; this is the last line of defence.
         if (hasHop(delivery.to())) throw new IllegalArgumentException("a hop must not also be the recipient");
         if (circuit.isClosed() || packer.cellsWaiting() >= MOST_WAITING) return;
         addressees.add(delivery.target(), timers.now());
-        pool.onSent(this, delivery.to());
+        pool.onSent(this, delivery, label);
         packer.add(OWNER, delivery.toBytes());
     }
 

@@ -23,10 +23,10 @@ public interface Tunnel {
         /**
          * Sends to another destination, whose gateway must not be one of our hops. The parcel must not change later.
          */
-        void send(Lease to, byte[] parcel);
+        void send(Lease to, byte[] parcel, Label label);
 
         /** Likewise, to a floodfill. */
-        void post(Contact floodfill, byte[] parcel);
+        void post(Contact floodfill, byte[] parcel, Label label);
 
         /** Whether the first hop would take a cell now. If not, parcels wait here, up to a bound, and are then lost. */
         boolean hasRoom();

@@ -33,6 +33,6 @@ public interface TunnelObserver {
 
     default void onOutOfService(int tunnel, Ending ending) {}
 
-    /** A parcel went out through {@code tunnel} that shows {@code to} a lease or a blinded key. */
-    default void onSent(int tunnel, Contact to) {}
+    /** A parcel went out through {@code tunnel}, to a gateway or else a floodfill. */
+    default void onSent(int tunnel, Contact to, boolean toGateway, Label label) {}
 }

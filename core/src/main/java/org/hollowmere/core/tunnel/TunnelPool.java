@@ -271,8 +271,8 @@ public final class TunnelPool implements Tunnels {
                 tunnel.number, overloaded, Math.max(reserved, Demand.LEAST_TUNNELS * RateClass.CHAT.cellsPerSecond));
     }
 
-    void onSent(OwnTunnel tunnel, Contact to) {
-        observer.onSent(tunnel.number, to);
+    void onSent(OwnTunnel tunnel, Delivery delivery, Label label) {
+        observer.onSent(tunnel.number, delivery.to(), delivery.leaseId() != Delivery.TO_FLOODFILL, label);
     }
 
     void onRoom() {

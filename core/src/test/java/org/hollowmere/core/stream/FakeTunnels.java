@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.tunnel.Bounce;
+import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.Lease;
 import org.hollowmere.core.tunnel.Tunnel;
 import org.hollowmere.core.tunnel.Tunnels;
@@ -101,7 +102,7 @@ final class FakeTunnels implements Tunnels {
         }
 
         @Override
-        public void send(Lease to, byte[] parcel) {
+        public void send(Lease to, byte[] parcel, Label label) {
             assertThat(hasHop(to.gateway().id())).as("the gateway is a hop").isFalse();
             assertThat(parcel.length).isLessThanOrEqualTo(MAX_PARCEL);
             assertThat(site.sure).as("sent while unsure of the time").isTrue();
@@ -128,7 +129,7 @@ final class FakeTunnels implements Tunnels {
         }
 
         @Override
-        public void post(Contact floodfill, byte[] bytes) {
+        public void post(Contact floodfill, byte[] bytes, Label label) {
             throw new AssertionError("streams do not talk to floodfills");
         }
 

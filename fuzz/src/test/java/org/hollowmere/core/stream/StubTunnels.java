@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.Lease;
 import org.hollowmere.core.tunnel.Tunnel;
 import org.hollowmere.core.tunnel.Tunnels;
@@ -62,13 +63,13 @@ final class StubTunnels implements Tunnels {
 
     private record Stub(int guard) implements Tunnel.Outbound, Tunnel.Inbound {
         @Override
-        public void send(Lease to, byte[] parcel) {
+        public void send(Lease to, byte[] parcel, Label label) {
             if (hasHop(to.gateway())) throw new AssertionError("a hop is also the recipient");
             if (parcel.length > MAX_PARCEL) throw new AssertionError("no cell could carry it");
         }
 
         @Override
-        public void post(Contact floodfill, byte[] parcel) {
+        public void post(Contact floodfill, byte[] parcel, Label label) {
             throw new AssertionError("streams do not post");
         }
 

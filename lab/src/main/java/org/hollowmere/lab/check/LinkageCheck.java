@@ -2,6 +2,7 @@ package org.hollowmere.lab.check;
 
 import static org.hollowmere.lab.check.Findings.at;
 
+import org.hollowmere.core.tunnel.Label.Purpose;
 import org.hollowmere.lab.history.Events;
 import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.history.Kind;
@@ -34,12 +35,19 @@ final class LinkageCheck {
 
     private static void checkParcels(Events network, Findings findings) {
         findings.examine(Promise.LINKAGE, network.of(Kind.WORK).sum("parcels"));
-        Table shown = network.of(Kind.SHOWN_TO_HOP);
-        for (int row = 0; row < shown.size(); row++) {
-            if (shown.get(row, Kind.SHOWN_TO_HOP.column("hop")) != 0) continue;
-            String story = "At %s, destination %d showed a lease or a blinded key to the first hop of its tunnel %d."
-                    .formatted(at(shown.time(row)), shown.who(row), shown.get(row, Kind.SHOWN_TO_HOP.column("tunnel")));
-            findings.violate(Promise.LINKAGE, shown.time(row), story);
+        Table linked = network.of(Kind.LINKED);
+        for (int row = 0; row < linked.size(); row++) {
+            String story = ("At %s, for one %s of destination %d, router %d was the first hop (of tunnel %d), and as"
+                            + " %s (through tunnel %d) also saw the lease or blinded key.")
+                    .formatted(
+                            at(linked.time(row)),
+                            Kind.code(Purpose.values()[linked.getInt(row, Kind.LINKED.column("purpose"))]),
+                            linked.who(row),
+                            linked.get(row, Kind.LINKED.column("relay")),
+                            linked.get(row, Kind.LINKED.column("first_hop_of")),
+                            Kind.code(Kind.Role.values()[linked.getInt(row, Kind.LINKED.column("shown_as"))]),
+                            linked.get(row, Kind.LINKED.column("shown_through")));
+            findings.violate(Promise.LINKAGE, linked.time(row), story);
         }
     }
 

@@ -5,12 +5,17 @@ import static org.hollowmere.lab.history.HistoryWriter.bit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.LookupObserver;
 import org.hollowmere.core.router.Instruments;
+import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.Lease;
+import org.hollowmere.lab.history.Exposures.Overlap;
+import org.hollowmere.lab.history.Exposures.Part;
+import org.hollowmere.lab.history.Kind.Role;
 import org.jspecify.annotations.Nullable;
 
 /** Records the tunnels, publications and lookups of one life of one destination. */
@@ -25,6 +30,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
     private final Runnable countParcel;
     private final LookupObserver driver;
     private final List<Path> paths = new ArrayList<>(6);
+    private final Exposures exposures = new Exposures();
 
     private static final class Path {
         final int tunnel;
@@ -90,15 +96,29 @@ final class DestinationRecorder implements Instruments.OfDestination {
         history.add(Kind.OUT_OF_SERVICE, destination, now(), tunnel, ending.ordinal());
     }
 
-    /** Of the many parcels, only those for a hop of the very tunnel that carries them are worth a line each. */
+    /** An endpoint sees the lease that it delivers to, but a request to a floodfill is sealed. */
     @Override
-    public void onSent(int tunnel, Contact to) {
+    public void onSent(int tunnel, Contact to, boolean toGateway, Label label) {
         countParcel.run();
-        Path path = path(tunnel);
-        if (path == null) return;
-        int receiver = names.router(to.endpoint());
-        for (int hop = 0; hop < path.hops.length; hop++) {
-            if (path.hops[hop] == receiver) history.add(Kind.SHOWN_TO_HOP, destination, now(), tunnel, hop);
+        int[] hops = Objects.requireNonNull(path(tunnel), "a parcel in a tunnel that is long out of service").hops;
+        var parts = new ArrayList<Part>(3);
+        parts.add(new Part(hops[0], Role.FIRST_HOP, tunnel));
+        parts.add(new Part(names.router(to.endpoint()), toGateway ? Role.GATEWAY : Role.FLOODFILL, tunnel));
+        if (toGateway) parts.add(new Part(hops[2], Role.ENDPOINT, tunnel));
+        Contact replica = label.passedTo();
+        if (replica != null && !replica.id().equals(to.id()))
+            parts.add(new Part(names.router(replica.endpoint()), Role.REPLICA, tunnel));
+        for (Overlap overlap : exposures.add(label, parts, now())) {
+            Part shown = overlap.shown();
+            history.add(
+                    Kind.LINKED,
+                    destination,
+                    now(),
+                    label.purpose().ordinal(),
+                    shown.router(),
+                    overlap.firstHop().tunnel(),
+                    shown.role().ordinal(),
+                    shown.tunnel());
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.tunnel.Label.Purpose;
 import org.hollowmere.core.tunnel.TunnelObserver.BuildResult;
 import org.hollowmere.core.tunnel.TunnelObserver.Ending;
 
@@ -48,7 +49,13 @@ public enum Kind {
     BUILD_ENDED(Subject.DESTINATION, number("tunnel"), word("result", BuildResult.class)),
     IN_SERVICE(Subject.DESTINATION, number("tunnel")),
     OUT_OF_SERVICE(Subject.DESTINATION, number("tunnel"), word("ending", Ending.class)),
-    SHOWN_TO_HOP(Subject.DESTINATION, number("tunnel"), number("hop")),
+    LINKED(
+            Subject.DESTINATION,
+            word("purpose", Purpose.class),
+            number("relay"),
+            number("first_hop_of"),
+            word("shown_as", Role.class),
+            number("shown_through")),
     LEASE(Subject.DESTINATION, number("version"), number("tunnel"), number("expires")),
     PUBLISHED(Subject.DESTINATION, number("version")),
     RESOLVED(
@@ -95,6 +102,16 @@ public enum Kind {
         DISK,
         LOG,
         METRICS
+    }
+
+    /** What a relay was to a parcel. All but the first hop see the destination's lease or blinded key. */
+    public enum Role {
+        FIRST_HOP,
+        ENDPOINT,
+        GATEWAY,
+        FLOODFILL,
+        /** The floodfill to which the one addressed is asked to pass a lookup on. */
+        REPLICA
     }
 
     private final Subject subject;

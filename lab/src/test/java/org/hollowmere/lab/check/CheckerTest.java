@@ -120,15 +120,18 @@ class CheckerTest {
     void catchesLinkage() throws IOException {
         run.add(Kind.LEAKED, 4, 1, Kind.Place.DISK.ordinal(), 4);
         run.add(Kind.LEAKED, 4, 2, Kind.Place.RECORDS.ordinal(), 5);
-        run.add(Kind.SHOWN_TO_HOP, 1, 3, 0, 2);
-        run.add(Kind.SHOWN_TO_HOP, 1, 4, 0, 0);
+        run.add(Kind.LINKED, 1, 4, 0, 2, 0, Kind.Role.GATEWAY.ordinal(), 1);
         for (int tunnel = 0; tunnel < 2; tunnel++) {
             run.add(Kind.BUILD_STARTED, 1, 5, tunnel, 0, 2, 3, 4 - 2 * tunnel);
             run.add(Kind.BUILD_ENDED, 1, 6, tunnel, 0);
             run.add(Kind.IN_SERVICE, 1, 6, tunnel);
         }
 
-        assertStories("linkage", "held the key of destination 5", "to the first hop", "tunnel 1, which is short or");
+        assertStories(
+                "linkage",
+                "held the key of destination 5",
+                "router 2 was the first hop",
+                "tunnel 1, which is short or");
     }
 
     @Test

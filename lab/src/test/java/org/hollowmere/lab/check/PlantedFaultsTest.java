@@ -46,7 +46,7 @@ class PlantedFaultsTest {
         var fault = Rewrite.body(
                 "tunnel.OwnTunnel", "hasHop", code -> code.iconst_0().ireturn());
 
-        assertCaught(run(out, fault), "linkage", "to the first hop");
+        assertCaught(run(out, fault), "linkage", "was the first hop");
     }
 
     @Test
