@@ -57,6 +57,7 @@ describes the code as it was when it was written. [The protocol](../docs/protoco
 ## The daemon and its applications
 
 - [A router's footprint](router-footprint.md): one thread, the quick compiler and a shared start-up cache.
+- [Fail-stop](fail-stop.md): a router that meets a bug exits.
 - [The socket and mailboxes](socket-and-mailboxes.md): handing messages over.
 - [Power loss](mailbox-power-loss.md): whether a mailbox's receipt survives it.
 - [Byte streams](apps-byte-streams.md): credit, and when to say "connected".

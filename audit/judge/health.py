@@ -1,15 +1,13 @@
 """What the documents promise besides: routers stay up, keep their connections, and ignore garbage."""
 
-from .admission import growth
 from .rules import rule
 
 
 @rule
 def no_crash(history):
+    yield from (False for _ in history.events["start"])
     for crash in history.events["crash"]:
         yield f"router {crash.router} exited by itself at {crash.t:.0f} s, with code {crash.code}"
-    for router, errors in growth(history, "internal_errors").items():
-        yield errors and f"router {router} counted {errors} internal errors; see its log"
 
 
 @rule

@@ -79,7 +79,6 @@ FORGERIES = [
     ("admission.waits_recover", SHORT_OF_CPU | {"outcome 9": dict(t=151)}),
     ("admission.memory_is_bounded", {"memory": dict(mib=273)}),
     ("health.no_crash", {"crash": line(9, "crash", router=5, code=3)}),
-    ("health.no_crash", {"told": dict(counters={"internal_errors": 1})}),
     ("health.connections_are_kept", {"reader leaves": dict(by_app=False)}),
     ("health.open_is_answered_first", {"open 2": dict(t=1.5)}),
     ("health.socket_is_private", {"socket": dict(mode=0o660)}),

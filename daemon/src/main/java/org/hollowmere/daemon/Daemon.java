@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -100,14 +101,21 @@ public final class Daemon implements AutoCloseable {
         return directory;
     }
 
-    /** Serves until SIGTERM or Ctrl-C, and then ends the process cleanly. Returns only if the router's thread fails. */
+    /** Serves until SIGTERM or Ctrl-C, and then ends the process cleanly. If the router's thread throws, ends it
+     * with status 1 and saves nothing, as SIGKILL would: what is on disk is safe against that, and a supervisor restarts it.
+     */
     public void runUntilSignalled() {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             if (loop.stopped().isCompletedExceptionally()) return;
             close();
             Runtime.getRuntime().halt(0); // A stop that was asked for is a success, whatever the signal's number.
         }));
-        loop.stopped().join();
+        try {
+            loop.stopped().join();
+        } catch (CompletionException e) {
+            LOG.error("Internal error; the router stops, and must be started again. Please report this", e.getCause());
+            Runtime.getRuntime().halt(1);
+        }
     }
 
     @Override

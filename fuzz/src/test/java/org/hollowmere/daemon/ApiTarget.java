@@ -8,8 +8,6 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.Map;
-import java.util.Objects;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.config.Settings;
@@ -41,10 +39,8 @@ public final class ApiTarget implements Target {
             channel.shutdownOutput();
             while (channel.read(replies.clear()) >= 0) {}
         }
-        // The daemon outlives its bugs, and only counts them.
-        Map<String, Long> counters =
-                daemon.loop().submit(daemon.loop()::counters).get();
-        if (!Objects.equals(counters.get("internal_errors"), 0L)) throw new AssertionError("see the daemon's log");
+        // A bug ends the router's thread, and this then throws with that bug as its cause.
+        daemon.loop().submit(daemon.loop()::counters).get();
     }
 
     @Override

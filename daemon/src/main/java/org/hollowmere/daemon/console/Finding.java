@@ -40,12 +40,6 @@ record Finding(Level level, String title, String advice) {
         }
         refusals(history).ifPresent(findings::add);
         ownBuilds(history).ifPresent(findings::add);
-        if (history.latest().count("internal_errors") > 0) {
-            findings.add(new Finding(
-                    Level.WARNING,
-                    "The router has met a bug, and carried on",
-                    "Please report the lines of its log that follow \"Internal error\". They hold no addresses."));
-        }
         return findings;
     }
 

@@ -6,12 +6,13 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.router.Router;
 import org.hollowmere.core.router.RouterSetup;
@@ -24,12 +25,16 @@ import org.slf4j.LoggerFactory;
  * The one thread that owns the router. Local sockets share its selector, because waking a second thread costs more
  * than handling a message. Other threads may call {@link #execute}, {@link #submit}, {@link #stop} and
  * {@link #stopped}; everything else is for this thread, or for the one that sets it up before {@link #start}.
+ *
+ * <p>Any unchecked exception on this thread ends the loop at once (fail-stop). The core and the daemon call each other,
+ * so there is no telling whose state it left half-updated. Nothing more is sent, and so nothing half-done is
+ * acknowledged.
  */
 public final class RouterLoop implements Executor, Reactor {
     private static final Logger LOG = LoggerFactory.getLogger("router");
     private static final int TASKS_PER_TURN = 1024;
 
-    /** Serves a channel that is ready. If it throws, the channel is closed. */
+    /** Serves a channel that is ready. An {@link IOException} closes the channel. */
     @FunctionalInterface
     public interface Handler {
         void onReady(SelectionKey key) throws IOException;
@@ -50,7 +55,6 @@ public final class RouterLoop implements Executor, Reactor {
     private long wallClock;
     private boolean inTurn;
     private boolean workedSinceFinish;
-    private long internalErrors;
 
     /** {@code setup} is given the router's way out to the network. */
     public RouterLoop(UdpSocket socket, Harness harness, Function<PacketSink, RouterSetup> setup) throws IOException {
@@ -73,7 +77,7 @@ public final class RouterLoop implements Executor, Reactor {
         selector.wakeup();
     }
 
-    /** Completes when the loop has ended; exceptionally, if it was not asked to. */
+    /** Completes when the loop has ended; exceptionally, if something threw. Every channel is closed by then. */
     public CompletableFuture<Void> stopped() {
         return stopped;
     }
@@ -85,16 +89,12 @@ public final class RouterLoop implements Executor, Reactor {
         selector.wakeup();
     }
 
-    public <T> CompletableFuture<T> submit(Callable<T> task) {
+    /** The result fails if the loop ends before the task has run to its end. */
+    public <T> CompletableFuture<T> submit(Supplier<T> task) {
         var result = new CompletableFuture<T>();
-        execute(() -> {
-            try {
-                result.complete(task.call());
-            } catch (Exception e) {
-                result.completeExceptionally(e);
-            }
-        });
-        return result;
+        execute(() -> result.complete(task.get()));
+        return result.applyToEither(
+                stopped.thenCompose(_ -> CompletableFuture.failedFuture(new CancellationException())), value -> value);
     }
 
     public Router router() {
@@ -148,13 +148,16 @@ public final class RouterLoop implements Executor, Reactor {
 
     /** What only the driver can count, to be shown beside the router's own counters. */
     public Map<String, Long> counters() {
-        return Map.of("packets_refused_by_kernel", socket.unsent(), "internal_errors", internalErrors);
+        return Map.of("packets_refused_by_kernel", socket.unsent());
     }
 
     private void run() {
         try (selector) {
-            for (long due = now(); running; ) due = turn(due);
-            for (SelectionKey key : selector.keys()) key.channel().close();
+            try {
+                for (long due = now(); running; ) due = turn(due);
+            } finally {
+                selector.keys().forEach(RouterLoop::closeChannel);
+            }
         } catch (IOException | RuntimeException | Error e) {
             stopped.completeExceptionally(e);
         }
@@ -168,7 +171,8 @@ public final class RouterLoop implements Executor, Reactor {
         else selector.selectNow(serve);
         beginTurn();
         if (lag.sample(due, now())) router.reportLag(lag.take(now()));
-        for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++) guard(tasks.remove());
+        for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++)
+            tasks.remove().run();
         long next = finishTurn();
         socket.flush();
         return next;
@@ -179,26 +183,17 @@ public final class RouterLoop implements Executor, Reactor {
         inTurn = true;
         timers.advance(Deadline.monotonicClock());
         wallClock = harness.wallClock();
-        try {
-            router.advance(now(), wallClock);
-        } catch (RuntimeException e) {
-            survive(e);
-        }
+        router.advance(now(), wallClock);
     }
 
     /** The router's events cause work here, and that work calls the router, so the two alternate until both rest. */
     private long finishTurn() {
-        try {
-            while (true) {
-                long routerDue = router.finishTurn();
-                workedSinceFinish = false;
-                long ownDue = timers.run();
-                if (!workedSinceFinish) return Math.min(routerDue, ownDue);
-                router.advance(now(), wallClock);
-            }
-        } catch (RuntimeException e) {
-            survive(e);
-            return now();
+        while (true) {
+            long routerDue = router.finishTurn();
+            workedSinceFinish = false;
+            long ownDue = timers.run();
+            if (!workedSinceFinish) return Math.min(routerDue, ownDue);
+            router.advance(now(), wallClock);
         }
     }
 
@@ -206,13 +201,16 @@ public final class RouterLoop implements Executor, Reactor {
         beginTurn();
         try {
             if (key.isValid()) ((Handler) key.attachment()).onReady(key);
-        } catch (IOException | RuntimeException e) {
-            if (e instanceof RuntimeException bug) survive(bug);
-            try {
-                key.channel().close();
-            } catch (IOException _) {
-                key.cancel();
-            }
+        } catch (IOException _) {
+            closeChannel(key);
+        }
+    }
+
+    private static void closeChannel(SelectionKey key) {
+        try {
+            key.channel().close();
+        } catch (IOException _) {
+            key.cancel();
         }
     }
 
@@ -221,26 +219,11 @@ public final class RouterLoop implements Executor, Reactor {
             if (!socket.drain(incoming)) lag.onPacketsLeft();
         } catch (IOException e) {
             LOG.debug("The UDP socket reported an error: {}", e.getMessage());
-        } catch (RuntimeException e) {
-            survive(e);
         }
     }
 
     private void work(Runnable action) {
         workedSinceFinish = true;
-        guard(action);
-    }
-
-    private void guard(Runnable action) {
-        try {
-            action.run();
-        } catch (RuntimeException e) {
-            survive(e);
-        }
-    }
-
-    /** A bug that a stranger's packet can reach must not become a way to switch routers off, or to fill their logs. */
-    private void survive(RuntimeException bug) {
-        if (Long.bitCount(++internalErrors) == 1) LOG.error("Internal error {}; please report it", internalErrors, bug);
+        action.run();
     }
 }

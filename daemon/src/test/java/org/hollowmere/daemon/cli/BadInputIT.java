@@ -105,8 +105,6 @@ class BadInputIT {
             running.awaitLine("No router from the bootstrap file");
             try (Client client = Client.connect(data)) {
                 assertThat(client.status().flag("ready")).isFalse();
-                assertThat(client.status().object("counters").number("internal_errors"))
-                        .isZero();
             }
 
             running.process().destroy();

@@ -5,7 +5,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.AppSettings;
@@ -36,7 +36,7 @@ public final class RouterProcess {
             return null;
         });
         System.in.transferTo(OutputStream.nullOutputStream());
-        loop.submit(Executors.callable(harness::finish)).join();
+        CompletableFuture.runAsync(harness::finish, loop).join();
         System.exit(0);
     }
 
