@@ -25,6 +25,7 @@ describes the code as it was when it was written. [The protocol](../docs/protoco
 - [Calling libsodium](crypto-libsodium.md) without allocating.
 - [Early frames](link-early-frames.md): sending before the handshake is answered.
 - [Repair and congestion](link-repair-and-congestion.md): how a link resends, backs off and gives up.
+- [Invalid keys](invalid-keys.md), and retry loops that keep a dead choice.
 - [Postage](link-postage.md): why a router cannot be made to flood a bystander.
 
 ## Tunnels

@@ -81,8 +81,13 @@ public final class ClearCrypto implements Crypto {
 
     /** As with the real curve, some keys are no good. */
     @Override
+    public boolean isSigningKey(byte[] signingPublic) {
+        return Bytes.i32(signingPublic, 0) != 0;
+    }
+
+    @Override
     public byte[] agreementPublicOf(byte[] signingPublic) throws Malformed {
-        if (Bytes.i32(signingPublic, 0) == 0) throw new Malformed("not a key");
+        if (!isSigningKey(signingPublic)) throw new Malformed("not a key");
         return signingPublic.clone();
     }
 

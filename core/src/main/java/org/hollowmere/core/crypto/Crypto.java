@@ -49,6 +49,12 @@ public interface Crypto {
 
     boolean verify(byte[] signingPublic, byte[] message, byte[] signature);
 
+    /**
+     * Whether this is a canonical point of the prime-order subgroup other than the identity, as every honest key is.
+     * {@link #verify} accepts more, so a key from a stranger needs this too before it is kept or passed on.
+     */
+    boolean isSigningKey(byte[] signingPublic);
+
     /** The X25519 secret that belongs to an Ed25519 seed. */
     byte[] agreementSecretOf(byte[] seed);
 

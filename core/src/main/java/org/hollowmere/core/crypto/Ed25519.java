@@ -10,6 +10,7 @@ import static org.hollowmere.core.crypto.Sodium.sized;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
+import java.util.HexFormat;
 import org.hollowmere.core.crypto.Crypto.Signer;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
@@ -32,6 +33,9 @@ final class Ed25519 {
             Sodium.procedure("crypto_core_ed25519_scalar_mul", ADDRESS, ADDRESS, ADDRESS);
     private static final MethodHandle ADD =
             Sodium.procedure("crypto_core_ed25519_scalar_add", ADDRESS, ADDRESS, ADDRESS);
+
+    /** The subgroup's order less one, little-endian. */
+    private static final String MINUS_ONE = "ecd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010";
 
     private Ed25519() {}
 
@@ -64,6 +68,19 @@ final class Ed25519 {
         return publicKey.length == KEY
                 && signature.length == SIGNATURE
                 && call(VERIFY, signature, message, (long) message.length, publicKey) == 0;
+    }
+
+    /**
+     * Checks that {@code (L - 1) * A = -A}. The test in libsodium up to 1.0.20 lets a component of order 2 pass, and
+     * routers with different versions of it must agree on which cards are valid.
+     */
+    static boolean isInPrimeOrderSubgroup(byte[] publicKey) {
+        byte[] product = new byte[KEY];
+        if (publicKey.length != KEY || call(TIMES_POINT, product, HexFormat.of().parseHex(MINUS_ONE), publicKey) != 0) {
+            return false;
+        }
+        product[KEY - 1] ^= (byte) 0x80; // The sign of x.
+        return Arrays.equals(product, publicKey);
     }
 
     static byte[] secretScalar(byte[] seed) {

@@ -77,6 +77,11 @@ public final class SodiumCrypto implements Crypto {
     }
 
     @Override
+    public boolean isSigningKey(byte[] signingPublic) {
+        return Ed25519.isInPrimeOrderSubgroup(signingPublic);
+    }
+
+    @Override
     public byte[] agreementSecretOf(byte[] seed) {
         return Ed25519.secretScalar(seed);
     }

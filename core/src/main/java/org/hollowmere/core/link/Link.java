@@ -38,6 +38,15 @@ public interface Link {
     /** Frames not yet acknowledged. Whoever sends at a stranger's request must keep this bounded. */
     int queued();
 
+    /** How long the oldest frame of this class that is still to be sent has waited, or 0 if there is none. */
+    long sojournMillis(Priority priority);
+
+    /** The smoothed round-trip time, or a guess before any has been measured. */
+    int roundTripMillis();
+
+    /** Between {@link LinkListener#onSuspected} and {@link LinkListener#onRecovered}. */
+    boolean isSuspected();
+
     /** Counts one more reason to keep the link open, and to notice within seconds if the neighbour dies. */
     void hold();
 

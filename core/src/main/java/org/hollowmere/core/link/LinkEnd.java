@@ -31,6 +31,7 @@ final class LinkEnd implements Link {
     private final Timer timer;
     private long alarmAt = Timers.NEVER;
     private boolean alive = true;
+    private boolean suspected;
     private int holds;
     private boolean heldByDialler;
     private boolean apart;
@@ -42,6 +43,7 @@ final class LinkEnd implements Link {
     private boolean probeDue;
     private int lanes;
     private int backlog;
+    private int spareBacklog;
 
     /** Its place in the {@link LinkTable}. */
     int slot;
@@ -71,6 +73,21 @@ final class LinkEnd implements Link {
     @Override
     public int queued() {
         return outbox.count();
+    }
+
+    @Override
+    public long sojournMillis(Priority priority) {
+        return outbox.sojournMillis(priority, now());
+    }
+
+    @Override
+    public int roundTripMillis() {
+        return outbox.roundTrip().smoothed();
+    }
+
+    @Override
+    public boolean isSuspected() {
+        return suspected;
     }
 
     @Override
@@ -293,9 +310,15 @@ final class LinkEnd implements Link {
     private void settle() {
         if (alive && outbox.isFutile()) close(true);
         if (!alive) return;
+        if (suspected != liveness.probes() > 2) {
+            suspected = !suspected;
+            LinkListener listener = station.listener();
+            station.timers().defer(suspected ? () -> listener.onSuspected(this) : () -> listener.onRecovered(this));
+        }
         Frame next = nextFrame();
         Uplink uplink = station.uplink();
-        reportBacklog(next == null ? 0 : outbox.promptBacklog());
+        reportBacklog(
+                next == null ? 0 : outbox.backlog(Priority.PROMPT), next == null ? 0 : outbox.backlog(Priority.SPARE));
         if (packetDue) uplink.enter(this, Uplink.Lane.CONTROL);
         if (next != null) uplink.enter(this, next.priority == Priority.PROMPT ? Uplink.Lane.PROMPT : Uplink.Lane.SPARE);
         if (packetDue) return; // That turn comes soon, and moves the deadlines.
@@ -357,7 +380,7 @@ final class LinkEnd implements Link {
         station.table().remove(this);
         wrapping.erase();
         outbox.discard(now());
-        reportBacklog(0);
+        reportBacklog(0, 0);
         if (failed) station.counters().failures++;
         station.timers().defer(() -> station.listener().onClosed(this, failed));
     }
@@ -366,9 +389,10 @@ final class LinkEnd implements Link {
         return outbox.count() > 0 && wrapping.mayCarryFrames() ? outbox.next(Priority.SPARE) : null;
     }
 
-    private void reportBacklog(int bytes) {
-        station.uplink().addBacklog(bytes - backlog);
-        backlog = bytes;
+    private void reportBacklog(int prompt, int spare) {
+        station.uplink().addBacklog(prompt - backlog, spare - spareBacklog);
+        backlog = prompt;
+        spareBacklog = spare;
     }
 
     private boolean isHeld() {

@@ -115,6 +115,21 @@ public final class Links {
         return station.uplink().backlogMillis();
     }
 
+    /** How long the uplink needs to send all that is ready in this class and above. */
+    public long queueDelayMillis(Link.Priority priority) {
+        return station.uplink().queueDelayMillis(priority);
+    }
+
+    /** How long frames have been waiting for the uplink without a break. */
+    public long busyMillis() {
+        return station.uplink().busyMillis();
+    }
+
+    /** What the uplink is estimated to carry. It changes, but never exceeds the operator's limit. */
+    public int capacityKbit() {
+        return (int) station.uplink().gauge().kbit();
+    }
+
     public Crowding crowding() {
         return station.uplink().crowding();
     }

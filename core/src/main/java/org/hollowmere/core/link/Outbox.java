@@ -82,9 +82,18 @@ final class Outbox {
         return frame != null && mayGo(frame) ? frame : null;
     }
 
-    /** The cost of the prompt frames that wait for nothing but the uplink. */
-    int promptBacklog() {
-        return Math.clamp(window.size(Priority.PROMPT) - (long) inFlight.cost(), 0, prompt.cost());
+    /** The cost of the frames of this class that wait for nothing but the uplink. */
+    int backlog(Priority priority) {
+        return Math.clamp(
+                window.size(priority) - (long) inFlight.cost(),
+                0,
+                waiting(priority).cost());
+    }
+
+    long sojournMillis(Priority priority, long now) {
+        Frame oldest = waiting(priority).first();
+        while (oldest != null && oldest.attempts > 0) oldest = oldest.next;
+        return oldest == null ? 0 : now - oldest.queuedAt;
     }
 
     long takePacketNumber() {

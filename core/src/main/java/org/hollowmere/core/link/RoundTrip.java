@@ -16,6 +16,10 @@ final class RoundTrip {
         return smoothed >= 0;
     }
 
+    int smoothed() {
+        return isKnown() ? (int) smoothed : FIRST_TIMEOUT_MILLIS;
+    }
+
     void sample(int millis) {
         if (isKnown()) {
             // One pause at the far end must not slow a quiet link's repairs for minutes.

@@ -52,6 +52,7 @@ final class Uplink {
     private long caughtUpAt;
     private long busyUntilNanos;
     private long promptBacklog;
+    private long spareBacklog;
 
     Uplink(Timers timers, LineGauge gauge, PacketSink network, Counters counters) {
         this.timers = timers;
@@ -85,8 +86,17 @@ final class Uplink {
         flushSoon();
     }
 
-    void addBacklog(int bytes) {
-        promptBacklog += bytes;
+    void addBacklog(int promptBytes, int spareBytes) {
+        promptBacklog += promptBytes;
+        spareBacklog += spareBytes;
+    }
+
+    long queueDelayMillis(Priority priority) {
+        return backlogMillis() + (priority == Priority.SPARE ? (long) (spareBacklog * nanosPerByte()) / 1_000_000 : 0);
+    }
+
+    long busyMillis() {
+        return behind ? timers.now() - caughtUpAt : 0;
     }
 
     long backlogMillis() {

@@ -14,7 +14,7 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** A router's signed statement of where it is and what it offers. An instance has had its signature checked. */
+/** A router's signed statement of where it is and what it offers. An instance has had its signature and its key checked. */
 public final class RouterCard {
     private static final int VERSION = 1;
     private static final String PREFIX = "hollowmere:";
@@ -62,6 +62,7 @@ public final class RouterCard {
         if (!crypto.verify(card.id().reveal(), crypto.hash(LABEL, signed), signature)) {
             throw new Malformed("its signature is wrong, so it was changed or miscopied");
         }
+        if (!crypto.isSigningKey(card.id().reveal())) throw new Malformed("its key is not one that a router can have");
         return card;
     }
 

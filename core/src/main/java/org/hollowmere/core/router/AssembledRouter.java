@@ -48,7 +48,9 @@ final class AssembledRouter implements Router, LinkListener {
     AssembledRouter(RouterSetup setup, long now, long wallClock) {
         this.setup = setup;
         RouterConfig config = setup.config();
-        SavedPeers saved = SavedPeers.read(setup.savedPeers());
+        SavedPeers saved = SavedPeers.read(setup.savedPeers())
+                .keepingOnly(peer -> config.internet().mayDial(peer.endpoint())
+                        && setup.crypto().isSigningKey(peer.id().reveal()));
         timers = new Timers(now);
         clock = new NetworkClock(timers, wallClock);
         essentials = new Essentials(setup.crypto(), setup.random(), timers, clock);

@@ -2,6 +2,7 @@ package org.hollowmere.core.router;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.Reachability;
 import org.hollowmere.core.tunnel.RelayList;
@@ -28,6 +29,14 @@ record SavedPeers(List<RelayList.Entry> guards, List<Contact> peers, Reachabilit
         } catch (Malformed _) {
             return NONE;
         }
+    }
+
+    /** A contact that can never be dialled would keep a guard's place for good, so it is forgotten. */
+    SavedPeers keepingOnly(Predicate<Contact> dialable) {
+        return new SavedPeers(
+                guards.stream().filter(guard -> dialable.test(guard.contact())).toList(),
+                peers.stream().filter(dialable).toList(),
+                reachability);
     }
 
     byte[] toBytes() {

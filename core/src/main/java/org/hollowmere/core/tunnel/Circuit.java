@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -85,20 +86,26 @@ final class Circuit {
         this.timeout = essentials.timers().timer(this::onSilence);
     }
 
-    /** Malformed if a hop's key is not one. */
-    void build() throws Malformed {
+    /** A hop whose key is invalid fails the build as an unreachable one does: lists of relays are not all signed. */
+    void build() {
         Essentials essentials = circuits.essentials();
+        timeout.after(BUILD_WITHIN_MILLIS);
+        link.hold();
         var layers = new ArrayList<Onion.Layer>();
         for (int hop = 0; hop < Onion.HOPS; hop++) {
             Contact next = hop + 1 < Onion.HOPS ? hops.get(hop + 1) : null;
             var order = new BuildOrder(inbound, rateClass, essentials.time().now() / 60_000, next);
             secrets.add(essentials.randomKey());
-            layers.add(
-                    BuildRequest.layer(crypto, secrets.getLast(), hops.get(hop).id(), order));
+            RouterId relay = hops.get(hop).id();
+            try {
+                layers.add(BuildRequest.layer(crypto, secrets.getLast(), relay, order));
+            } catch (Malformed _) {
+                circuits.reputation().shun(relay, SHUN_UNREACHABLE_MILLIS);
+                essentials.timers().defer(this::onLinkFailed);
+                return;
+            }
             buildKeys.add(layers.getLast().key());
         }
-        timeout.after(BUILD_WITHIN_MILLIS);
-        link.hold();
         link.send(TunnelFrame.start(TunnelFrame.BUILD, id)
                 .bytes(Onion.wrap(crypto, layers, new byte[0]))
                 .toBytes());

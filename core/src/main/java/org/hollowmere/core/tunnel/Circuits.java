@@ -142,13 +142,7 @@ public final class Circuits {
             if (result == TunnelObserver.BuildResult.BUILT) tries.spend(-TRIES_PER_TUNNEL);
             builder.onBuildEnded(built, result);
         });
-        try {
-            circuit.build();
-        } catch (Malformed _) {
-            // Whoever listed a relay with a useless key must not be able to turn us against our guard.
-            for (Contact hop : hops.subList(1, hops.size())) reputation.doubt(hop.id());
-            return null;
-        }
+        circuit.build();
         tries.take();
         all.add(circuit);
         byId.put(circuit.id, circuit);

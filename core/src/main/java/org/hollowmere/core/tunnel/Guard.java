@@ -43,10 +43,15 @@ final class Guard {
         return relay.contact();
     }
 
-    /** A link of its own, so that nobody who uses us as a relay can find out whether we have one. */
+    /**
+     * A link of its own, so that nobody who uses us as a relay can find out whether we have one. A dial
+     * that cannot be made counts as one that failed, and the guard is not tried before its next probe.
+     */
     @Nullable
     Link link() {
-        if (link == null || !link.isAlive()) link = links.dialApart(contact().withoutEarlyKey());
+        if (link != null && link.isAlive()) return link;
+        link = links.dialApart(contact().withoutEarlyKey());
+        if (link == null) rest(markDown(false));
         return link;
     }
 
@@ -105,12 +110,18 @@ final class Guard {
     }
 
     void onFailed(Link failed) {
-        if (failed != link) return;
-        if (!down || failed.isProven()) downSince = essentials.now();
+        if (failed == link) markDown(failed.isProven());
+    }
+
+    /** Returns the time until the next probe, which grows with the time that it has been down. */
+    private long markDown(boolean hadAnswered) {
+        if (!down || hadAnswered) downSince = essentials.now();
         down = true;
         link = null;
-        retry.after(
-                essentials.jitter(Math.clamp(essentials.now() - downSince, FIRST_RETRY_MILLIS, LONGEST_RETRY_MILLIS)));
+        long backoff =
+                essentials.jitter(Math.clamp(essentials.now() - downSince, FIRST_RETRY_MILLIS, LONGEST_RETRY_MILLIS));
+        retry.after(backoff);
+        return backoff;
     }
 
     void forget() {
@@ -125,7 +136,8 @@ final class Guard {
     void probe() {
         if (!isDown()) return;
         Link probe = link();
-        if (probe != null) probe.send(TunnelFrame.bare(TunnelFrame.NOTHING, 0));
+        if (probe == null) return;
+        probe.send(TunnelFrame.bare(TunnelFrame.NOTHING, 0));
         retry.after(FIRST_RETRY_MILLIS); // To look at the result, unless the link fails first.
     }
 }

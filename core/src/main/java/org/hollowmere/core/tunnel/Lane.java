@@ -221,7 +221,7 @@ final class Lane {
         RateClass first = classToBuild();
         for (int size = first.ordinal(); size >= 0; size--) {
             RateClass rateClass = RateClass.ALL[size];
-            Guard guard = circuits.guards().choose(rateClass, wanted, relay -> pool.loadOn(relay, this));
+            Guard guard = circuits.guards().choose(rateClass, wanted, this::loadOn);
             if (guard == null) continue;
             if (!budget.has() || !circuits.mayTry()) return false;
             Circuit circuit = circuits.build(
@@ -234,6 +234,11 @@ final class Lane {
             return true;
         }
         return false;
+    }
+
+    /** A guard that fails every build carries nothing, so after a run of failures that must stop favouring it. */
+    private double loadOn(Contact guard) {
+        return pool.loadOn(guard, this, failuresInARow < STRANDED_AFTER);
     }
 
     /** In a small network, the relays that no tunnel has may be just those that do not work. */

@@ -183,8 +183,9 @@ public final class TunnelPool implements Tunnels {
     }
 
     /** How bad it would be for {@code lane} to use this guard: worst of all if its own tunnels already do. */
-    double loadOn(Contact guard, Lane lane) {
+    double loadOn(Contact guard, Lane lane, boolean countTunnels) {
         double load = avoided.has(guard.id()) ? 100 : 0;
+        if (!countTunnels) return load;
         for (Lane other : List.of(outboundLane, inboundLane)) {
             for (Circuit circuit : circuitsOf(other)) {
                 if (circuit.hasHop(guard)) load += other == lane ? 3 : 1;

@@ -6,9 +6,11 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.BlindedKey;
 import org.hollowmere.core.netdb.LeaseRecord;
+import org.hollowmere.core.netdb.Reachability;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.tunnel.RelayInstruments;
+import org.hollowmere.core.tunnel.RelayList;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,13 @@ public final class Machine implements Town.Resident, Instruments {
     /** Loses everything but its disk. */
     public void restart() {
         router = start(router.savedPeers());
+    }
+
+    /** Restarts from a disk that names these guards, and nothing else. */
+    public void restartWithGuards(List<Contact> guards) {
+        var entries =
+                guards.stream().map(guard -> new RelayList.Entry(guard, upKbit)).toList();
+        router = start(new SavedPeers(entries, guards, Reachability.UNKNOWN).toBytes());
     }
 
     /** A new destination, once it is ready. */

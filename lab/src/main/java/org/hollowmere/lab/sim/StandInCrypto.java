@@ -107,6 +107,11 @@ final class StandInCrypto implements Crypto {
     }
 
     @Override
+    public boolean isSigningKey(byte[] signingPublic) {
+        return signingPublic.length == KEY && word(signingPublic, KEY - Long.BYTES) != 0;
+    }
+
+    @Override
     public byte[] agreementSecretOf(byte[] seed) {
         return expand(digest(Use.SECRET_OF, seed), KEY);
     }

@@ -1,0 +1,125 @@
+package org.hollowmere.core.tunnel;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.TorsionKey;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.router.App;
+import org.hollowmere.core.router.Intruder;
+import org.hollowmere.core.router.Machine;
+import org.hollowmere.core.router.Town;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.junit.jupiter.api.Test;
+
+/** No relay that a stranger can name may leave a router trying the same hopeless build for ever. */
+class DeadChoiceTest implements Tunnels.Listener {
+    private final Town town = new Town(4, 20);
+
+    @Test
+    void aDiskFullOfGuardsThatCannotBeDialledIsHealedAtTheNextStart() {
+        Machine victim = town.relays.getFirst();
+        victim.restartWithGuards(Stream.generate(this::undialable).limit(24).toList());
+        long started = town.now();
+        victim.host();
+        assertThat(town.now() - started).isLessThan(20_000);
+    }
+
+    @Test
+    void aGuardThatCannotBeDialledIsNotChosenAgain() {
+        var owner = new Intruder(town);
+        var circuits = new Circuits(owner.essentials, Internet.PUBLIC, owner.links, this::honestRelays);
+        Contact bad = undialable();
+        circuits.restoreGuards(List.of(new RelayList.Entry(bad, 8_000)));
+        Guards guards = circuits.guards();
+        Guard first = requireNonNull(guards.choose(RateClass.CHAT, 2, guard -> guard.equals(bad) ? 0 : 1));
+        assertThat(first.link()).isNull();
+        for (int second = 0; second < 30; second++) {
+            Guard next = guards.choose(RateClass.CHAT, 2, guard -> guard.equals(bad) ? 0 : 1);
+            assertThat(next).isNotNull().isNotSameAs(first);
+            town.run(1_000);
+        }
+    }
+
+    @Test
+    void aDestinationWhoseOwnListHasOnlyInvalidKeysFallsBackOnTheRouters() {
+        var owner = new Intruder(town);
+        var circuits = new Circuits(owner.essentials, Internet.PUBLIC, owner.links, this::honestRelays);
+        var paths = new ArrayList<List<Contact>>();
+        var observer = new TunnelObserver() {
+            @Override
+            public void onBuildStarted(int tunnel, boolean inbound, List<Contact> hops) {
+                paths.add(hops);
+            }
+        };
+        List<RelayList.Entry> invalid = Stream.generate(() -> new RelayList.Entry(undialable(), 8_000))
+                .limit(21)
+                .toList();
+        new TunnelPool(circuits, () -> 100, observer, this).drawFrom(() -> invalid);
+        town.run(1_000);
+        List<Contact> honest = town.relays.stream().map(Machine::contact).toList();
+        assertThat(paths).anyMatch(honest::containsAll);
+    }
+
+    @Test
+    void guardsThatFailEveryBuildDoNotWinForCarryingNothing() {
+        Machine victim = town.relays.getFirst();
+        var guards = new ArrayList<Contact>();
+        while (guards.size() < 3) guards.add(new FailingGuard(town).contact());
+        guards.add(town.relays.getLast().contact());
+        victim.restartWithGuards(guards);
+        App app = victim.host();
+        town.runUntil(() ->
+                app.tunnels().outbound().size() >= 2 && app.tunnels().inbound().size() >= 2);
+    }
+
+    private Contact undialable() {
+        return new Contact(new RouterId(new TorsionKey(town.random, 4).publicKey()), town.newSubnet(), null);
+    }
+
+    private List<RelayList.Entry> honestRelays() {
+        return town.relays.stream()
+                .map(relay -> new RelayList.Entry(relay.contact(), 8_000))
+                .toList();
+    }
+
+    @Override
+    public void onParcel(byte[] parcel) {}
+
+    @Override
+    public void onBounce(long target, Bounce bounce) {}
+
+    @Override
+    public void onTunnelsChanged() {}
+
+    @Override
+    public void onRoom() {}
+
+    /** Says of every build that the next hop did not answer. */
+    private static final class FailingGuard extends Intruder {
+        FailingGuard(Town town) {
+            super(town);
+        }
+
+        Contact contact() {
+            return new Contact(links.id(), endpoint, null);
+        }
+
+        @Override
+        protected void onFrame(Link link, int type, WireReader body) throws Malformed {
+            if (type != TunnelFrame.BUILD) return;
+            long id = body.i64();
+            BuildRequest request = BuildRequest.open(town.crypto, town.crypto.agreementSecretOf(seed.reveal()), body);
+            byte[] answer = new BuildAnswer.NextUnreachable()
+                    .wrap(town.crypto, essentials.random(), request.key(), new byte[BuildAnswer.SIZE]);
+            link.send(TunnelFrame.start(TunnelFrame.ANSWER, id).bytes(answer).toBytes());
+        }
+    }
+}
