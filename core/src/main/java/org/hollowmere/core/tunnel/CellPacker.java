@@ -31,6 +31,7 @@ final class CellPacker {
     private final LinkedHashMap<Long, Source> line = new LinkedHashMap<>(2);
 
     private int bytes;
+    private int items;
     private boolean flushDue;
 
     /** {@code emit} turns a payload, padded with zeros, into a cell for {@code sender}. */
@@ -46,11 +47,16 @@ final class CellPacker {
                 .items
                 .add(new Item(item, timers.now()));
         bytes += item.length;
+        items++;
         flushSoon();
     }
 
     int cellsWaiting() {
         return Math.ceilDiv(bytes, payloadSize);
+    }
+
+    int itemsWaiting() {
+        return items;
     }
 
     int itemsWaiting(long source) {
@@ -75,6 +81,7 @@ final class CellPacker {
     void clear() {
         line.clear();
         bytes = 0;
+        items = 0;
     }
 
     private void flush() {
@@ -91,6 +98,7 @@ final class CellPacker {
             byte[] item = source.items.remove().bytes;
             System.arraycopy(item, 0, payload, used, item.length);
             used += item.length;
+            items--;
             if (source.items.isEmpty()) line.remove(source.name);
         }
         bytes -= used;

@@ -64,6 +64,14 @@ final class CellSender implements Link.Departure {
         return sent < limit && onLink < MOST_ON_LINK;
     }
 
+    long sent() {
+        return sent;
+    }
+
+    int queued() {
+        return waiting.size();
+    }
+
     boolean isIdle() {
         return onLink == 0;
     }

@@ -14,6 +14,7 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
     private final Ferry ferry;
     private final CreditWindow window;
     private final Allowance reservation;
+    private long sent;
     private long lastBounced;
     private long lastBouncedAt = Long.MIN_VALUE;
 
@@ -26,9 +27,14 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
 
     @Override
     void onCell(byte[] buffer, int at) {
-        if (!window.admit()) relay.onDropped(false);
-        else if (!terms.cipher().peel(buffer, at)) window.onDeparted();
-        else relay.forward(this, buffer, at + HopCipher.OUTWARD_PAYLOAD_AT, HopCipher.OUTWARD_PAYLOAD);
+        if (!window.admit()) {
+            ledger.onOverReservation();
+        } else if (!terms.cipher().peel(buffer, at)) {
+            ledger.onUndeliverable();
+            window.onDeparted();
+        } else {
+            relay.forward(this, buffer, at + HopCipher.OUTWARD_PAYLOAD_AT, HopCipher.OUTWARD_PAYLOAD);
+        }
     }
 
     @Override
@@ -39,14 +45,20 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
         Link.Priority priority = reservation.take() ? Link.Priority.PROMPT : Link.Priority.SPARE;
         try {
             List<Delivery> deliveries = Delivery.readAll(new WireReader(payload, at, length));
+            ledger.onRepacked(1, deliveries.size());
             for (Delivery next : deliveries) {
                 cell.parts++;
                 if (!ferry.deliver(next, HopCipher.CELL / deliveries.size(), this, priority, cell)) cell.parts--;
             }
         } catch (Malformed _) {
+            ledger.onUndeliverable();
             breakOff(); // Only the owner can have written this.
         }
         cell.onDeparture();
+    }
+
+    void onSent() {
+        sent++;
     }
 
     void bounce(Bounce why, long target) {
@@ -62,6 +74,16 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
 
     @Override
     void onEcho() {}
+
+    @Override
+    long sent() {
+        return sent;
+    }
+
+    @Override
+    int queued() {
+        return 0;
+    }
 
     @Override
     void release() {}

@@ -46,6 +46,7 @@ public final class Ferry {
             Delivery delivery, int paidBytes, EndpointHop from, Link.Priority priority, Link.Departure departure) {
         Link link = links.dialFor(delivery.to(), paidBytes);
         if (link == null || (!link.isProven() && link.queued() >= MOST_UNCREDITED)) {
+            from.ledger.onUndeliverable();
             from.bounce(link == null ? Bounce.UNREACHABLE : Bounce.BUSY, delivery.target());
             return false;
         }
@@ -53,6 +54,7 @@ public final class Ferry {
         boolean proven = link.isProven();
         byte[] frame = delivery.frame();
         link.send(frame, 0, frame.length, priority, proven ? departure : null);
+        from.onSent();
         return proven;
     }
 

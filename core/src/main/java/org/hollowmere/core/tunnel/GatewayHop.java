@@ -3,6 +3,7 @@ package org.hollowmere.core.tunnel;
 import java.util.Arrays;
 import java.util.Map;
 import org.hollowmere.core.time.Allowance;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -35,10 +36,12 @@ final class GatewayHop extends Hop implements CellSender.Listener {
      */
     boolean offer(long source, byte[] parcel, int at, int length) {
         watchPace();
+        ledger.onArrived();
         boolean reserved = reservation.take();
         boolean taken = reserved || mayBorrow(source);
         if (taken) relay.forward((bytes, from, count) -> enqueue(source, bytes, from, count), parcel, at, length);
-        else relay.onDropped(reserved);
+        else if (!reserved) ledger.onOverReservation();
+        balance();
         return taken;
     }
 
@@ -60,6 +63,7 @@ final class GatewayHop extends Hop implements CellSender.Listener {
 
     private void emit(byte[] payload) {
         if (isClosed()) return;
+        ledger.onRepacked(countParcels(payload), 1);
         byte[] frame = relay.scratchFrame();
         System.arraycopy(payload, 0, frame, TunnelFrame.HEADER + HopCipher.INWARD_PAYLOAD_AT, payload.length);
         Arrays.fill(frame, TunnelFrame.HEADER, TunnelFrame.HEADER + HopCipher.INWARD_PAYLOAD_AT, (byte) 0);
@@ -68,6 +72,13 @@ final class GatewayHop extends Hop implements CellSender.Listener {
         onCarried();
         pace.onCell();
         watchPace();
+    }
+
+    private static int countParcels(byte[] payload) {
+        int count = 0;
+        for (int at = 0; at + 2 <= payload.length && Bytes.u16(payload, at) > 0; at += 2 + Bytes.u16(payload, at))
+            count++;
+        return count;
     }
 
     /** The owner cannot see this queue, so it is told. */
@@ -105,7 +116,17 @@ final class GatewayHop extends Hop implements CellSender.Listener {
 
     @Override
     public void onStalled() {
-        breakOff();
+        onNextLinkFailed();
+    }
+
+    @Override
+    long sent() {
+        return sender.sent();
+    }
+
+    @Override
+    int queued() {
+        return packer.itemsWaiting() + sender.queued();
     }
 
     @Override

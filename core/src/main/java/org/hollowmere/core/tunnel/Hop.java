@@ -24,6 +24,7 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
 
     final Relay relay;
     final Terms terms;
+    final CellLedger ledger;
     private final Timer expiry;
     private final Rent rent;
     private long nextEchoAt;
@@ -34,6 +35,7 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     Hop(Relay relay, Terms terms) {
         this.relay = relay;
         this.terms = terms;
+        this.ledger = new CellLedger(relay);
         this.rent = new Rent(relay.timers().now());
         this.nextEchoAt = relay.timers().now();
         this.expiry = relay.timers().after(LIFETIME_MILLIS, this::close);
@@ -43,7 +45,7 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
         switch (type) {
             case TunnelFrame.CELL -> {
                 if (terms.inbound || length != HopCipher.CELL) throw new Malformed("not a cell of this tunnel");
-                onCell(buffer, at);
+                receiveCell(buffer, at);
             }
             case TunnelFrame.CREDIT -> {
                 if (terms.inbound) onCredit(new WireReader(buffer, at, length));
@@ -58,6 +60,12 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
         }
     }
 
+    final void receiveCell(byte[] buffer, int at) throws Malformed {
+        ledger.onArrived();
+        onCell(buffer, at);
+        balance();
+    }
+
     /** A cell, in the tunnel's own direction. */
     abstract void onCell(byte[] buffer, int at) throws Malformed;
 
@@ -66,6 +74,12 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
 
     /** The owner of an inbound tunnel asks for an empty cell. */
     abstract void onEcho();
+
+    /** How many cells or parcels it has given to a link. */
+    abstract long sent();
+
+    /** How many cells and parcels are in its queues. */
+    abstract int queued();
 
     /** Lets go of what this kind of hop holds. */
     abstract void release();
@@ -104,10 +118,24 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
         tell(new Notice(lasting ? Notice.Kind.OVERLOADED : Notice.Kind.CROWDED));
     }
 
-    /** Ends the tunnel from here, and tells its owner. */
+    final void balance() {
+        if (!closed) ledger.balance(sent() + queued());
+    }
+
+    /** Ends the tunnel by our own choice, and tells its owner. What is queued counts as discarded. */
     final void breakOff() {
-        if (!closed) terms.near.send(new Notice(Notice.Kind.BROKEN).frame(terms.nearId, terms.cipher));
+        if (!closed) ledger.balance(sent());
+        onNextLinkFailed();
+    }
+
+    /** Ends a tunnel whose next hop is gone or gives no credit, and tells its owner. */
+    final void onNextLinkFailed() {
+        tellBroken();
         close();
+    }
+
+    final void tellBroken() {
+        if (!closed) terms.near.send(new Notice(Notice.Kind.BROKEN).frame(terms.nearId, terms.cipher));
     }
 
     final boolean isClosed() {
@@ -116,6 +144,7 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
 
     final void close() {
         if (closed) return;
+        balance();
         closed = true;
         expiry.cancel();
         release();

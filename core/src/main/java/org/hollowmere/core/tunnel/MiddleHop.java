@@ -51,7 +51,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
         switch (type) {
             case TunnelFrame.CELL -> {
                 if (!terms.inbound() || length != HopCipher.CELL) throw new Malformed("not a cell of this tunnel");
-                onCell(buffer, at);
+                receiveCell(buffer, at);
             }
             case TunnelFrame.CREDIT -> {
                 if (!terms.inbound()) onCredit(new WireReader(buffer, at, length));
@@ -70,13 +70,15 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
 
     void onFarGone() {
         if (answer(new BuildAnswer.NextUnreachable(), new byte[BuildAnswer.SIZE])) close();
-        else breakOff();
+        // What waits to go inward still can. The owner closes the tunnel when it has no more use for it.
+        else if (terms.inbound() && queued() > 0) tellBroken();
+        else onNextLinkFailed();
     }
 
     @Override
     void onCell(byte[] buffer, int at) {
         if (!window.admit()) {
-            relay.onDropped(false);
+            ledger.onOverReservation();
             return;
         }
         byte[] frame = relay.scratchFrame();
@@ -85,6 +87,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
         } else if (terms.cipher().peel(buffer, at)) {
             terms.cipher().passOutward(buffer, at, frame, TunnelFrame.HEADER);
         } else {
+            ledger.onUndeliverable();
             window.onDeparted();
             return;
         }
@@ -112,7 +115,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
 
     @Override
     public void onStalled() {
-        breakOff();
+        onNextLinkFailed();
     }
 
     @Override
@@ -128,6 +131,16 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     @Override
     void onEcho() {
         far.send(TunnelFrame.bare(TunnelFrame.ECHO, farId));
+    }
+
+    @Override
+    long sent() {
+        return sender.sent();
+    }
+
+    @Override
+    int queued() {
+        return sender.queued();
     }
 
     @Override
