@@ -73,7 +73,7 @@ final class Weather {
         board.set(index, Column.HOST, share.hosts().hostOf(index));
         board.set(index, Column.REGION, router.region());
         board.set(index, Column.FLOODFILL, router.floodfill() ? 1 : 0);
-        board.set(index, Column.NAT, router.line().nat() ? 1 : 0);
+        board.set(index, Column.NAT, router.line().hasNat() ? 1 : 0);
         board.set(index, Column.UP_KBIT, router.line().upKbit());
         board.set(index, Column.MAX_TUNNELS, tunnels);
         board.set(index, Column.HOT_DESTINATION, router.hot() ? router.firstDestination() : HistoryWriter.NOBODY);

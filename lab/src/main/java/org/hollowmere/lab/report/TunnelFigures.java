@@ -123,7 +123,7 @@ final class TunnelFigures {
             int region = routers.getInt(row, Kind.ROUTER.column("region"));
             regions[routers.who(row)] = region;
             int line = routers.getInt(row, Kind.ROUTER.column("line"));
-            if (!scenario.network().lines().get(line).nat()) relays[region]++;
+            if (!scenario.network().lines().get(line).hasNat()) relays[region]++;
         }
         double[] toRandomRelay = new double[rtt.length];
         for (int region = 0; region < rtt.length; region++) toRandomRelay[region] = mean(rtt[region], relays);

@@ -27,7 +27,7 @@ public record Dice(long seed) {
     }
 
     /** Exponential with mean 1. Strict arithmetic, so that every machine draws the same. */
-    static double exponential(RandomGenerator random) {
+    public static double exponential(RandomGenerator random) {
         return -StrictMath.log(1 - random.nextDouble());
     }
 

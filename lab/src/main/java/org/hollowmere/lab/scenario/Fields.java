@@ -67,6 +67,10 @@ final class Fields {
         throw error(key, "must be a number from " + plain(min) + " to " + plain(max));
     }
 
+    double number(String key, double min, double max, double ifAbsent) throws BadScenario {
+        return has(key) ? number(key, min, max) : ifAbsent;
+    }
+
     double share(String key) throws BadScenario {
         return number(key, 0, 1);
     }

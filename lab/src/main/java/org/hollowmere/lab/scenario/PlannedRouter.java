@@ -12,7 +12,7 @@ import org.hollowmere.core.crypto.Seed;
 public record PlannedRouter(
         int index,
         int region,
-        Scenario.Line line,
+        Line line,
         boolean floodfill,
         boolean hot,
         Seed identity,

@@ -14,6 +14,7 @@ import org.hollowmere.lab.scenario.PlannedRouter.Introduction;
 import org.hollowmere.lab.scenario.Scenario.Event;
 import org.hollowmere.lab.scenario.Scenario.Pick;
 import org.hollowmere.lab.scenario.Scenario.Who;
+import org.jspecify.annotations.Nullable;
 
 /** Plays a scenario's churn and events through in advance, to find which routers there are and what befalls each. */
 final class Planner {
@@ -97,16 +98,20 @@ final class Planner {
             boolean floodfill = index < floodfillCount;
             boolean hot = Math.floorMod(index - floodfillCount, count)
                     < scenario.traffic().hotDestinations();
-            add(floodfill, hot, floodfill ? 0 : dice.stream("start", index).nextLong(spread + 1), floodfills);
+            long at = floodfill ? 0 : dice.stream("start", index).nextLong(spread + 1);
+            add(floodfill, hot, at, floodfills, null);
         }
     }
 
-    private void add(boolean floodfill, boolean hot, long at, List<Integer> floodfillsUp) {
+    /** Unless {@code inherited} names the line, it is drawn. */
+    private void add(boolean floodfill, boolean hot, long at, List<Integer> floodfillsUp, @Nullable Line inherited) {
         int index = routers.size();
         var random = dice.stream("router", index);
         var network = scenario.network();
         int region = Dice.byShare(network.regions(), random);
-        var line = network.lines().get(floodfill || hot ? 0 : Dice.byShare(network.lines(), random));
+        Line line = inherited != null
+                ? inherited
+                : network.lines().get(floodfill || hot ? 0 : Dice.byShare(network.lines(), random));
         double density = scenario.destinationsPerRouter();
         int hosted = Math.max(hot ? 1 : 0, (int) ((index + 1) * density) - (int) (index * density));
         routers.add(new PlannedRouter(
@@ -148,16 +153,35 @@ final class Planner {
     }
 
     private void replaceOne(long at, RandomGenerator random) {
-        if (up.stream().allMatch(index -> routers.get(index).hot())) return;
+        double heaviest = up.stream()
+                .mapToDouble(index -> churnWeight(routers.get(index)))
+                .max()
+                .orElse(0);
+        if (heaviest == 0) return;
         PlannedRouter leaver;
         do {
             leaver = routers.get(random.nextInt(routers.size()));
-        } while (leaver.hot() || !up.get(leaver.index()));
+        } while (!up.get(leaver.index()) || !isPicked(churnWeight(leaver) / heaviest, random));
         apply(new Fault(at, leaver.index(), Fault.NO_EVENT, new Change.Kill(Change.Disk.KEPT)));
         int joiner = routers.size();
         identities.add(dice.keys("identity", joiner));
-        add(leaver.floodfill(), false, at, floodfills.stream().filter(up::get).toList());
+        boolean weighted = scenario.network().lines().stream()
+                .anyMatch(line -> line.churn().isPresent());
+        add(
+                leaver.floodfill(),
+                false,
+                at,
+                floodfills.stream().filter(up::get).toList(),
+                weighted ? leaver.line() : null);
         if (leaver.floodfill()) floodfills.add(joiner);
+    }
+
+    private static double churnWeight(PlannedRouter router) {
+        return router.hot() ? 0 : router.line().churn().orElse(1);
+    }
+
+    private static boolean isPicked(double chance, RandomGenerator random) {
+        return chance == 1 || (chance > 0 && random.nextDouble() < chance);
     }
 
     private void play(Event event) {

@@ -36,8 +36,6 @@ public record Scenario(
 
     public record Region(String name, double share) implements Shared {}
 
-    public record Line(String name, double share, int upKbit, boolean nat) implements Shared {}
-
     public record Traffic(
             double messagesPerRouterMinute,
             List<Size> sizes,

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.core.stream.Message;
-import org.hollowmere.lab.scenario.Scenario.Line;
 import org.hollowmere.lab.scenario.Scenario.Network;
 import org.hollowmere.lab.scenario.Scenario.Region;
 import org.hollowmere.lab.scenario.Scenario.Size;
@@ -89,7 +88,7 @@ public final class ScenarioReader {
                 in.duration("duration_s"),
                 network,
                 in.object("traffic", fields -> traffic(fields, routers)),
-                in.has("churn_per_hour") ? in.number("churn_per_hour", 0, 1000) : 0,
+                in.number("churn_per_hour", 0, 1000, 0),
                 events.events(),
                 events.surges(),
                 json);
@@ -97,11 +96,9 @@ public final class ScenarioReader {
 
     private static Network network(Fields in) throws BadScenario {
         List<Region> regions = in.options("regions", region -> new Region(region.text("name"), region.share("share")));
-        List<Line> lines = in.options(
-                "lines",
-                line -> new Line(
-                        line.text("name"), line.share("share"), line.whole("up_kbit", 1, MAX_KBIT), line.flag("nat")));
-        if (lines.getFirst().nat()) throw in.error("lines[0].nat", "must be false: floodfills are on the first line");
+        List<Line> lines = in.options("lines", LineReader::read);
+        if (lines.getFirst().hasNat())
+            throw in.error("lines[0].nat", "must be false: floodfills are on the first line");
         return new Network(
                 regions,
                 roundTrips(in, regions.size()),
@@ -138,7 +135,7 @@ public final class ScenarioReader {
                 in.number("zipf", 0, 10),
                 in.whole("hot_destinations", 0, routers),
                 in.share("hot_share"),
-                in.has("dead_share") ? in.number("dead_share", 0, 1000) : 0);
+                in.number("dead_share", 0, 1000, 0));
     }
 
     private static Size size(Fields in) throws BadScenario {

@@ -8,7 +8,7 @@ import org.hollowmere.lab.scenario.PlannedRouter;
  * a window, then, no router can affect another, and the shards may run in any order on any threads.
  *
  * @param shards a power of two
- * @param windowsInFlight a power of two, more than the slowest packet's journey
+ * @param windowsInFlight a power of two, more than the journey of any packet that meets no stall
  * @param firstRouter the one that shard 0 begins with
  */
 record Layout(int shards, int windowMillis, int windowsInFlight, int firstRouter) {

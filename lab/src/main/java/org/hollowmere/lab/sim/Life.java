@@ -62,9 +62,9 @@ final class Life {
                 world.plan().mayBetray(planned.index()) ? new Traitor(honest, random.split(), clock.monotonic()) : null;
         this.recorder = new Recorder(
                 planned.index(), desk.history, world.directory(), clock.timebase(), traitor == null ? honest : traitor);
-        PacketSink network = network(socket, recorder, world.directory(), desk, clock);
+        PacketSink network = network(socket, recorder, desk, clock);
         var setup = new RouterSetup(
-                config(planned),
+                config(planned, world.addresses()),
                 disk.identity(),
                 planned.bootstrap().stream()
                         .map(floodfill -> world.cards().introduce(floodfill, desk.crypto))
@@ -81,20 +81,20 @@ final class Life {
         if (disk.isWorthWriting()) chores.after(savePause, this::savePeers);
     }
 
-    private static RouterConfig config(PlannedRouter planned) {
+    static RouterConfig config(PlannedRouter planned, Addresses addresses) {
         return new RouterConfig(
-                Directory.endpoint(planned.index()),
+                addresses.listensOn(planned),
                 Internet.PUBLIC,
                 planned.floodfill(),
-                planned.line().upKbit(),
+                planned.line().told() ? planned.line().upKbit() : RouterConfig.DEFAULT_UP_KBIT,
                 Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * planned.destinations()));
     }
 
-    private static PacketSink network(Socket socket, Recorder recorder, Directory directory, Desk desk, Clock clock) {
+    private static PacketSink network(Socket socket, Recorder recorder, Desk desk, Clock clock) {
         return (to, packet, length) -> {
             recorder.onPacketSent(length);
             desk.tally.packets++;
-            boolean left = socket.send(clock.now(), directory.router(to), packet, length, desk.postbag);
+            boolean left = socket.send(clock.now(), to, packet, length, desk.postbag);
             if (!left && clock.forHistory() >= 0) desk.tally.overflowed++;
         };
     }
@@ -126,7 +126,7 @@ final class Life {
     }
 
     void hear(Packet packet) {
-        router.receive(Directory.endpoint(packet.from), packet.bytes, packet.length);
+        router.receive(packet.source, packet.bytes, packet.length);
         desk.postbag.recycle(packet);
     }
 

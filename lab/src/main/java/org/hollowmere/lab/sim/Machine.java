@@ -49,7 +49,8 @@ final class Machine {
                 world.plan().trafficStart(),
                 world.settings().start().toEpochMilli(),
                 random.nextLong(MAX_UPTIME_MILLIS));
-        this.socket = new Socket(planned.index(), planned.line(), world.wires(), random.split());
+        this.socket = new Socket(
+                planned.index(), planned.line(), world.addresses(), world.wires(), world.dice(), random.split());
         this.disk = new Disk(world.plan(), planned);
         this.sender = new Sender(world, desk, clock, world.plan().itinerary(planned.index()));
         this.sendAt = sender.nextAt();
@@ -77,6 +78,7 @@ final class Machine {
     /** Does everything that falls before {@code end}, and says when there is more. */
     long runUntil(long end) {
         try {
+            socket.admitUntil(end, desk.postbag);
             long at = nextAt();
             for (; at < end; at = nextAt()) step(at);
             return at;

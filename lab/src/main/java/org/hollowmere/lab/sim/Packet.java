@@ -1,13 +1,19 @@
 package org.hollowmere.lab.sim;
 
+import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** A UDP packet on its way. It is in one linked list at a time, and is used again once it has been heard. */
+@SuppressWarnings("NullAway.Init") // Its sender fills in every field.
 final class Packet {
     static final int MAX_LENGTH = 1500;
 
     final byte[] bytes = new byte[MAX_LENGTH];
     int length;
+    /** As the receiver will see it. */
+    Endpoint source;
+
+    Endpoint target;
     int from;
     int to;
     /** Counts the sender's packets. */

@@ -36,8 +36,10 @@ final class Postbag {
         spareCount++;
     }
 
-    void post(Packet packet) {
-        int list = list(packet.arrivesAt, layout.shardOf(packet.to));
+    /** A packet that a stall holds for longer than the lists reach is handed over early, and waits at its socket. */
+    void post(Packet packet, long now) {
+        long horizon = now + (long) (layout.windowsInFlight() - 2) * layout.windowMillis();
+        int list = list(Math.min(packet.arrivesAt, horizon), layout.shardOf(packet.to));
         packet.next = lists[list];
         lists[list] = packet;
     }

@@ -32,9 +32,11 @@ final class SharedCards {
 
     private final Map<Spelling, RouterCard> cards = new ConcurrentHashMap<>();
     private final Map<Introduction, RouterCard> introductions = new ConcurrentHashMap<>();
+    private final Addresses addresses;
     private final int limit;
 
-    SharedCards(int routers) {
+    SharedCards(int routers, Addresses addresses) {
+        this.addresses = addresses;
         this.limit = routers * CARDS_PER_ROUTER;
     }
 
@@ -48,7 +50,7 @@ final class SharedCards {
 
     RouterCard introduce(Introduction who, Crypto crypto) {
         return introductions.computeIfAbsent(
-                who, _ -> RouterCard.introduction(who.identity(), Directory.endpoint(who.router()), crypto));
+                who, _ -> RouterCard.introduction(who.identity(), addresses.first(who.router()), crypto));
     }
 
     /** Starts afresh when full. Only between windows, so that what is shared does not depend on the threads. */

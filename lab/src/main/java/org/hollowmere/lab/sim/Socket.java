@@ -1,62 +1,71 @@
 package org.hollowmere.lab.sim;
 
-import com.carrotsearch.hppc.IntLongHashMap;
+import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.time.Timers;
-import org.hollowmere.lab.scenario.Scenario.Line;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.lab.line.NatTable;
+import org.hollowmere.lab.line.Shaper;
+import org.hollowmere.lab.scenario.Dice;
+import org.hollowmere.lab.scenario.Line;
 import org.jspecify.annotations.Nullable;
 
-/** One machine's place on the network: its uplink's queue, its NAT, and the packets that are about to reach it. */
+/** One machine's place on the network: its line, its NAT, and the packets that are about to reach it. */
 final class Socket {
-    static final int MAX_QUEUE_MILLIS = 200;
-
-    private static final int IP_AND_UDP_HEADERS = 28;
-    private static final long NAT_MILLIS = 30_000;
-    private static final int MIN_NAT_SWEEP = 64;
-
     private final int router;
-    private final int upKbit;
+    private final Line line;
+    private final Addresses addresses;
     private final Wires wires;
     private final RandomGenerator random;
-    /** Until when each peer is heard; absent without NAT. */
-    private final @Nullable IntLongHashMap natHoles;
+    private final Shaper uplink;
+    private final Shaper downlink;
+    private final @Nullable NatTable nat;
+    private final ArrayDeque<Addresses.Move> moves;
+    /** Packets that are on the downlink, or through it and not yet read. */
+    private final ArrayDeque<Packet> incoming = new ArrayDeque<>();
 
-    private int natSweepAt = MIN_NAT_SWEEP;
-    private double uplinkBusyUntil;
+    private Endpoint publicEndpoint;
     private long sent;
+    /** Packets that have not reached the downlink, in the order in which they will. */
     private @Nullable Packet arrivals;
 
-    Socket(int router, Line line, Wires wires, RandomGenerator random) {
+    Socket(int router, Line line, Addresses addresses, Wires wires, Dice dice, RandomGenerator random) {
         this.router = router;
-        this.upKbit = line.upKbit();
+        this.line = line;
+        this.addresses = addresses;
         this.wires = wires;
         this.random = random;
-        this.natHoles = line.nat() ? new IntLongHashMap() : null;
+        this.uplink = new Shaper(line.quality(), dice, router, Shaper.Direction.UP);
+        this.downlink = new Shaper(line.quality(), dice, router, Shaper.Direction.DOWN);
+        this.nat = line.hasNat() ? new NatTable(Addresses.PORT, line.nat() == Line.Nat.SYMMETRIC) : null;
+        this.moves = new ArrayDeque<>(addresses.moves(router));
+        this.publicEndpoint = addresses.first(router);
     }
 
     /** False if the uplink's queue was full. */
-    boolean send(long now, int to, byte[] bytes, int length, Postbag postbag) {
+    boolean send(long now, Endpoint to, byte[] bytes, int length, Postbag postbag) {
         if (length > Packet.MAX_LENGTH) throw new IllegalArgumentException("a packet of " + length + " bytes");
-        double leavesAt = Math.max((double) now, uplinkBusyUntil)
-                + 8.0 * (length + IP_AND_UDP_HEADERS) / wires.upKbit(router, upKbit);
-        if (leavesAt > (double) (now + MAX_QUEUE_MILLIS)) return false;
-        uplinkBusyUntil = leavesAt;
-        if (to < 0) return true;
-        openNat(now, to);
-        double journey = wires.journey(router, to, random);
+        double leavesAt = uplink.pass((double) now, length, wires.upKbit(router, line.upKbit()));
+        if (leavesAt < 0) return leavesAt != Shaper.QUEUE_FULL;
+        int receiver = addresses.owner(to);
+        if (receiver < 0) return true;
+        Endpoint source = translate(now, to);
+        double journey = wires.journey(router, receiver, random);
         if (journey == Wires.LOST) return true;
         Packet packet = postbag.blank();
         System.arraycopy(bytes, 0, packet.bytes, 0, length);
         packet.length = length;
+        packet.source = source;
+        packet.target = to;
         packet.from = router;
-        packet.to = to;
+        packet.to = receiver;
         packet.serial = sent++;
         packet.arrivesAt = Math.max(now + 1, Math.round(leavesAt + journey));
-        postbag.post(packet);
+        postbag.post(packet, now);
         return true;
     }
 
-    /** Takes a packet that arrives in the coming window. */
+    /** Takes a packet that reaches the downlink in the coming window, or later. */
     void expect(Packet packet) {
         Packet before = null;
         Packet after = arrivals;
@@ -66,27 +75,52 @@ final class Socket {
         else before.next = packet;
     }
 
+    /** Puts on the downlink whatever reaches it before {@code end}. All of that must have been expected by now. */
+    void admitUntil(long end, Postbag postbag) {
+        while (arrivals != null && arrivals.arrivesAt < end) {
+            Packet packet = arrivals;
+            arrivals = packet.next;
+            double leavesAt = downlink.pass((double) packet.arrivesAt, packet.length, line.downKbit());
+            packet.arrivesAt = Math.round(leavesAt);
+            if (leavesAt < 0) postbag.recycle(packet);
+            else incoming.add(packet);
+        }
+    }
+
+    /** When the next packet can be read, or else when one must be admitted. */
     long nextArrival() {
-        return arrivals == null ? Timers.NEVER : arrivals.arrivesAt;
+        long admitAt = arrivals == null ? Timers.NEVER : arrivals.arrivesAt;
+        return incoming.isEmpty() ? admitAt : Math.min(admitAt, incoming.element().arrivesAt);
     }
 
     /** The next packet that has arrived and that the NAT lets through. */
     @Nullable
     Packet receive(long now, Postbag postbag) {
-        while (arrivals != null && arrivals.arrivesAt <= now) {
-            Packet packet = arrivals;
-            arrivals = packet.next;
-            if (natHoles == null || natHoles.getOrDefault(packet.from, -1) >= now) return packet;
+        while (!incoming.isEmpty() && incoming.element().arrivesAt <= now) {
+            Packet packet = incoming.remove();
+            if (isForUs(now, packet)) return packet;
             postbag.recycle(packet);
         }
         return null;
     }
 
-    private void openNat(long now, int peer) {
-        if (natHoles == null) return;
-        natHoles.put(peer, now + NAT_MILLIS);
-        if (natHoles.size() < natSweepAt) return;
-        natHoles.removeAll((int _, long until) -> until < now);
-        natSweepAt = Math.max(MIN_NAT_SWEEP, 2 * natHoles.size());
+    private Endpoint translate(long now, Endpoint peer) {
+        if (nat == null) return publicEndpoint;
+        roam(now, nat);
+        int port = nat.map(now, peer);
+        return port == publicEndpoint.port() ? publicEndpoint : new Endpoint(0, publicEndpoint.low(), port);
+    }
+
+    private boolean isForUs(long now, Packet packet) {
+        if (nat == null) return packet.target.port() == publicEndpoint.port();
+        roam(now, nat);
+        return packet.target.low() == publicEndpoint.low() && nat.admits(now, packet.source, packet.target.port());
+    }
+
+    private void roam(long now, NatTable table) {
+        while (!moves.isEmpty() && moves.element().at() <= now) {
+            publicEndpoint = moves.remove().endpoint();
+            table.clear();
+        }
     }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.hollowmere.lab.scenario.Change;
 import org.hollowmere.lab.scenario.Fault;
+import org.hollowmere.lab.scenario.Line;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.Scenario;
@@ -43,13 +44,19 @@ final class Wires {
         return Math.max(1, (int) (least / 2));
     }
 
+    /** Until a packet reaches the downlink, stalls aside. */
     int slowestMillis() {
         double most =
                 Arrays.stream(roundTrips).flatMapToDouble(Arrays::stream).max().orElseThrow() / 2;
         for (var event : scenario.events()) {
             if (event.onset() instanceof Change.Degrade degrade) most += 2 * degrade.delayMillis();
         }
-        return (int) (most + scenario.network().jitterMillis()) + Socket.MAX_QUEUE_MILLIS + 1;
+        double onUplink = scenario.network().lines().stream()
+                .map(Line::quality)
+                .mapToDouble(line -> line.bufferMillis() + line.delayMillis() + line.jitterMillis())
+                .max()
+                .orElseThrow();
+        return (int) (most + scenario.network().jitterMillis() + onUplink) + 1;
     }
 
     void apply(Fault fault) {

@@ -5,11 +5,20 @@ import org.hollowmere.lab.scenario.Dice;
 import org.hollowmere.lab.scenario.Plan;
 
 /** What all the simulator's threads share. No router ever sees it. */
-record World(Plan plan, Settings settings, Directory directory, Wires wires, SharedCards cards, Inspector inspector) {
+record World(
+        Plan plan,
+        Settings settings,
+        Addresses addresses,
+        Directory directory,
+        Wires wires,
+        SharedCards cards,
+        Inspector inspector) {
     static World of(Plan plan, Settings settings) {
-        var directory = new Directory(plan, settings.newCrypto());
-        var cards = new SharedCards(plan.routers().size());
-        return new World(plan, settings, directory, new Wires(plan), cards, new Inspector(directory.addresses()));
+        var addresses = new Addresses(plan);
+        var directory = new Directory(plan, addresses, settings.newCrypto());
+        var cards = new SharedCards(plan.routers().size(), addresses);
+        return new World(
+                plan, settings, addresses, directory, new Wires(plan), cards, new Inspector(directory.addresses()));
     }
 
     Dice dice() {

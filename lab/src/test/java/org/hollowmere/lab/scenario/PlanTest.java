@@ -47,6 +47,21 @@ class PlanTest {
     }
 
     @Test
+    void churnPicksByTheLinesWeightsAndReplacesLikeWithLike() throws BadScenario {
+        Plan plan = Scenarios.plan("real-lines", "routers=4000", "churn_per_hour=3");
+        List<Line> left = plan.faults().stream()
+                .filter(fault -> fault.change() instanceof Change.Kill)
+                .map(fault -> plan.routers().get(fault.router()).line())
+                .toList();
+        assertThat(plan.routers().stream().skip(4000).map(PlannedRouter::line)).isEqualTo(left);
+        long laptops =
+                left.stream().filter(line -> line.name().equals("laptop-wifi")).count();
+        long wired =
+                left.stream().filter(line -> line.name().equals("home-wired")).count();
+        assertThat((double) laptops / (double) wired).isCloseTo(0.38 * 1.7 / (0.2 * 0.4), withinPercentage(20));
+    }
+
+    @Test
     void surgesMultiply() throws BadScenario {
         Plan plan = Scenarios.plan(
                 "overload", "routers=300", "events.1={\"at_s\":300,\"kind\":\"surge\",\"for_s\":120,\"factor\":2}");
@@ -69,7 +84,7 @@ class PlanTest {
         assertThat(atTheEnd)
                 .filteredOn(PlannedRouter::floodfill)
                 .hasSize(24)
-                .noneMatch(router -> router.line().nat());
+                .noneMatch(router -> router.line().hasNat());
         for (PlannedRouter router : plan.routers()) {
             assertThat(router.bootstrap())
                     .hasSize(20)

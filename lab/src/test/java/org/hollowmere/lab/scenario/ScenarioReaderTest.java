@@ -20,6 +20,9 @@ class ScenarioReaderTest {
                 "network.los=0                 | network.los is not a known key",
                 "network.loss=2                | network.loss must be a number from 0 to 1",
                 "network.lines.0.nat=true      | network.lines[0].nat must be false",
+                "network.lines.1.nat=cone      | network.lines[1].nat must be true, false or",
+                "network.lines.1.stall_ms=5    | network.lines[1].stall_ms and stall_every_s go together",
+                "network.lines.0.roam_every_s=5| network.lines[0].roam_every_s goes only with nat",
                 "network.rtt_ms.1=[1,2]        | network.rtt_ms must have a row and a column",
                 "network.rtt_ms.1.2=far        | network.rtt_ms[1][2] must be a number",
                 "traffic.sizes=[]              | traffic.sizes needs a share above 0",
@@ -65,5 +68,14 @@ class ScenarioReaderTest {
     @Test
     void theFloorOfEverydayIsThatOfTheDesign() throws BadScenario {
         assertThat(Floor.of(Scenarios.read("everyday")).all().p99()).isCloseTo(1560, withinPercentage(1));
+    }
+
+    /** The figures are those of an independent implementation. */
+    @Test
+    void theFloorCountsTheLinesOwnDelayJitterAndStalls() throws BadScenario {
+        Floor floor = Floor.of(Scenarios.read("real-lines"));
+        assertThat(floor.all().p50()).isCloseTo(1117, withinPercentage(0.5));
+        assertThat(floor.all().p99()).isCloseTo(2042, withinPercentage(0.5));
+        assertThat(floor.followUp().p99()).isCloseTo(1561, withinPercentage(0.5));
     }
 }

@@ -16,6 +16,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.tunnel.TunnelObserver.Ending;
 import org.hollowmere.lab.history.Events;
 import org.hollowmere.lab.history.History;
@@ -23,6 +24,7 @@ import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.history.Table;
 import org.hollowmere.lab.report.Reports;
 import org.hollowmere.lab.scenario.Plan;
+import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.Scenario.Surge;
 import org.hollowmere.lab.scenario.Scenarios;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The shipped routers, in small simulated networks. */
 class SimulationTest {
     private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+    private static final String ROUGH_LINE = """
+            network.lines.2={"name": "rough", "share": 0.5, "up_kbit": 1500, "down_kbit": 3000, "nat": "symmetric",
+                "jitter_ms": 40, "loss": 0.02, "loss_burst": 3, "stall_ms": 2000, "stall_every_s": 15,
+                "roam_every_s": 30, "per_subnet": 4, "cpu": 0.1}""";
 
     @ParameterizedTest
     @MethodSource("org.hollowmere.lab.scenario.Scenarios#names")
@@ -80,9 +86,9 @@ class SimulationTest {
                 .isPositive();
     }
 
-    /** With no delay at all, windows are a millisecond long. */
+    /** With no delay at all, windows are a millisecond long. A stall holds a packet for many windows. */
     @ParameterizedTest
-    @ValueSource(strings = {"network.jitter_ms=5", "network.rtt_ms.0.0=0"})
+    @ValueSource(strings = {"network.jitter_ms=5", "network.rtt_ms.0.0=0", ROUGH_LINE})
     void theHistoryDependsOnTheSeedButNotOnTheThreads(String network, @TempDir Path out) throws Exception {
         String events = """
                 events=[{"at_s": 5, "kind": "kill", "who": "hot_floodfills", "count": 2, "back_after_s": 3, "disk": "empty"},
@@ -97,6 +103,16 @@ class SimulationTest {
         assertThat(History.open(out).network().of(Kind.KILLED).size()).isGreaterThanOrEqualTo(2);
         settings[settings.length - 1] = "seed=2";
         assertThat(history(Scenarios.plan("everyday", settings), 1, out)).doesNotContainAnyElementsOf(alone);
+    }
+
+    @Test
+    void aRouterKnowsItsUplinkOnlyIfItIsTold() throws Exception {
+        Plan plan = Scenarios.plan("real-lines", "routers=100");
+        var addresses = new Addresses(plan);
+        for (PlannedRouter router : plan.routers()) {
+            assertThat(Life.config(router, addresses).upKbit())
+                    .isEqualTo(router.line().name().equals("server") ? 100_000 : RouterConfig.DEFAULT_UP_KBIT);
+        }
     }
 
     @Test

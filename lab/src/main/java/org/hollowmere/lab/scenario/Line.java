@@ -1,0 +1,56 @@
+package org.hollowmere.lab.scenario;
+
+import java.util.OptionalDouble;
+
+/**
+ * A kind of access link, and of the machine on it. {@code scenarios/FORMAT.md} gives the meaning.
+ *
+ * @param told whether the operator has told the router {@code upKbit}
+ * @param roamEveryMillis infinite if the public address never changes
+ * @param churn the weight when churn picks a router, if the file gives one
+ */
+public record Line(
+        String name,
+        double share,
+        int upKbit,
+        int downKbit,
+        Quality quality,
+        boolean told,
+        Nat nat,
+        double roamEveryMillis,
+        double cpu,
+        OptionalDouble churn,
+        double perSubnet)
+        implements Scenario.Shared {
+
+    public static final int UNCAPPED = Integer.MAX_VALUE;
+    public static final int IP_AND_UDP_HEADERS = 28;
+
+    public enum Nat {
+        NONE,
+        /** Keeps the router's port, whoever the peer. */
+        PORT_RESTRICTED,
+        SYMMETRIC
+    }
+
+    /** What the line does to packets, alike in both directions. A line that never stalls has a stall of 0 ms. */
+    public record Quality(
+            double bufferMillis,
+            double delayMillis,
+            double jitterMillis,
+            double loss,
+            double lossBurst,
+            double stallMillis,
+            double stallEveryMillis,
+            int mtu) {
+        static final Quality DEFAULT = new Quality(200, 0, 0, 0, 1, 0, Double.POSITIVE_INFINITY, 1500);
+    }
+
+    public boolean hasNat() {
+        return nat != Nat.NONE;
+    }
+
+    public boolean roams() {
+        return Double.isFinite(roamEveryMillis);
+    }
+}

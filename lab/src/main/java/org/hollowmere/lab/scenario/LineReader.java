@@ -1,0 +1,59 @@
+package org.hollowmere.lab.scenario;
+
+import static org.hollowmere.lab.scenario.ScenarioReader.MAX_DELAY_MILLIS;
+import static org.hollowmere.lab.scenario.ScenarioReader.MAX_KBIT;
+
+import java.util.OptionalDouble;
+import org.hollowmere.lab.scenario.Line.Nat;
+import org.hollowmere.lab.scenario.Line.Quality;
+
+/** Reads one entry of a scenario's {@code lines}. */
+final class LineReader {
+    /** What every IPv4 host must be able to receive. */
+    private static final int MIN_MTU = 576;
+
+    private LineReader() {}
+
+    static Line read(Fields in) throws BadScenario {
+        Nat nat = nat(in);
+        if (in.has("roam_every_s") && nat == Nat.NONE) throw in.error("roam_every_s", "goes only with nat");
+        return new Line(
+                in.text("name"),
+                in.share("share"),
+                in.whole("up_kbit", 1, MAX_KBIT),
+                in.has("down_kbit") ? in.whole("down_kbit", 1, MAX_KBIT) : Line.UNCAPPED,
+                quality(in),
+                !in.has("told") || in.flag("told"),
+                nat,
+                meanInterval(in, "roam_every_s"),
+                in.number("cpu", 0.001, 1000, 1),
+                in.has("churn") ? OptionalDouble.of(in.number("churn", 0, 1000)) : OptionalDouble.empty(),
+                in.number("per_subnet", 1, 10_000, 1));
+    }
+
+    private static Nat nat(Fields in) throws BadScenario {
+        if (in.node("nat").isBoolean()) return in.flag("nat") ? Nat.PORT_RESTRICTED : Nat.NONE;
+        if (in.node("nat").asText().equals("symmetric")) return Nat.SYMMETRIC;
+        throw in.error("nat", "must be true, false or \"symmetric\"");
+    }
+
+    private static Quality quality(Fields in) throws BadScenario {
+        if (in.has("stall_ms") != in.has("stall_every_s")) throw in.error("stall_ms", "and stall_every_s go together");
+        Quality usual = Quality.DEFAULT;
+        double burst = in.number("loss_burst", 1, 10_000, usual.lossBurst());
+        return new Quality(
+                in.number("buffer_ms", 1, MAX_DELAY_MILLIS, usual.bufferMillis()),
+                in.number("delay_ms", 0, MAX_DELAY_MILLIS, usual.delayMillis()),
+                in.number("jitter_ms", 0, MAX_DELAY_MILLIS, usual.jitterMillis()),
+                // At least one packet gets through between two runs of losses.
+                in.number("loss", 0, burst / (burst + 1), usual.loss()),
+                burst,
+                in.number("stall_ms", 0, MAX_DELAY_MILLIS, usual.stallMillis()),
+                meanInterval(in, "stall_every_s"),
+                in.has("mtu") ? in.whole("mtu", MIN_MTU, usual.mtu()) : usual.mtu());
+    }
+
+    private static double meanInterval(Fields in, String key) throws BadScenario {
+        return 1000 * in.number(key, 0.1, 1e8, Double.POSITIVE_INFINITY);
+    }
+}
