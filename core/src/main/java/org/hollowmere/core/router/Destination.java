@@ -28,6 +28,12 @@ public interface Destination extends Resolver {
         /** Called once, when the destination is first ready. */
         void onReady();
 
+        /**
+         * Called after {@link #onReady}, at each later sign that the destination is ready. Readiness lapses without
+         * notice, in a sleep or an outage, so whoever finds {@link Destination#isReady} false waits for this.
+         */
+        default void onStillReady() {}
+
         /** Floodfills have acknowledged a changed lease set. */
         void onPublished(long version);
     }

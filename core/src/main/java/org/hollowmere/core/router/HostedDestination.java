@@ -185,9 +185,11 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
 
     @Override
     public void onFindable() {
-        if (wasReady || !isReady()) return;
+        if (!isReady()) return;
+        boolean first = !wasReady;
         wasReady = true;
-        listener.onReady();
+        if (first) listener.onReady();
+        else listener.onStillReady();
     }
 
     @Override

@@ -72,6 +72,11 @@ public final class Mailbox implements Destination.Listener {
     }
 
     @Override
+    public void onStillReady() {
+        onReady();
+    }
+
+    @Override
     public void onPublished(long version) {
         if (reading != null) reading.reader().onPublished(version);
     }

@@ -20,6 +20,7 @@ public interface Reader {
     @Nullable
     String labelOf(Stream stream);
 
+    /** The mailbox can be found. It may be said more than once. */
     void onReady();
 
     void onPublished(long version);

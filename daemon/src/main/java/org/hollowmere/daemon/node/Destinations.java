@@ -150,6 +150,11 @@ public final class Destinations implements Opener {
         }
 
         @Override
+        public void onStillReady() {
+            owner.onStillReady();
+        }
+
+        @Override
         public void onPublished(long version) {
             owner.onPublished(version);
         }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @Timeout(240)
 class MailboxIT {
     private static final int SENDER = 15;
+    private static final Duration LONGER_THAN_A_PUBLICATION_LASTS = Duration.ofSeconds(26);
 
     @RegisterExtension
     static final RealNetwork NETWORK = new RealNetwork(16);
@@ -132,6 +133,19 @@ class MailboxIT {
             client.openMailbox("another");
         }
         assertThat(file).hasContent("not a database ".repeat(1000));
+    }
+
+    /** The request is in the socket when the router wakes, so it is read before any floodfill can have answered. */
+    @Test
+    void aReaderWhoComesAsTheRouterWakesIsLetIn() throws Exception {
+        String address = create(9);
+        try (Client reader = NETWORK.connect(9)) {
+            NETWORK.signal(9, "STOP");
+            Thread.sleep(LONGER_THAN_A_PUBLICATION_LASTS);
+            var opened = reader.request("open", "name", "box", "mailbox", true);
+            NETWORK.signal(9, "CONT");
+            assertThat(Client.await(opened).text("address")).isEqualTo(address);
+        }
     }
 
     private static String create(int router) throws IOException {
