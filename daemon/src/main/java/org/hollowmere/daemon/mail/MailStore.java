@@ -17,9 +17,13 @@ import java.util.TreeMap;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.daemon.node.Deadline;
 import org.hollowmere.daemon.problem.Problem;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A mailbox's disk. Each change is one transaction, synced before it returns. For one thread, not the router's. */
 final class MailStore implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger("mail");
+
     /** A letter with less time than this is not even begun, so that a sync hardly ever ends after a deadline. */
     static final long SYNC_MARGIN_MILLIS = 1_000;
     /** Seven days are promised; the eighth is for clocks that are wrong. */
@@ -58,11 +62,13 @@ final class MailStore implements AutoCloseable {
     private final Connection database;
     private final Room space;
     private long sweptAt;
+    private boolean warnedOfRemains;
 
     MailStore(Path file, long quotaBytes) throws Problem {
         this.file = file;
         database = MailFile.open(file);
         space = new Room(database, file, quotaBytes);
+        eraseDeleted(); // A crash may have come between a deletion and its erasure.
     }
 
     Path file() {
@@ -90,6 +96,7 @@ final class MailStore implements AutoCloseable {
             if (verdicts.get(i) == Verdict.SAFE && arrivals.get(i).deadline.hasPassed()) {
                 // The disk stalled, or the process was frozen. No reader can have seen these yet, so none ever will.
                 transaction(() -> retract(newestBefore, newKeys));
+                eraseDeleted();
                 return Collections.nCopies(arrivals.size(), Verdict.LATE);
             }
         }
@@ -125,6 +132,7 @@ final class MailStore implements AutoCloseable {
             if (MailFile.isDamage(perhapsFull)) throw perhapsFull;
             for (Ack ack : acks) removeGently(ack, shownUpTo);
         }
+        eraseDeleted();
     }
 
     @Override
@@ -192,6 +200,21 @@ final class MailStore implements AutoCloseable {
             transaction(() -> {
                 for (long id : slice) MailFile.execute(database, "DELETE FROM letters WHERE id = " + id);
             });
+        }
+    }
+
+    /**
+     * A deletion writes zeroed pages to the log, behind the earlier ones that hold the letter. Only a checkpoint puts
+     * the zeroes in the file and lets the log go. If a full disk prevents it, the deletion stands all the same.
+     */
+    private void eraseDeleted() {
+        try {
+            space.emptyLog();
+        } catch (SQLException e) {
+            if (!warnedOfRemains) {
+                LOG.warn("Deleted mail stays in {}-wal until the next deletion: {}", file, e.getMessage());
+            }
+            warnedOfRemains = true;
         }
     }
 

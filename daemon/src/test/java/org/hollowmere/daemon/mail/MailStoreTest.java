@@ -8,6 +8,7 @@ import static org.hollowmere.daemon.mail.MailStore.Verdict.LATE;
 import static org.hollowmere.daemon.mail.MailStore.Verdict.SAFE;
 import static org.hollowmere.daemon.mail.MailStore.Verdict.SKIPPED;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -131,6 +132,27 @@ class MailStoreTest {
     }
 
     @Test
+    void anAcknowledgedLetterIsInNoFileEvenIfTheStoreIsNeverClosed() throws Exception {
+        store(letter("a", 0, "meet at nine ".repeat(5_000)), letter("b", 0, "still unread"));
+        store.remove(List.of(new Ack("a", 0)), store.newestId());
+
+        assertThat(everythingOnDisk()).contains("still unread").doesNotContain("meet at nine");
+    }
+
+    @Test
+    void aLetterThatACrashLeftInTheLogIsErasedAtTheNextStart() throws Exception {
+        store(letter("a", 0, "meet at nine"));
+        try (var killedBeforeErasing = MailFile.open(file)) {
+            MailFile.execute(killedBeforeErasing, "DELETE FROM letters");
+        }
+        assertThat(everythingOnDisk()).contains("meet at nine");
+
+        try (var _ = new MailStore(file, QUOTA)) {
+            assertThat(everythingOnDisk()).doesNotContain("meet at nine");
+        }
+    }
+
+    @Test
     void refusesADamagedFileAndLeavesItAlone() throws Exception {
         store(letter("a", 0, "x".repeat(50_000)));
         store.close();
@@ -145,6 +167,10 @@ class MailStoreTest {
             assertThatThrownBy(() -> new MailStore(file, QUOTA)).hasMessageContaining("is damaged");
             assertThat(file).hasBinaryContent(damaged);
         }
+    }
+
+    private String everythingOnDisk() throws IOException {
+        return Files.readString(file, ISO_8859_1) + Files.readString(Path.of(file + "-wal"), ISO_8859_1);
     }
 
     private void reopen() throws Exception {
