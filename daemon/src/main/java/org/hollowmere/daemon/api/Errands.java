@@ -19,8 +19,8 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
-import org.hollowmere.daemon.node.Destinations;
 import org.hollowmere.daemon.node.RouterLoop;
+import org.hollowmere.daemon.node.StreamKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +115,7 @@ final class Errands implements Destination.Listener {
         try {
             Stream stream = from.connect(address);
             try {
-                stream.send(Destinations.ping());
+                stream.send(StreamKind.PING.message(new byte[0]));
                 pings.put(stream, new Ping(reply, loop.now()));
             } finally {
                 stream.close();

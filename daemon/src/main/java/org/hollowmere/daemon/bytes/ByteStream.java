@@ -12,6 +12,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.node.Reactor;
+import org.hollowmere.daemon.node.StreamKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,11 +209,12 @@ public final class ByteStream {
 
     private void send(byte[] data, boolean last) {
         var out = new WireWriter(data.length + 16);
-        if (caller && lastSent < 0) new Heading(Heading.STREAM, ports).write(out);
+        boolean opens = caller && lastSent < 0;
+        if (opens) new Heading(Heading.STREAM, ports).write(out);
         new Frame(last, peerFinished ? 0 : window.grant(), data).write(out);
         if (ackTimer.isSet()) acknowledge();
         try {
-            lastSent = stream.send(new Message(out.toBytes()));
+            lastSent = stream.send(opens ? StreamKind.BYTES.message(out.toBytes()) : new Message(out.toBytes()));
             restartProbe();
         } catch (Refused refused) {
             stream.abort(refused.reason()); // The news comes back through onClosed, outside this call.

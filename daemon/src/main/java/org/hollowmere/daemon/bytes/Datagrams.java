@@ -6,12 +6,12 @@ import java.util.Map;
 import java.util.SequencedMap;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.Destination;
-import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.daemon.node.Reactor;
+import org.hollowmere.daemon.node.StreamKind;
 
 /**
  * Datagrams travel as messages, on the stream that was last used with their peer, whichever side opened it. When there
@@ -36,7 +36,7 @@ final class Datagrams {
             Stream stream = lastUsed.get(peer);
             if (stream == null) stream = destination.connect(peer);
             byte[] message = heading.write(new WireWriter()).bytes(payload).toBytes();
-            use(stream).lastSent = stream.send(new Message(message));
+            use(stream).lastSent = stream.send(StreamKind.BYTES.message(message));
         } catch (Refused _) {
             // Loss is how a datagram's sender learns of congestion.
         }

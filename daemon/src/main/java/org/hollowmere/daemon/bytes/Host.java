@@ -120,7 +120,7 @@ public final class Host {
         }
     }
 
-    private final class Events implements Destination.Listener {
+    private final class Events implements Opener.ByteStreamListener {
         @Override
         public void onReady() {
             listener.onReady();

@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.node;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,26 +16,16 @@ import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
-import org.hollowmere.core.wire.Bytes;
 
 /**
- * How every part of the daemon opens a destination. It sees to it that no keys are online twice, and it answers pings
- * without the owner hearing of them.
+ * How every part of the daemon opens a destination. It sees to it that no keys are online twice, answers pings, and refuses byte streams for an owner that takes only messages.
  */
 public final class Destinations implements Opener {
-    /** An application's keys are hashed to 32 bytes, so none can be mistaken for this one. */
-    private static final String PING_KEY = "ping";
-
     private final Router router;
     private final Map<Seed, Destination> online = new HashMap<>();
 
     Destinations(Router router) {
         this.router = router;
-    }
-
-    /** As the first message of a stream, this is confirmed by the far router itself, which then closes the stream. */
-    public static Message ping() {
-        return new Message(new byte[0], Bytes.ascii(PING_KEY));
     }
 
     @Override
@@ -61,7 +50,10 @@ public final class Destinations implements Opener {
         private final Destination.Listener owner;
         private final Destination destination;
         private final Set<Stream> known = new HashSet<>();
-        private final Set<Stream> pings = new HashSet<>();
+
+        /** Streams that are dealt with here, and that the owner never hears of. */
+        private final Set<Stream> hidden = new HashSet<>();
+
         private boolean closed;
 
         Hosted(Seed keys, boolean publish, Destination.Listener owner) throws Refused {
@@ -113,11 +105,15 @@ public final class Destinations implements Opener {
 
         @Override
         public void onMessage(Stream stream, long seq, Message message, long deadline) {
-            if (pings.contains(stream)) return;
-            if (known.add(stream) && Arrays.equals(message.key(), ping().key())) {
-                pings.add(stream);
+            if (hidden.contains(stream)) return;
+            StreamKind kind = known.add(stream) ? StreamKind.of(message) : StreamKind.MESSAGES;
+            if (kind == StreamKind.PING) {
+                hidden.add(stream);
                 stream.ack(seq);
                 stream.close();
+            } else if (kind == StreamKind.BYTES && !(owner instanceof ByteStreamListener)) {
+                hidden.add(stream);
+                stream.abort(Reason.STREAM_CLOSED);
             } else {
                 owner.onMessage(stream, seq, message, deadline);
             }
@@ -135,13 +131,13 @@ public final class Destinations implements Opener {
 
         @Override
         public void onRoom(Stream stream) {
-            if (!pings.contains(stream)) owner.onRoom(stream);
+            if (!hidden.contains(stream)) owner.onRoom(stream);
         }
 
         @Override
         public void onClosed(Stream stream, Reason reason) {
             known.remove(stream);
-            if (!pings.remove(stream)) owner.onClosed(stream, reason);
+            if (!hidden.remove(stream)) owner.onClosed(stream, reason);
         }
 
         @Override

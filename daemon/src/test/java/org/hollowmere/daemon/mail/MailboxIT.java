@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.daemon.fixture.Events;
+import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.Probe;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
@@ -146,6 +147,18 @@ class MailboxIT {
             NETWORK.signal(9, "CONT");
             assertThat(Client.await(opened).text("address")).isEqualTo(address);
         }
+    }
+
+    @Test
+    void aBrowserIsRefusedAndLeavesNothingInTheMailbox() throws Exception {
+        int socks = FreePorts.next();
+        NETWORK.restart(8, "--socks", Integer.toString(socks));
+        String address = create(8);
+
+        try (Run curl = Run.program("curl", "-sS", "-m", "90", "--socks5-hostname", "127.0.0.1:" + socks, address)) {
+            assertThat(curl.finish().err()).contains("SOCKS5", "(5)");
+        }
+        assertThat(readAll(8, 0)).isEmpty();
     }
 
     private static String create(int router) throws IOException {
