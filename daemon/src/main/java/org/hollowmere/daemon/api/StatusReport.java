@@ -20,7 +20,7 @@ final class StatusReport {
         var counters = new TreeMap<>(status.counters());
         counters.putAll(loop.counters());
         var warnings = new ArrayList<>(Advice.on(status));
-        warnings.addAll(mailboxes.problems());
+        warnings.addAll(mailboxes.warnings());
 
         Map<String, Object> report = Json.object("ready", status.ready());
         report.put("reachability", status.reachability().name().toLowerCase(Locale.ROOT));

@@ -37,7 +37,7 @@ final class Clerk {
      */
     private final Set<String> held = new HashSet<>();
 
-    private boolean warned;
+    private long nextWarningNanos = System.nanoTime();
 
     Clerk(Client mailbox, Counter counter) {
         this.mailbox = mailbox;
@@ -66,20 +66,29 @@ final class Clerk {
         try {
             if (note) {
                 byte[] token = Bytes.ascii(letter.stream() + " " + letter.seq());
-                if (!counter.keepNote(token, letter.data())) held.add(letter.stream());
+                if (!counter.keepNote(token, letter.data())) {
+                    held.add(letter.stream());
+                    warn("it has reached --mail-quota-mib");
+                }
             } else {
                 Answer answer = counter.take(Request.read(letter.data()));
+                if (Answer.FULL.equals(answer)) warn("it has reached --mail-quota-mib");
                 if (answer != null) answers.put(letter.stream(), answer);
             }
         } catch (Malformed _) {
             // No source of ours sent this, so nobody is waiting for an answer.
         } catch (IOException e) {
-            if (!warned) LOG.warn("A drop cannot use its disk, and is turning sources away: {}", e.getMessage());
-            warned = true;
+            warn("it cannot use its disk: " + e.getMessage());
             if (note) held.add(letter.stream());
             else answers.put(letter.stream(), Answer.FULL);
         }
         if (!held.contains(letter.stream())) acks.put(letter.stream(), letter.seq());
+    }
+
+    private void warn(String why) {
+        if (System.nanoTime() - nextWarningNanos < 0) return;
+        nextWarningNanos = System.nanoTime() + IDLE.toNanos();
+        LOG.warn("A drop is turning sources away, because {}", why);
     }
 
     private void speak() throws IOException {

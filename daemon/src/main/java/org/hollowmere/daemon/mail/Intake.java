@@ -43,7 +43,7 @@ final class Intake {
     private final Worker clerk;
     private final MailStore store;
     private final Budget budget;
-    private final Runnable onStored;
+    private final Consumer<List<Verdict>> onStored;
     private final Consumer<Exception> onTrouble;
     private final Map<Stream, Inflow> byStream = new HashMap<>();
     private final Map<String, Stream> byLabel = new HashMap<>();
@@ -55,7 +55,7 @@ final class Intake {
             Worker clerk,
             MailStore store,
             Budget budget,
-            Runnable onStored,
+            Consumer<List<Verdict>> onStored,
             Consumer<Exception> onTrouble) {
         this.loop = loop;
         this.clerk = clerk;
@@ -113,7 +113,7 @@ final class Intake {
         long wallClock = loop.wallClock();
         clerk.run(() -> store.store(arrivals, wallClock), verdicts -> settle(batch, verdicts), failure -> {
             onTrouble.accept(failure);
-            settle(batch, Collections.nCopies(batch.size(), Verdict.FULL));
+            settle(batch, Collections.nCopies(batch.size(), Verdict.DISK_FULL));
         });
     }
 
@@ -125,11 +125,11 @@ final class Intake {
             budget.giveBack(letter.data().length);
             switch (verdicts.get(i)) {
                 case SAFE -> inflow.stream.ack(letter.seq());
-                case FULL -> inflow.breakOff(Reason.PEER_FULL);
+                case OVER_QUOTA, DISK_FULL -> inflow.breakOff(Reason.PEER_FULL);
                 case LATE, SKIPPED -> inflow.breakOff(Reason.TIMEOUT);
             }
         }
         proceed();
-        onStored.run();
+        onStored.accept(verdicts);
     }
 }

@@ -47,7 +47,8 @@ final class MailStore implements AutoCloseable {
     enum Verdict {
         /** On disk: now, or since an earlier letter with its key. */
         SAFE,
-        FULL,
+        OVER_QUOTA,
+        DISK_FULL,
         LATE,
         /** Left out because an earlier letter of its stream was. */
         SKIPPED
@@ -89,7 +90,7 @@ final class MailStore implements AutoCloseable {
         long newestBefore = newestId();
         var verdicts = new ArrayList<Verdict>(arrivals.size());
         var newKeys = new ArrayList<byte[]>();
-        long room = space.bytes();
+        Room.Left room = space.left();
         transaction(() -> insert(arrivals, room, wallClock, verdicts, newKeys));
 
         for (int i = 0; i < arrivals.size(); i++) {
@@ -140,10 +141,12 @@ final class MailStore implements AutoCloseable {
         database.close();
     }
 
-    private void insert(List<Arrival> arrivals, long room, long wallClock, List<Verdict> verdicts, List<byte[]> newKeys)
+    private void insert(
+            List<Arrival> arrivals, Room.Left left, long wallClock, List<Verdict> verdicts, List<byte[]> newKeys)
             throws SQLException {
 
         var broken = new HashSet<String>();
+        long room = left.bytes();
         try (PreparedStatement findKey = database.prepareStatement("SELECT 1 FROM keys WHERE digest = ?");
                 PreparedStatement addKey = database.prepareStatement("INSERT INTO keys VALUES (?, ?)");
                 PreparedStatement addLetter =
@@ -157,7 +160,8 @@ final class MailStore implements AutoCloseable {
                 Verdict verdict = Verdict.SAFE;
                 if (broken.contains(letter.stream())) verdict = Verdict.SKIPPED;
                 else if (arrival.deadline.millisLeft() < SYNC_MARGIN_MILLIS) verdict = Verdict.LATE;
-                else if (size > room && !repeated) verdict = Verdict.FULL;
+                else if (size > room && !repeated)
+                    verdict = left.limitedByDisk() ? Verdict.DISK_FULL : Verdict.OVER_QUOTA;
                 verdicts.add(verdict);
                 if (verdict != Verdict.SAFE) broken.add(letter.stream());
                 if (verdict != Verdict.SAFE || repeated) continue;

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.mail;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
@@ -8,6 +9,7 @@ import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.daemon.mail.MailStore.Verdict;
 import org.hollowmere.daemon.node.Budget;
 import org.hollowmere.daemon.node.RouterLoop;
 import org.hollowmere.daemon.node.Worker;
@@ -17,11 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** A destination that stays up without an application, and keeps messages on disk until one acknowledges them. */
 public final class Mailbox implements Destination.Listener {
     /** What the disk has to say before a mailbox can go online. */
-    record Contents(Seed keys, MailStore store, long newestId) {}
+    record Contents(String name, Seed keys, MailStore store, long newestId) {}
 
     private final Worker clerk;
     private final MailStore store;
     private final Consumer<Exception> onTrouble;
+    private final Refusals refusals;
     private final Intake intake;
     private final Destination destination;
     private long shownUpTo;
@@ -34,6 +37,7 @@ public final class Mailbox implements Destination.Listener {
         this.onTrouble = onTrouble;
         // What an earlier run showed is not written down, so that mail can be read from a full disk.
         shownUpTo = contents.newestId;
+        refusals = new Refusals(contents.name, loop::now);
         intake = new Intake(loop, clerk, store, budget, this::onStored, onTrouble);
         destination = loop.destinations().open(contents.keys, true, this);
     }
@@ -111,11 +115,16 @@ public final class Mailbox implements Destination.Listener {
         reading.reader().onStopped(problem);
     }
 
+    Refusals refusals() {
+        return refusals;
+    }
+
     MailStore store() {
         return store;
     }
 
-    private void onStored() {
+    private void onStored(List<Verdict> verdicts) {
+        refusals.note(verdicts);
         if (reading != null) reading.onStored();
     }
 }

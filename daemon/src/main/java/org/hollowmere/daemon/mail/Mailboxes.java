@@ -3,6 +3,7 @@ package org.hollowmere.daemon.mail;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -69,6 +70,13 @@ public final class Mailboxes {
         return problems.values().stream().map(Mailboxes::describe).toList();
     }
 
+    /** The {@link #problems}, and which mailboxes have lately had no room. */
+    public List<String> warnings() {
+        var warnings = new ArrayList<>(problems());
+        online.values().forEach(mailbox -> mailbox.refusals().warning().ifPresent(warnings::add));
+        return warnings;
+    }
+
     /** After the router's thread has ended. Nothing that was confirmed depends on this. */
     public void close(Duration patience) throws InterruptedException {
         online.values().forEach(mailbox -> discard(mailbox.store()));
@@ -95,7 +103,7 @@ public final class Mailboxes {
         Path file = directory.mailFile(name);
         var store = new MailStore(file, quotaBytes);
         try {
-            return new Mailbox.Contents(keys, store, store.newestId());
+            return new Mailbox.Contents(name, keys, store, store.newestId());
         } catch (SQLException e) {
             throw MailFile.explain(e, file);
         }

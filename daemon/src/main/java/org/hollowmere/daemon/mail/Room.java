@@ -14,17 +14,20 @@ record Room(Connection database, Path file, long quotaBytes) {
     /** More than the log and the largest batch can need together. */
     private static final long PLENTY_BYTES = 256 << 20;
 
+    record Left(long bytes, boolean limitedByDisk) {}
+
     /** Outside a transaction. */
-    long bytes() throws SQLException {
+    Left left() throws SQLException {
         long pageSize = number("page_size");
         long reusable = number("freelist_count") * pageSize;
         long withinQuota = quotaBytes - (number("page_count") * pageSize - reusable);
-        if (usable() >= PLENTY_BYTES) return withinQuota;
+        if (usable() >= PLENTY_BYTES) return new Left(withinQuota, false);
 
         emptyLog();
         long usable = usable();
         // A letter is written to the log, and then again to the file, where it may reuse a deleted one's pages.
-        return Math.min(withinQuota, Math.min(usable, (usable + reusable - KEPT_FREE_BYTES) / 2));
+        long onDisk = Math.min(usable, (usable + reusable - KEPT_FREE_BYTES) / 2);
+        return new Left(Math.min(withinQuota, onDisk), onDisk < withinQuota);
     }
 
     void emptyLog() throws SQLException {

@@ -85,6 +85,9 @@ class DropIT {
         Run.Result second = hollowmere("drop", "send", address, file, "--data", home, "--json");
         assertThat(second.exitCode()).isOne();
         assertThat(second.out()).contains("peer_full").doesNotContain("receipt", "started");
+        assertThat(NETWORK.testnet().routers().get(SMALL_NEWSROOM).log())
+                .content()
+                .contains("turning sources away");
         assertThat(home.resolve("ticket")).doesNotExist();
         assertThat(hollowmere("drop", "list", "--data", newsroom).succeeded()).doesNotContain("message.txt");
 

@@ -3,8 +3,8 @@ package org.hollowmere.daemon.mail;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.hollowmere.daemon.mail.MailStore.Verdict.FULL;
 import static org.hollowmere.daemon.mail.MailStore.Verdict.LATE;
+import static org.hollowmere.daemon.mail.MailStore.Verdict.OVER_QUOTA;
 import static org.hollowmere.daemon.mail.MailStore.Verdict.SAFE;
 import static org.hollowmere.daemon.mail.MailStore.Verdict.SKIPPED;
 
@@ -83,8 +83,8 @@ class MailStoreTest {
     void aFullMailboxKeepsAPrefixAndTakesMoreOnceItIsRead() throws Exception {
         String big = "x".repeat(QUOTA * 2 / 3);
         assertThat(store(letter("a", 0, big), letter("a", 1, big), letter("a", 2, "small"), letter("b", 0, "fits")))
-                .containsExactly(SAFE, FULL, SKIPPED, SAFE);
-        assertThat(store(letter("c", 0, big))).containsExactly(FULL);
+                .containsExactly(SAFE, OVER_QUOTA, SKIPPED, SAFE);
+        assertThat(store(letter("c", 0, big))).containsExactly(OVER_QUOTA);
 
         store.remove(List.of(new Ack("a", 0)), store.newestId());
 

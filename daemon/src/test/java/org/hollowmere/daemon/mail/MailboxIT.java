@@ -74,6 +74,7 @@ class MailboxIT {
             source.openThrowaway();
             int confirmed = fill(source, "first", address);
 
+            assertOperatorIsTold(11, "disk was full");
             Run.tool("prlimit", "--pid", NETWORK.pid(11), "--fsize=unlimited:");
             Client.await(source.send("second", address, Probe.make(confirmed, 100_000)));
             assertThat(source.next()).isEqualTo(new Event.Delivered("second", 0));
@@ -109,6 +110,7 @@ class MailboxIT {
         try (Client source = NETWORK.connect(SENDER)) {
             source.openThrowaway();
             int confirmed = fill(source, "first", address);
+            assertOperatorIsTold(12, "--mail-quota-mib");
             assertThat(readAll(12, confirmed))
                     .isEqualTo(LongStream.range(0, confirmed).boxed().toList());
 
@@ -159,6 +161,13 @@ class MailboxIT {
             assertThat(curl.finish().err()).contains("SOCKS5", "(5)");
         }
         assertThat(readAll(8, 0)).isEmpty();
+    }
+
+    private static void assertOperatorIsTold(int router, String why) throws IOException {
+        assertThat(NETWORK.testnet().routers().get(router).log()).content().contains("box is refusing mail", why);
+        try (Client client = NETWORK.connect(router)) {
+            assertThat(client.status().texts("warnings")).anyMatch(warning -> warning.contains(why));
+        }
     }
 
     private static String create(int router) throws IOException {
