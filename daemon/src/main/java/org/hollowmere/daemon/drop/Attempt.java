@@ -12,9 +12,8 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
-/** One stream to a drop, from one throwaway destination. Any trouble ends it, and the {@link Upload} makes another. */
+/** One stream to a drop. Any trouble ends it, and the {@link Upload} makes another. */
 final class Attempt {
-    private static final String STREAM = "drop";
     private static final int PIECE_BYTES = 64 << 10;
     private static final int MOST_IN_FLIGHT = 96;
     /** A message fails after 60 s, so on a slow line only a few may be waiting. This is the wait to aim for. */
@@ -35,21 +34,22 @@ final class Attempt {
     private record InFlight(long end, long sentAt) {}
 
     private final Client router;
+    private final String stream;
     private final String address;
     private final byte[] token;
     private final Bundle bundle;
     private final Queue<InFlight> inFlight = new ArrayDeque<>();
     private int window = 2;
 
-    Attempt(Client router, String address, byte[] token, Bundle bundle) {
+    Attempt(Client router, String stream, String address, byte[] token, Bundle bundle) {
         this.router = router;
+        this.stream = stream;
         this.address = address;
         this.token = token;
         this.bundle = bundle;
     }
 
     Answer offer() throws IOException {
-        router.openThrowaway();
         Client.await(send(new Request.Offer(token, bundle.manifest()), 0));
         while (true) {
             Answer answer = hear(_ -> {});
@@ -75,11 +75,11 @@ final class Attempt {
 
     private CompletableFuture<Long> send(Request request, long end) {
         inFlight.add(new InFlight(end, System.nanoTime()));
-        return router.send(STREAM, address, request.toBytes());
+        return router.send(stream, address, request.toBytes());
     }
 
     private @Nullable Answer hear(LongConsumer onArrived) throws IOException {
-        switch (router.poll(ANSWER_PATIENCE)) {
+        switch (nextEvent()) {
             case null -> throw new Broken(Broken.SILENT);
             case Event.Failed failed -> throw new Broken(failed.reason());
             case Event.Closed closed -> throw new Broken(closed.reason());
@@ -98,12 +98,29 @@ final class Attempt {
         return null;
     }
 
+    /** Passes over what earlier attempts left, and over streams that the drop has opened. Null after a silence. */
+    private @Nullable Event nextEvent() throws IOException {
+        long deadline = System.nanoTime() + ANSWER_PATIENCE.toNanos();
+        while (true) {
+            Event event = router.poll(Duration.ofNanos(deadline - System.nanoTime()));
+            String label = switch (event) {
+                case null -> stream;
+                case Event.Message message -> message.stream();
+                case Event.Delivered delivered -> delivered.stream();
+                case Event.Failed failed -> failed.stream();
+                case Event.Closed closed -> closed.stream();
+                case Event.Published _ -> stream;
+            };
+            if (label.equals(stream)) return event;
+        }
+    }
+
     private Answer answerIn(Event.Message message) throws Broken {
         try {
             Answer answer = Answer.read(message.data());
             boolean sane =
                     answer.offset() >= 0 && answer.offset() <= bundle.manifest().size();
-            if (sane && message.stream().equals(STREAM)) return answer;
+            if (sane) return answer;
         } catch (Malformed _) {
             // Reported below.
         }

@@ -8,8 +8,9 @@ import org.hollowmere.client.Client;
 import org.hollowmere.client.Refusal;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.daemon.problem.Problem;
+import org.jspecify.annotations.Nullable;
 
-/** Gets a {@link Bundle} to a drop, through any number of failures and restarts at either end. */
+/** Gets a {@link Bundle} to a drop, through any number of failures and restarts at either end. All attempts come from one throwaway destination, for as long as our router runs, so that a drop cannot make us build tunnels by failing them. */
 public final class Upload {
     /** Before the drop has ever answered, the address may simply be wrong. A restart takes less than this. */
     private static final Duration FIRST_PATIENCE = Duration.ofSeconds(60);
@@ -45,6 +46,8 @@ public final class Upload {
     private final Ticket ticket;
     private final Watcher watcher;
     private final byte[] token;
+    private @Nullable Client router;
+    private int attempts;
     private boolean answered;
     private long furthest;
     private long advancedAt = System.nanoTime();
@@ -62,6 +65,14 @@ public final class Upload {
 
     /** Returns the receipt's number. Gives up when nothing new has arrived for as long as {@code patience}. */
     public String run(Duration patience) throws Failure, Problem, InterruptedException {
+        try {
+            return retry(patience);
+        } finally {
+            disconnect();
+        }
+    }
+
+    private String retry(Duration patience) throws Failure, Problem, InterruptedException {
         boolean garbledBefore = false;
         while (true) {
             String trouble;
@@ -79,6 +90,7 @@ public final class Upload {
             } catch (Attempt.Broken e) {
                 trouble = String.valueOf(e.getMessage());
             } catch (IOException _) {
+                disconnect();
                 trouble = NO_ROUTER;
                 if (!answered) throw new Failure(trouble);
             }
@@ -91,15 +103,41 @@ public final class Upload {
     }
 
     private Answer attempt() throws IOException, Problem {
-        try (Client router = Client.connect(data)) {
-            var attempt = new Attempt(router, drop.revealText(), token, bundle);
+        Client client = connected();
+        String stream = "attempt " + attempts++;
+        try {
+            var attempt = new Attempt(client, stream, drop.revealText(), token, bundle);
             Answer answer = attempt.offer();
             if (answer.kind() != Answer.Kind.GO_ON_FROM) return answer;
             if (!answered) ticket.keep();
             answered = true;
             watcher.onStarted(answer.offset());
             return attempt.sendFrom(answer.offset(), this::onArrived);
+        } finally {
+            var _ = client.closeStream(stream);
         }
+    }
+
+    private Client connected() throws IOException {
+        if (router != null) return router;
+        Client client = Client.connect(data);
+        try {
+            client.openThrowaway();
+        } catch (IOException e) {
+            client.close();
+            throw e;
+        }
+        router = client;
+        return client;
+    }
+
+    private void disconnect() {
+        try {
+            if (router != null) router.close();
+        } catch (IOException _) {
+            // The destination goes offline with the connection, however that ends.
+        }
+        router = null;
     }
 
     private void onArrived(long bytes) {

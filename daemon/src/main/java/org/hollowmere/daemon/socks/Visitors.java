@@ -12,15 +12,22 @@ import org.hollowmere.daemon.bytes.Host;
 import org.hollowmere.daemon.bytes.Hosts;
 import org.hollowmere.daemon.node.Reactor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The destinations that visits come from: one for each site and SOCKS login, never used for another. When there are
  * too many, the idle one that was asked for longest ago makes way; if all are busy, the visit is refused.
+ *
+ * <p>A web page chooses which names its visitor asks for, and every new destination builds tunnels, each of which shows
+ * a guard to another relay. So new destinations come from a token bucket, and a visit that finds it empty is refused.
  */
 final class Visitors {
     private static final int MAX_VISITORS = 24;
     static final long IDLE_MILLIS = 300_000;
     private static final long SWEEP_MILLIS = 30_000;
+
+    static final int NEW_VISITOR_BURST = 16;
+    static final long NEW_VISITOR_INTERVAL_MILLIS = 60_000;
 
     private record Key(Id site, String login) {}
 
@@ -29,6 +36,8 @@ final class Visitors {
     private final Timer sweeper;
     private final Map<Key, Visitor> oldestFirst = new LinkedHashMap<>(16, 0.75f, true);
     private @Nullable Host spare;
+    private long bucketFullAt = Long.MIN_VALUE;
+    private long nextWarningAt = Long.MIN_VALUE;
 
     Visitors(Hosts hosts, Reactor reactor) {
         this.hosts = hosts;
@@ -41,8 +50,11 @@ final class Visitors {
         var key = new Key(site, HexFormat.of().formatHex(login));
         Visitor visitor = oldestFirst.get(key);
         if (visitor == null) {
+            long fullAt = Math.max(bucketFullAt, reactor.now()) + NEW_VISITOR_INTERVAL_MILLIS;
+            if (fullAt > reactor.now() + NEW_VISITOR_BURST * NEW_VISITOR_INTERVAL_MILLIS) throw tooManyNewSites();
             if (oldestFirst.size() == MAX_VISITORS && !dismissOne()) throw new Refused(Reason.NO_CAPACITY);
             visitor = new Visitor(takeSpare());
+            bucketFullAt = fullAt;
             oldestFirst.put(key, visitor);
             keepSpare();
         }
@@ -57,6 +69,16 @@ final class Visitors {
         } catch (Refused _) {
             // The router is at its ceiling. The next sweep tries again.
         }
+    }
+
+    private Refused tooManyNewSites() {
+        if (reactor.now() >= nextWarningAt) {
+            nextWarningAt = reactor.now() + NEW_VISITOR_INTERVAL_MILLIS;
+            LoggerFactory.getLogger("socks")
+                    .warn("The proxy is asked for new sites too fast, and allows one a minute. A page may be trying to"
+                            + " trace you: close any that you do not trust.");
+        }
+        return new Refused(Reason.NO_CAPACITY);
     }
 
     private Host takeSpare() throws Refused {

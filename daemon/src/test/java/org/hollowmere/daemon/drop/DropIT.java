@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.hollowmere.client.Client;
+import org.hollowmere.client.Event;
 import org.hollowmere.daemon.fixture.Probe;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
@@ -113,6 +115,23 @@ class DropIT {
                     "no drop to be left",
                     () -> hollowmere("drop", "list", "--data", data).exitCode() == 1);
         }
+    }
+
+    @Test
+    void aDropThatFailsEveryAttemptCannotMakeTheSourceOpenNewDestinations() throws Exception {
+        Path file = Files.writeString(work.resolve("file"), "text");
+        var sources = new HashSet<String>();
+        try (Client seized = NETWORK.connect(9);
+                Run _ = Run.start("drop", "send", seized.open("seized"), file, "--data", NETWORK.data(8))) {
+            for (int attempts = 0; attempts < 3; ) {
+                if (!(seized.next() instanceof Event.Message offer)) continue;
+                attempts++;
+                sources.add(offer.from());
+                Client.await(seized.ack(offer.stream(), offer.seq()));
+                Client.await(seized.answer(offer.stream(), new byte[] {1}));
+            }
+        }
+        assertThat(sources).hasSize(1);
     }
 
     private static String open(String name, int router) throws Exception {

@@ -5,6 +5,7 @@ import static org.hollowmere.daemon.bytes.FakeNetwork.ONE_WAY_MILLIS;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import org.hollowmere.core.crypto.Address;
@@ -92,6 +93,27 @@ class SocksProxyTest {
         first.reset();
         bench.reactor.runFor(4 * ONE_WAY_MILLIS);
         assertThat(sourceOf(logIn("second"), site)).isNotEqualTo(firstSource);
+    }
+
+    @Test
+    void madeUpNamesGetNewDestinationsOnlyAtAFixedRateAndDisplaceNoSite() throws IOException {
+        App first = greet();
+        Address source = sourceOf(first, site);
+        first.reset();
+        var everOnline = new HashSet<Address>();
+
+        for (int second = 0; second < 120; second++) {
+            String madeUp = bench.hosts.newKeys().address(bench.network.crypto).revealText();
+            assertThat(code(greet().write(request(madeUp)))).isIn(Reply.HOST_UNREACHABLE, Reply.GENERAL_FAILURE);
+            everOnline.addAll(bench.network.online());
+            bench.reactor.runFor(1_000);
+        }
+
+        int siteAndSpare = 2;
+        assertThat(everOnline).hasSizeLessThanOrEqualTo(siteAndSpare + Visitors.NEW_VISITOR_BURST + 2);
+        assertThat(sourceOf(greet(), site)).isEqualTo(source);
+        bench.reactor.runFor(Visitors.NEW_VISITOR_INTERVAL_MILLIS);
+        assertThat(sourceOf(logIn("later"), site)).isNotEqualTo(source);
     }
 
     @Test
