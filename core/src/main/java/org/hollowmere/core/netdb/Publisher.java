@@ -42,6 +42,9 @@ public final class Publisher implements Publication.Listener {
         void onFindable();
 
         void onPublished(long version);
+
+        /** A floodfill says that it holds a version above ours. */
+        void onSuperseded(long ownVersion);
     }
 
     /** What is published. */
@@ -63,6 +66,7 @@ public final class Publisher implements Publication.Listener {
     private long announced;
     private long acknowledgedAt = Long.MIN_VALUE;
     private boolean superseded;
+    private boolean contested;
     private boolean closed;
 
     public Publisher(
@@ -100,6 +104,12 @@ public final class Publisher implements Publication.Listener {
         for (Publication publication : byDay.values()) publication.onBounce(target, bounce);
     }
 
+    /** Publishes a version above that of another router with these keys, which is how that one learns of us. */
+    public void outrankDuplicate() {
+        contested = true;
+        renewWithin(URGENT_WITHIN_MILLIS);
+    }
+
     public void close() {
         closed = true;
         renewal.cancel();
@@ -124,6 +134,7 @@ public final class Publisher implements Publication.Listener {
     @Override
     public void onSuperseded() {
         superseded = true;
+        if (!closed && current != null) listener.onSuperseded(current.version());
     }
 
     private void announce() {
@@ -173,7 +184,8 @@ public final class Publisher implements Publication.Listener {
     private LeaseSet newest(List<Lease> leases, long second) {
         OpeningKey openingKey = subject.openingKey.get();
         LeaseSet old = current;
-        boolean outranked = superseded && old != null && acknowledged < old.version();
+        boolean outranked = contested || (superseded && old != null && acknowledged < old.version());
+        contested = false;
         superseded = false;
         if (old != null
                 && !outranked

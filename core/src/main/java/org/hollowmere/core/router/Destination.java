@@ -34,6 +34,9 @@ public interface Destination extends Resolver {
          */
         default void onStillReady() {}
 
+        /** Another router has these keys online, and gets some of what is sent. Repeated while that lasts. */
+        default void onDuplicate() {}
+
         /** Floodfills have acknowledged a changed lease set. */
         void onPublished(long version);
     }

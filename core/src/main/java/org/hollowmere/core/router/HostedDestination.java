@@ -8,6 +8,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.OpeningKeys;
 import org.hollowmere.core.netdb.Aliases;
+import org.hollowmere.core.netdb.DuplicateDetector;
 import org.hollowmere.core.netdb.Errands;
 import org.hollowmere.core.netdb.FloodfillTable;
 import org.hollowmere.core.netdb.Lookups;
@@ -43,6 +44,7 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
     private final Errands errands;
     private final Scout scout;
     private final Lookups lookups;
+    private final DuplicateDetector duplicates;
     private final OwnAliases aliases;
     private final OpeningKeys openingKeys;
     private final Streams streams;
@@ -67,6 +69,7 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
         scout = host.scouts.apply(errands);
         pool.drawFrom(scout);
         lookups = new Lookups(essentials, host.floodfills, errands, observer);
+        duplicates = new DuplicateDetector(essentials.timers(), lookups, address, incarnation, this::onDuplicate);
         aliases = new OwnAliases(essentials, host.floodfills, errands, address);
         // A new opening key goes out with the next renewal; the old one stays good far longer than that.
         openingKeys = new OpeningKeys(essentials.crypto(), essentials.random(), essentials.timers(), () -> {});
@@ -137,7 +140,8 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
 
     @Override
     public RouterStatus.OfDestination status() {
-        return new RouterStatus.OfDestination(isReady(), pool.count(true), pool.count(false), streams.count());
+        return new RouterStatus.OfDestination(
+                isReady(), pool.count(true), pool.count(false), streams.count(), duplicates.isDuplicated());
     }
 
     @Override
@@ -195,5 +199,17 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
     @Override
     public void onPublished(long version) {
         listener.onPublished(version);
+    }
+
+    @Override
+    public void onSuperseded(long ownVersion) {
+        duplicates.onSuperseded(ownVersion);
+    }
+
+    /** Neither router stands down: if the keys were stolen, that would hand the address to the thief. */
+    private void onDuplicate() {
+        if (closed) return;
+        if (publisher != null) publisher.outrankDuplicate();
+        listener.onDuplicate();
     }
 }

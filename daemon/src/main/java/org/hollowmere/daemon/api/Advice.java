@@ -5,6 +5,7 @@ import java.util.List;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.NetworkTime;
+import org.hollowmere.daemon.node.Destinations;
 
 /** What is wrong, in words that say what to do about it. */
 public final class Advice {
@@ -19,7 +20,12 @@ public final class Advice {
                     "This machine's clock is wrong: %d s %s the network's. The router works regardless; set the clock when you can."
                             .formatted(Math.abs(error) / 1000, error > 0 ? "ahead of" : "behind"));
         }
+        if (hasDuplicate(status)) advice.add(Destinations.DUPLICATE_WARNING);
         return advice;
+    }
+
+    public static boolean hasDuplicate(RouterStatus status) {
+        return status.destinations().stream().anyMatch(RouterStatus.OfDestination::duplicated);
     }
 
     public static String on(Reason reason) {

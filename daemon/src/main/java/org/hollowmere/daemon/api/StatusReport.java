@@ -68,6 +68,8 @@ final class StatusReport {
                 "outbound",
                 it.outboundTunnels(),
                 "streams",
-                it.streams());
+                it.streams(),
+                "duplicated",
+                it.duplicated());
     }
 }

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.hollowmere.core.netdb.Reachability;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.daemon.api.Advice;
+import org.hollowmere.daemon.node.Destinations;
 
 /** One thing about a router's health, in plain words, and what to do about it. */
 record Finding(Level level, String title, String advice) {
@@ -37,6 +38,9 @@ record Finding(Level level, String title, String advice) {
         if (history.latest().mailboxesOffline() > 0) {
             findings.add(new Finding(
                     Level.TROUBLE, "A mailbox is offline", "Run `hollowmere status`, which says which one and why."));
+        }
+        if (Advice.hasDuplicate(status)) {
+            findings.add(new Finding(Level.TROUBLE, "An address is online twice", Destinations.DUPLICATE_WARNING));
         }
         refusals(history).ifPresent(findings::add);
         ownBuilds(history).ifPresent(findings::add);

@@ -16,11 +16,16 @@ import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
  * How every part of the daemon opens a destination. It sees to it that no keys are online twice, answers pings, and refuses byte streams for an owner that takes only messages.
  */
 public final class Destinations implements Opener {
+    public static final String DUPLICATE_WARNING =
+            "One of this router's addresses is also online at another router, which gets some of what is sent to it."
+                    + " Close it at one of the two. If the other is not yours, the keys are stolen: announce a new address.";
+
     private final Router router;
     private final Map<Seed, Destination> online = new HashMap<>();
 
@@ -54,6 +59,7 @@ public final class Destinations implements Opener {
         /** Streams that are dealt with here, and that the owner never hears of. */
         private final Set<Stream> hidden = new HashSet<>();
 
+        private boolean warnedOfDuplicate;
         private boolean closed;
 
         Hosted(Seed keys, boolean publish, Destination.Listener owner) throws Refused {
@@ -148,6 +154,13 @@ public final class Destinations implements Opener {
         @Override
         public void onStillReady() {
             owner.onStillReady();
+        }
+
+        @Override
+        public void onDuplicate() {
+            if (!warnedOfDuplicate) LoggerFactory.getLogger("router").warn(DUPLICATE_WARNING);
+            warnedOfDuplicate = true;
+            owner.onDuplicate();
         }
 
         @Override

@@ -149,7 +149,7 @@ public final class FakeNetwork implements Opener {
 
         @Override
         public RouterStatus.OfDestination status() {
-            return new RouterStatus.OfDestination(isReady(), 2, 2, ends.size());
+            return new RouterStatus.OfDestination(isReady(), 2, 2, ends.size(), false);
         }
 
         @Override

@@ -53,7 +53,7 @@ final class Nowhere implements Destination, Aliases {
 
     @Override
     public RouterStatus.OfDestination status() {
-        return new RouterStatus.OfDestination(isReady(), 2, 2, 0);
+        return new RouterStatus.OfDestination(isReady(), 2, 2, 0, false);
     }
 
     @Override
