@@ -12,6 +12,7 @@ import picocli.CommandLine.Parameters;
         description = "Take files from sources, or send files to someone's drop.",
         subcommands = {
             DropCommand.Open.class,
+            DropCommand.Close.class,
             DropSendCommand.class,
             DropReading.ListCommand.class,
             DropReading.GetCommand.class,
@@ -40,6 +41,19 @@ final class DropCommand {
                       %s
 
                     See what has come with: hollowmere drop list %s""".formatted(command, name));
+        }
+    }
+
+    @Command(name = "close", description = "Take a drop offline. Its address and what has come are kept.")
+    @SuppressWarnings("NullAway.Init") // picocli fills the fields.
+    static final class Close extends ClientCommand {
+        @Parameters(paramLabel = "NAME", description = "The drop.")
+        private String name;
+
+        @Override
+        void talkTo(Client router) throws IOException, Problem {
+            Client.await(router.request("drop", "name", name, "close", true));
+            output.show(Json.object("ok", true), "The drop is closed, until you open it again.");
         }
     }
 }

@@ -11,12 +11,13 @@ import org.hollowmere.daemon.store.DataDirectory;
 import org.hollowmere.daemon.store.PrivateFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "keys",
         description = {
-            "Back up a destination's keys, or move them to another router.",
+            "Back up a destination's keys, move them to another router, or delete them.",
             "Whoever has them can pose as that address. Never have them online at two routers at once."
         })
 final class KeysCommand {
@@ -57,6 +58,23 @@ final class KeysCommand {
             throw Problem.cannot("read " + file, e, "Name a file that `hollowmere keys export` wrote.");
         }
         show(name, data.directory(), output);
+    }
+
+    @Command(
+            name = "delete",
+            description = {
+                "Delete a destination's keys. Without an exported copy, its address is gone for good.",
+                "An application that has it open keeps it online until it stops."
+            })
+    void delete(
+            @Mixin DataOption data,
+            @Mixin Output output,
+            @Parameters(paramLabel = "NAME", description = "The destination.") String name,
+            @Option(names = "--yes", description = "Confirm that this cannot be undone.") boolean confirmed)
+            throws Problem {
+        if (!confirmed) throw new Problem("Deleted keys cannot be brought back.", "If you are sure, add --yes.");
+        data.directory().deleteKeys(name);
+        output.show(Json.object("ok", true, "name", name), "Deleted the keys of " + name + ".");
     }
 
     private static void show(String name, DataDirectory directory, Output output) throws Problem {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.client.Refusal;
@@ -44,11 +45,13 @@ final class Clerk {
         this.counter = counter;
     }
 
-    /** Returns when it is time to connect again, and be shown the notes that were held back. */
-    void work() throws IOException {
-        while (true) {
-            Event event = mailbox.poll(IDLE);
-            if (event == null) {
+    /** Returns when it is time to connect again, and be shown the notes that were held back, or to close. */
+    void work(BooleanSupplier closing) throws IOException {
+        for (long quietSeconds = 0; ; ) {
+            Event event = mailbox.poll(Duration.ofSeconds(1));
+            quietSeconds = event == null ? quietSeconds + 1 : 0;
+            if (quietSeconds == IDLE.toSeconds()) {
+                quietSeconds = 0;
                 counter.sweep();
                 if (!held.isEmpty()) return;
             }
@@ -58,6 +61,7 @@ final class Clerk {
                 taken += Math.max(letter.data().length, LEAST_LETTER_BYTES);
             }
             speak();
+            if (closing.getAsBoolean()) return;
         }
     }
 

@@ -45,6 +45,11 @@ public record Drop(String name, Path folder) {
         return foldersIn(folder).stream().map(Submission::new).toList();
     }
 
+    /** An empty file that keeps the drop from opening when the router starts. */
+    Path closedMarker() {
+        return folder.resolve("closed");
+    }
+
     Submission submission(byte[] token) {
         return new Submission(folder.resolve(Request.idOf(token)));
     }

@@ -21,6 +21,7 @@ public final class Drops implements AutoCloseable {
     private final long quotaBytes;
     // As many as the ceiling on tunnels allows mailboxes. Each holds the outcome of its latest try at opening.
     private final Map<String, CompletableFuture<String>> addresses = new ConcurrentHashMap<>();
+    private final Map<String, CompletableFuture<Void>> closing = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
     public Drops(DataDirectory directory, long quotaBytes) {
@@ -31,7 +32,9 @@ public final class Drops implements AutoCloseable {
     /** Once the application socket is open. */
     public void restore() throws Problem {
         for (Drop drop : Drop.all(directory)) {
-            var _ = open(drop.name());
+            if (Files.notExists(drop.closedMarker())) {
+                var _ = open(drop.name());
+            }
         }
     }
 
@@ -42,6 +45,14 @@ public final class Drops implements AutoCloseable {
             Thread.ofPlatform().name("drop").daemon().start(() -> staff(name, address));
             return address;
         });
+    }
+
+    /** Takes the drop offline until it is opened again. Its keys and submissions stay. */
+    public CompletableFuture<Void> close(String name) {
+        if (!addresses.containsKey(name)) {
+            return CompletableFuture.failedFuture(new Problem("No drop of that name is open.", "Nothing was changed."));
+        }
+        return closing.computeIfAbsent(name, _ -> new CompletableFuture<>());
     }
 
     @Override
@@ -58,6 +69,7 @@ public final class Drops implements AutoCloseable {
                     Files.delete(drop.folder()); // The name was refused, so this was never a drop.
                     break;
                 }
+                if (closeIfAsked(drop)) break;
                 address = new CompletableFuture<>();
                 addresses.put(name, address);
             }
@@ -67,23 +79,42 @@ public final class Drops implements AutoCloseable {
             }
         } finally {
             addresses.remove(name);
+            CompletableFuture<Void> asked = closing.remove(name);
+            if (asked != null) asked.complete(null);
+        }
+    }
+
+    /** A drop whose mailbox still holds something stays open, and the request fails. */
+    private boolean closeIfAsked(Drop drop) {
+        CompletableFuture<Void> asked = closing.get(drop.name());
+        if (asked == null) return false;
+        try (Client router = Client.connect(directory.root())) {
+            Client.await(router.request("delete_mailbox", "name", drop.name()));
+            PrivateFiles.replace(drop.closedMarker(), new byte[0]);
+            return true;
+        } catch (IOException e) {
+            closing.remove(drop.name());
+            asked.completeExceptionally(e);
+            return false;
         }
     }
 
     /** The folder comes before the mailbox, so a mailbox without one belongs to some other application. */
     private Drop make(String name) throws Problem, IOException {
         Drop drop = Drop.named(name, directory);
-        if (!drop.exists() && Files.exists(directory.mailFile(name))) {
+        if ((!drop.exists() || Files.exists(drop.closedMarker())) && Files.exists(directory.mailFile(name))) {
             throw new Problem("That name is another application's mailbox.", "Choose another name.");
         }
         PrivateFiles.createDirectories(drop.folder());
+        if (Files.exists(drop.closedMarker())) PrivateFiles.delete(drop.closedMarker());
         return drop;
     }
 
     private void serve(Drop drop, CompletableFuture<String> address) {
         try (Client mailbox = Client.connect(directory.root())) {
             address.complete(mailbox.openMailbox(drop.name()));
-            new Clerk(mailbox, new Counter(drop, quotaBytes, InstantSource.system())).work();
+            new Clerk(mailbox, new Counter(drop, quotaBytes, InstantSource.system()))
+                    .work(() -> closing.containsKey(drop.name()));
         } catch (IOException e) {
             address.completeExceptionally(e);
         }

@@ -106,10 +106,15 @@ public final class Mailbox implements Destination.Listener {
         if (reading != null) reading.reader().onClosed(stream, reason);
     }
 
-    /** The database stays open and untouched: closing it would fold its log into the damaged file. */
-    void stop(Problem problem) {
+    /** Goes offline, and sends nothing more to the disk. */
+    void close() {
         intake.stop();
         destination.close();
+    }
+
+    /** The database stays open and untouched: closing it would fold its log into the damaged file. */
+    void stop(Problem problem) {
+        close();
         if (reading == null) return;
         reading.stop();
         reading.reader().onStopped(problem);

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.mail;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import org.hollowmere.daemon.node.RouterLoop;
 import org.hollowmere.daemon.node.Worker;
 import org.hollowmere.daemon.problem.Problem;
 import org.hollowmere.daemon.store.DataDirectory;
+import org.hollowmere.daemon.store.PrivateFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,8 +27,13 @@ public final class Mailboxes {
     private static final long RETRY_MILLIS = 10_000;
     private static final long WARN_EVERY_MILLIS = 60_000;
 
-    /** The name is online as a plain destination. */
+    /** The name is online as a plain destination, or has a reader. */
     public static final class InUse extends Exception {
+        private static final long serialVersionUID = 1;
+    }
+
+    /** The mailbox holds mail that has had its receipt, and that no reader has acknowledged. */
+    public static final class NotEmpty extends Exception {
         private static final long serialVersionUID = 1;
     }
 
@@ -59,6 +66,20 @@ public final class Mailboxes {
             return;
         }
         clerk.run(() -> directory.destinationKeys(name), keys -> openWith(keys, name, onOpen, onFailure), onFailure);
+    }
+
+    /**
+     * Takes a mailbox offline for good, and deletes its file; its keys stay. One that has a reader or holds mail is left
+     * as it is, and the failure is {@link InUse} or {@link NotEmpty}.
+     */
+    public void delete(String name, Runnable onDeleted, Consumer<Exception> onFailure) {
+        Mailbox mailbox = online.get(name);
+        if (mailbox == null) {
+            onFailure.accept(new Problem("No mailbox of that name is online.", "`hollowmere status` lists them."));
+            return;
+        }
+        clerk.run(
+                () -> requireEmpty(mailbox.store()), _ -> deleteEmpty(name, mailbox, onDeleted, onFailure), onFailure);
     }
 
     public List<String> names() {
@@ -131,6 +152,32 @@ public final class Mailboxes {
         online.put(name, mailbox);
         problems.remove(name);
         onOpen.accept(mailbox);
+    }
+
+    private void deleteEmpty(String name, Mailbox mailbox, Runnable onDeleted, Consumer<Exception> onFailure) {
+        if (mailbox.hasReader() || !online.remove(name, mailbox)) {
+            onFailure.accept(new InUse());
+            return;
+        }
+        mailbox.close();
+        // A batch may have reached the disk since the first look.
+        clerk.run(() -> deleteIfEmpty(mailbox.store()), _ -> onDeleted.run(), failure -> {
+            restore(name);
+            onFailure.accept(failure);
+        });
+    }
+
+    private static Path deleteIfEmpty(MailStore store) throws SQLException, IOException, NotEmpty {
+        try (store) {
+            requireEmpty(store);
+        }
+        PrivateFiles.delete(store.file());
+        return store.file();
+    }
+
+    private static MailStore requireEmpty(MailStore store) throws SQLException, NotEmpty {
+        if (store.newestId() > 0) throw new NotEmpty();
+        return store;
     }
 
     private void onTrouble(String name, MailStore store, Exception failure) {

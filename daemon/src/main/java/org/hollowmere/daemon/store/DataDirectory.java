@@ -89,9 +89,7 @@ public record DataDirectory(Path root) {
 
     /** The same bytes as the key file, once they have been checked. */
     public byte[] exportKeys(String name) throws Problem {
-        if (Files.notExists(destinationKeyFile(name))) {
-            throw new Problem("There is no destination named " + name + ".", "`hollowmere keys list` shows the names.");
-        }
+        requireKeys(name);
         return FileFormat.DESTINATION_KEY.wrap(destinationKeys(name).reveal());
     }
 
@@ -107,6 +105,20 @@ public record DataDirectory(Path root) {
         }
         if (!Arrays.equals(exportKeys(name), exported)) {
             throw new Problem("There are other keys named " + name + " here already.", "Choose another name.");
+        }
+    }
+
+    public void deleteKeys(String name) throws Problem {
+        requireKeys(name);
+        if (Files.exists(mailFile(name))) {
+            throw new Problem(
+                    name + " is a mailbox, which needs its keys.",
+                    "End it first, with `hollowmere drop close` or the application socket's `delete_mailbox`.");
+        }
+        try {
+            PrivateFiles.erase(destinationKeyFile(name));
+        } catch (IOException e) {
+            throw Problem.cannot("delete the key file " + destinationKeyFile(name), e, CHECK_DISK);
         }
     }
 
@@ -134,6 +146,12 @@ public record DataDirectory(Path root) {
         throw new Problem(
                 "That is not a usable name for a destination.",
                 "Use up to 64 letters, digits, dots, dashes and underscores, starting with a letter or digit.");
+    }
+
+    private void requireKeys(String name) throws Problem {
+        if (Files.notExists(destinationKeyFile(name))) {
+            throw new Problem("There is no destination named " + name + ".", "`hollowmere keys list` shows the names.");
+        }
     }
 
     private List<String> namesIn(String folder, String suffix) throws Problem {

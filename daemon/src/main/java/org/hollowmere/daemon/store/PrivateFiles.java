@@ -67,6 +67,18 @@ public final class PrivateFiles {
         sync(parentOf(file));
     }
 
+    /** The file does not come back after a power cut. */
+    public static void delete(Path file) throws IOException {
+        Files.delete(file);
+        sync(parentOf(file));
+    }
+
+    /** Overwrites a small secret before deleting it. Flash memory and some file systems keep a copy regardless. */
+    static void erase(Path file) throws IOException {
+        fill(file, new byte[Math.toIntExact(Files.size(file))]);
+        delete(file);
+    }
+
     private static void fill(Path file, byte[] content) throws IOException {
         try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             for (var rest = ByteBuffer.wrap(content); rest.hasRemaining(); ) channel.write(rest);

@@ -134,6 +134,27 @@ class DropIT {
         assertThat(sources).hasSize(1);
     }
 
+    @Test
+    void aClosedDropStaysClosedKeepsWhatCameAndLetsItsKeysBeDeleted() throws Exception {
+        Path data = NETWORK.data(7);
+        Path file = Files.writeString(work.resolve("file"), "text");
+        hollowmere("drop", "send", open("old", 7), file, "--data", NETWORK.data(8), "--no-trace")
+                .succeeded();
+        assertThat(hollowmere("keys", "delete", "old", "--yes", "--data", data).err())
+                .contains("drop close");
+
+        hollowmere("drop", "close", "old", "--data", data).succeeded();
+        NETWORK.restart(7);
+
+        try (Client router = NETWORK.connect(7)) {
+            assertThat(router.status().texts("mailboxes")).isEmpty();
+        }
+        assertThat(hollowmere("drop", "list", "old", "--data", data).succeeded())
+                .contains("1 file");
+        hollowmere("keys", "delete", "old", "--yes", "--data", data).succeeded();
+        assertThat(data.resolve("destinations")).isEmptyDirectory();
+    }
+
     private static String open(String name, int router) throws Exception {
         String said =
                 hollowmere("drop", "open", name, "--data", NETWORK.data(router)).succeeded();

@@ -163,6 +163,25 @@ class MailboxIT {
         assertThat(readAll(8, 0)).isEmpty();
     }
 
+    @Test
+    void aMailboxCanBeDeletedOnlyOnceItsMailIsRead() throws Exception {
+        String address = create(7);
+        try (Client source = NETWORK.connect(SENDER);
+                Client owner = NETWORK.connect(7)) {
+            source.openThrowaway();
+            Client.await(source.send("s", address, Probe.make(1, 50)));
+            Events.next(source, Event.Delivered.class);
+
+            assertThatThrownBy(() -> Client.await(owner.request("delete_mailbox", "name", "box")))
+                    .hasMessageContaining("holds mail");
+            assertThat(readAll(7, 1)).containsExactly(1L);
+            Client.await(owner.request("delete_mailbox", "name", "box"));
+
+            assertThat(owner.status().texts("mailboxes")).isEmpty();
+            assertThat(NETWORK.data(7).resolve("mail")).isEmptyDirectory();
+        }
+    }
+
     private static void assertOperatorIsTold(int router, String why) throws IOException {
         assertThat(NETWORK.testnet().routers().get(router).log()).content().contains("box is refusing mail", why);
         try (Client client = NETWORK.connect(router)) {
