@@ -20,9 +20,9 @@ def digest(data):
 class App:
     """A manner is `prompt`, `slow` (acks late), `mute` (never acks) or `deaf` (stops reading for a while)."""
 
-    def __init__(self, world, router, name, manner="prompt", mailbox=False, mortal=False):
+    def __init__(self, world, router, name, manner="prompt", mailbox=False, mortal=False, answers=True):
         self.world, self.router, self.name = world, router, name
-        self.manner, self.mailbox, self.mortal = manner, mailbox, mortal
+        self.manner, self.mailbox, self.mortal, self.answers = manner, mailbox, mortal, answers
         self.random = world.random_for(f"{router.index} {name}")
         self.address = self.session = None
 
@@ -60,7 +60,7 @@ class Session:
         self.app, self.world, self.random = app, app.world, app.random
         self.number = next(_numbers)
         self.connection, self.hung_up = None, False
-        self._outcomes = {}
+        self._outcomes, self.ended = {}, set()
 
     def _note(self, kind, **fields):
         self.world.record.add(kind, session=self.number, **fields)
@@ -128,6 +128,8 @@ class Session:
         if kind == "message":
             return self._on_message(event)
         self._note(kind, **event)
+        if kind == "closed":
+            self.ended.add(event["stream"])
         outcome = self._outcomes.pop((event.get("stream"), event.get("seq")), None)
         if outcome and not outcome.done():
             outcome.set_result(event.get("outcome", kind))
@@ -143,7 +145,7 @@ class Session:
         elif self.app.manner != "mute":
             self._ack(stream, seq)
         answers = self.app.manner == "prompt" and not self.app.mailbox and not self.world.winding_down
-        if answers and not stream.startswith("ours-") and self.random.random() < 0.25:
+        if answers and self.app.answers and not stream.startswith("ours-") and self.random.random() < 0.25:
             self.send(stream, None, self.world.traffic.size(self.random), "answer")
 
     def _ack(self, stream, seq):

@@ -51,6 +51,7 @@ class Router:
         self.data, self.old_copy = folder / str(index), folder / f"{index}.old"
         self.log, self.clock_file = folder / f"{index}.log", folder / f"{index}.clock"
         self.options = ["--floodfill"] if role == "floodfill" else []
+        self.ip, self.testnet = "127.0.0.1", True
         self.process = self.identity = self.copied_at = None
         self.busy = False  # A fault has claimed it.
 
@@ -59,7 +60,7 @@ class Router:
         return self.role in ("steady", "host")
 
     def _place(self):
-        return ["--data", self.data, "--listen", f"127.0.0.1:{self.port}"]
+        return ["--data", self.data, "--listen", f"{self.ip}:{self.port}"]
 
     def card(self):
         return subprocess.run([self.launcher, "card", *self._place()], stdout=subprocess.PIPE, check=True).stdout
@@ -76,7 +77,7 @@ class Router:
                 FAKETIME_DISABLE_SHM="1",
                 NO_FAKE_STAT="1",
             )
-        command = [self.launcher, "router", "--testnet", "--log-level", "trace", *self._place()]
+        command = [self.launcher, "router", *["--testnet"] * self.testnet, "--log-level", "trace", *self._place()]
         command += ["--bootstrap", self.folder / "bootstrap", *self.options]
         self.record.add("start", router=self.index, disk=disk, copied_at=self.copied_at)
         with open(self.log, "ab") as log:

@@ -29,12 +29,12 @@ class Traffic:
         ranges = [(8, 900), (900, 8192), (8192, 131_072), (131_072, MIB), (MIB, MIB)]
         return min(self.largest, random.randint(*random.choices(ranges, [85, 12, 2.4, 0.4, 0.2])[0]))
 
-    def _senders(self):
+    def senders(self):
         return [app for app in self.world.apps if app.session and not app.mailbox and app.manner != "deaf"]
 
     async def converse(self, per_second):
         while not self.world.winding_down:
-            if senders := self._senders():
+            if senders := self.senders():
                 sender = self.random.choice(senders)
                 target = self.random.choice([app for app in self.world.apps if app.router is not sender.router])
                 self.world.spawn(self._conversation(sender, target))
@@ -84,7 +84,7 @@ class Traffic:
 
     def send_largest(self):
         """From each host to the next and back, since a short run may not draw one."""
-        plain = [app for app in self._senders() if app.name == "plain"]
+        plain = [app for app in self.senders() if app.name == "plain"]
         for one, other in itertools.pairwise(plain):
             for sender, target in ((one, other), (other, one)):
                 self.world.spawn(self._single(sender.session, target.address, self.largest, "talk"))
@@ -117,14 +117,14 @@ class Traffic:
         """Tries a restarted router's destinations twice a second, from senders that hold their old leases."""
         targets = [app for app in self.world.apps if app.router is router and app.manner == "prompt" and not app.mortal]
         self.world.record.add("probing", router=router.index, addresses=[app.address for app in targets])
-        await asyncio.gather(*(self._probe(app.address) for app in targets))
+        await asyncio.gather(*(self._probe(router, app.address) for app in targets))
 
-    async def _probe(self, address):
+    async def _probe(self, router, address):
         probes, until = [], self.world.record.now() + 46
         while self.world.record.now() < until and not any(
             probe.done() and probe.result() == "delivered" for probe in probes
         ):
-            if steady := [app for app in self._senders() if app.router.role == "steady" and not app.mortal]:
+            if steady := self.world.probers(router):
                 probes.append(self.world.spawn(self._single(self.random.choice(steady).session, address, 64, "probe")))
             await asyncio.sleep(0.5)
 

@@ -27,14 +27,17 @@ class World:
         self.folder, self.seed = folder, seed
         self.record = Record(folder / "record.jsonl")
         self.random = self.random_for("faults")
-        roles = ["steady"] * 3 + ["host"] * (count // 5) + ["floodfill"] * max(4, count // 5)
-        roles += ["relay"] * (count - len(roles))
-        self.routers = [
-            Router(index, role, port, launcher, folder, self.record)
-            for index, (role, port) in enumerate(zip(roles, free_ports(count)))
-        ]
+        self.routers = self._make_routers(launcher, count)
         self.apps, self.traffic, self.winding_down = [], None, False
         self._tasks = set()
+
+    def _make_routers(self, launcher, count):
+        roles = ["steady"] * 3 + ["host"] * (count // 5) + ["floodfill"] * max(4, count // 5)
+        roles += ["relay"] * (count - len(roles))
+        return [
+            Router(index, role, port, launcher, self.folder, self.record)
+            for index, (role, port) in enumerate(zip(roles, free_ports(count)))
+        ]
 
     def random_for(self, purpose):
         return random.Random(f"{self.seed} {purpose}")
@@ -55,9 +58,7 @@ class World:
 
     async def start(self, up_kbit, largest, odd_apps=True):
         """Returns once every application is online and the load has begun."""
-        if not firewall.isolated():
-            self.record.skip("cut-offs: they need root, unshare, ip and nft")
-        self._set_clocks()
+        self._prepare()
         with ThreadPoolExecutor(4) as pool:
             (self.folder / "bootstrap").write_bytes(b"".join(pool.map(Router.card, self.having("floodfill"))))
         self.spawn(self.record.watch_own_lag())
@@ -73,8 +74,20 @@ class World:
                 raise TimeoutError(f"the network did not form; its logs are in {self.folder}")
             await asyncio.sleep(0.2)
         self.record.add("formed")
+        self._begin_load()
+
+    def probers(self, restarted):
+        """The applications that may probe a restarted router."""
+        return [app for app in self.traffic.senders() if app.router.role == "steady" and not app.mortal]
+
+    def _begin_load(self):
         self.spawn(self.traffic.converse(per_second=len(self.routers) / 6))
         self.spawn(self.traffic.look_up(per_second=8))
+
+    def _prepare(self):
+        if not firewall.isolated():
+            self.record.skip("cut-offs: they need root, unshare, ip and nft")
+        self._set_clocks()
 
     def _set_clocks(self):
         if not FAKETIME:

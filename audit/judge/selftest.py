@@ -6,6 +6,7 @@ import struct
 
 from drive.needles import Needles
 
+from . import small
 from .history import History
 from .rules import RULES
 from .sample import QUIET, line, sample
@@ -94,15 +95,26 @@ INNOCENT = [
 ]
 
 
-def complaining(forgery):
+def forged(forgery):
     lines = sample()
     for name, fields in forgery.items():
         if fields is None:
             del lines[name]
         else:
             lines[name] = lines.get(fields.get("like", name), {}) | fields
-    results = judge(History(sorted(lines.values(), key=lambda line: line["t"])))
-    return {rule for rule, (_, complaints) in results.items() if complaints}
+    return History(sorted(lines.values(), key=lambda line: line["t"]))
+
+
+def complaining(forgery):
+    return {rule for rule, (_, complaints) in judge(forged(forgery)).items() if complaints}
+
+
+def small_problems():
+    clean, spoiled = (list(small.unexcused(forged(forgery))) for forgery in ({}, {"outcome 8": UNKNOWN}))
+    if small.too_many_failed(clean) or small.too_many_failed(spoiled + clean * 1000):
+        yield "the bound for small networks objects to fewer than 1 failure in 1,000"
+    if not small.too_many_failed(spoiled + clean * 100):
+        yield "the bound for small networks misses more than 1 failure in 1,000"
 
 
 def hidden_forms(secret):
@@ -133,5 +145,6 @@ def run():
     problems += [f"{rule} misses {forgery}" for rule, forgery in FORGERIES if rule not in complaining(forgery)]
     problems += [f"{rule} has no forgery" for rule in RULES.keys() - dict(FORGERIES).keys()]
     problems += search_problems()
+    problems += small_problems()
     print("\n".join(problems) or f"Self-test: {len(RULES)} rules caught {len(FORGERIES)} forgeries.", flush=True)
     return not problems

@@ -10,7 +10,8 @@ from .rules import RULES
 
 def judge(history):
     """Returns {rule: (cases examined, complaints)}."""
-    results = {name: list(check(history)) for name, check in RULES.items()}
+    left_out = tuple(f"{event.rules}." for event in history.events["not_judged"])
+    results = {name: list(check(history)) for name, check in RULES.items() if not name.startswith(left_out)}
     return {name: (len(cases), [case for case in cases if case]) for name, cases in results.items()}
 
 
@@ -59,6 +60,8 @@ def figures(history):
     yield "the audit's longest lag", f"{max((lag.t - lag.since for lag in events['lag']), default=0):.2f} s"
     for event in events["skipped"]:
         yield "SKIPPED", event.what
+    for event in events["not_judged"]:
+        yield "NOT JUDGED", f"{event.rules}: {event.why}"
 
 
 def report(path):
