@@ -1,13 +1,13 @@
 # Against `first-working`: a tie
 
-**The question.** Did the work after the tag `first-working` make a message's wait shorter when relays die?
+**The question.** Did the work after `e2258d3`, here called `first-working`, make a message's wait shorter when relays die?
 
 **The driver.** `lab busy kills` knows a version only by `testnet up`, the pid files and the application socket, so one driver
 measures both. It starts 60 router processes on loopback. Twenty pairs of destinations send 4 messages a second each, ten to a
 stream, while 12 of the other routers, two of them floodfills, are killed one after another. A wait runs from when a message was due.
 
 ```
-git worktree add ../first-working first-working
+git worktree add ../first-working e2258d3
 ./hollowmere lab busy kills ../first-working/hollowmere --seconds 25
 ./hollowmere lab busy kills ./hollowmere --seconds 25
 ```

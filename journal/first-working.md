@@ -1,6 +1,6 @@
 # The first working commit
 
-`e2258d349758cb5f4f6a74f3916e2ccedac7b024`, tagged `first-working`, is the first commit at which the main job was seen to work
+`e2258d349758cb5f4f6a74f3916e2ccedac7b024`, called `first-working` in this journal, is the first commit at which the main job was seen to work
 on real processes: a message crossed a network of routers to a cryptographic address, and its receipt came back. Later
 versions are timed against it.
 

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.hollowmere.daemon.problem.Problem;
 import org.hollowmere.lab.scenario.PlannedRouter;
 
-/** Starts router processes with the options of a shipped testnet router, and a start-up cache that they all share. */
+/** Starts router processes with the JVM options that ship, and a start-up cache that they all share. */
 final class Launcher {
     private static final long TRAINING_LIMIT_SECONDS = 120;
 
@@ -63,7 +63,6 @@ final class Launcher {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + root().resolve("daemon/jvm/router.options"));
-        command.add("@" + root().resolve("daemon/jvm/dense.options"));
         command.add(cacheOption);
         for (String name : System.getProperties().stringPropertyNames()) {
             if (name.startsWith("hollowmere.")) command.add("-D" + name + "=" + System.getProperty(name));
@@ -75,6 +74,11 @@ final class Launcher {
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(home.resolve(Disks.LOG).toFile()))
                 .start();
+    }
+
+    /** The further options of a testnet router. */
+    static String denseOptions() {
+        return "@" + root().resolve("daemon/jvm/dense.options");
     }
 
     private static Path root() {
