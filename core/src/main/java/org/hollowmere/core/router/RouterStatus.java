@@ -26,7 +26,7 @@ public record RouterStatus(
         List<OfDestination> destinations,
         Map<String, Long> counters) {
 
-    /** @param duplicated whether another router has lately had the same keys online */
+    /** It is {@code duplicated} if another router has lately had the same keys online. */
     public record OfDestination(
             boolean ready, int inboundTunnels, int outboundTunnels, int streams, boolean duplicated) {}
 }
