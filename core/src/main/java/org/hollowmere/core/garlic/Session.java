@@ -15,7 +15,7 @@ public final class Session {
     /** The most bytes of cloves in one parcel. */
     public static final int ROOM = Tunnel.Outbound.MAX_PARCEL - Envelope.HEADER - Crypto.TAG;
 
-    static final int PADDING_STEP = 128;
+    static final int PADDING_STEP = Tunnel.Outbound.SMALL_PARCEL;
 
     private static final long EPOCH_MILLIS = 60_000;
     private static final int EPOCH_PARCELS = 1 << 16;

@@ -1,6 +1,7 @@
 package org.hollowmere.core.tunnel;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.function.Consumer;
 import org.hollowmere.core.time.Timers;
@@ -25,7 +26,7 @@ final class CellPacker {
 
     private final Timers timers;
     private final CellSender sender;
-    private final int payloadSize;
+    private final CellFormat format;
     private final Consumer<byte[]> emit;
     /** Those that have something waiting, the next to be served first. */
     private final LinkedHashMap<Long, Source> line = new LinkedHashMap<>(2);
@@ -35,10 +36,10 @@ final class CellPacker {
     private boolean flushDue;
 
     /** {@code emit} turns a payload, padded with zeros, into a cell for {@code sender}. */
-    CellPacker(Timers timers, CellSender sender, int payloadSize, Consumer<byte[]> emit) {
+    CellPacker(Timers timers, CellSender sender, CellFormat format, Consumer<byte[]> emit) {
         this.timers = timers;
         this.sender = sender;
-        this.payloadSize = payloadSize;
+        this.format = format;
         this.emit = emit;
     }
 
@@ -52,7 +53,7 @@ final class CellPacker {
     }
 
     int cellsWaiting() {
-        return Math.ceilDiv(bytes, payloadSize);
+        return Math.ceilDiv(bytes, format.maxPayload());
     }
 
     int itemsWaiting() {
@@ -90,10 +91,10 @@ final class CellPacker {
     }
 
     private byte[] pack() {
-        byte[] payload = new byte[payloadSize];
+        byte[] payload = new byte[format.maxPayload()];
         Source first = next();
         int used = 0;
-        while (!line.isEmpty() && used + next().items.element().bytes.length <= payloadSize) {
+        while (!line.isEmpty() && used + next().items.element().bytes.length <= format.maxPayload()) {
             Source source = next();
             byte[] item = source.items.remove().bytes;
             System.arraycopy(item, 0, payload, used, item.length);
@@ -106,7 +107,7 @@ final class CellPacker {
             first.inLineSince = timers.now();
             line.putLast(first.name, first);
         }
-        return payload;
+        return Arrays.copyOf(payload, format.payloadFor(used));
     }
 
     private Source next() {

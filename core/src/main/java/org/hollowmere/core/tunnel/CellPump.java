@@ -20,7 +20,7 @@ public final class CellPump implements LinkListener {
 
     private final Essentials essentials;
     private final byte[] secret;
-    private final byte[] frame = new byte[CellSender.FRAME];
+    private final byte[] frame = new byte[CellSender.MAX_FRAME];
     private byte[] buildKey = new byte[0];
     private @Nullable Source source;
     private @Nullable CreditWindow sink;
@@ -90,10 +90,10 @@ public final class CellPump implements LinkListener {
         void fill() {
             while (sender.hasRoom()) {
                 Onion.Layer layer = cipher.outwardLayer();
-                int sealed = HopCipher.CELL - layer.overhead();
+                int sealed = CellFormat.MAX_SIZE - layer.overhead();
                 essentials.crypto().seal(layer.key(), layer.nonce(), frame, TunnelFrame.HEADER, 0, sealed);
                 System.arraycopy(layer.clear(), 0, frame, frame.length - layer.clear().length, layer.clear().length);
-                sender.send(frame, 0);
+                sender.send(frame, 0, frame.length);
             }
         }
 

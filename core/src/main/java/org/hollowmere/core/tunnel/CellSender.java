@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Allowance;
@@ -14,7 +15,7 @@ import org.hollowmere.core.wire.WireReader;
  * the reservation go ahead of all that borrow.
  */
 final class CellSender implements Link.Departure {
-    static final int FRAME = TunnelFrame.HEADER + HopCipher.CELL;
+    static final int MAX_FRAME = TunnelFrame.HEADER + CellFormat.MAX_SIZE;
     /** A receiver that gives no credit for this long is not keeping its reservation. */
     private static final long STALL_MILLIS = 20_000;
     /** Enough to keep the link busy; the rest wait where they can still be packed or refused. */
@@ -29,11 +30,11 @@ final class CellSender implements Link.Departure {
         void onStalled();
 
         /** Room for a cell that must wait for credit. */
-        default byte[] lendFrame() {
-            return new byte[FRAME];
+        default ByteBuffer lendFrame() {
+            return ByteBuffer.allocate(MAX_FRAME);
         }
 
-        default void takeBack(byte[] frame) {}
+        default void takeBack(ByteBuffer frame) {}
     }
 
     private final Link link;
@@ -41,7 +42,7 @@ final class CellSender implements Link.Departure {
     private final Allowance reservation;
     private final Listener listener;
     private final Timer stall;
-    private final ArrayDeque<byte[]> waiting = new ArrayDeque<>(1);
+    private final ArrayDeque<ByteBuffer> waiting = new ArrayDeque<>(1);
     private long sent;
     private long limit;
     private long lastCredit;
@@ -77,12 +78,11 @@ final class CellSender implements Link.Departure {
     }
 
     /** Takes a lent frame, and writes its header. What waits here is bounded by the credit that we gave for it. */
-    void send(byte[] frame, int at) {
+    void send(byte[] frame, int at, int length) {
         if (sent < limit) {
-            transmit(frame, at);
+            transmit(frame, at, length);
         } else {
-            waiting.add(listener.lendFrame());
-            System.arraycopy(frame, at, waiting.getLast(), 0, FRAME);
+            waiting.add(listener.lendFrame().clear().put(frame, at, length));
         }
     }
 
@@ -94,7 +94,7 @@ final class CellSender implements Link.Departure {
         limit = newLimit;
         if (sent < limit) stall.cancel();
         while (sent < limit && !waiting.isEmpty()) {
-            transmit(waiting.element(), 0);
+            transmit(waiting.element().array(), 0, waiting.element().position());
             listener.takeBack(waiting.remove());
         }
         watchForStall();
@@ -112,12 +112,12 @@ final class CellSender implements Link.Departure {
         waiting.clear();
     }
 
-    private void transmit(byte[] frame, int at) {
+    private void transmit(byte[] frame, int at, int length) {
         frame[at] = TunnelFrame.CELL;
         Bytes.putI64(frame, at + 1, hopId);
         sent++;
         onLink++;
-        link.send(frame, at, FRAME, reservation.take() ? Link.Priority.PROMPT : Link.Priority.SPARE, this);
+        link.send(frame, at, length, reservation.take() ? Link.Priority.PROMPT : Link.Priority.SPARE, this);
         watchForStall();
     }
 

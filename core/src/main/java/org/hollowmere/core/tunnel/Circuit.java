@@ -30,7 +30,7 @@ final class Circuit {
 
     /** The tunnel that is made of it. */
     interface User {
-        void onCell(byte[] buffer, int at) throws Malformed;
+        void onCell(byte[] buffer, int at, int length) throws Malformed;
 
         void onCredit(WireReader in) throws Malformed;
 
@@ -143,7 +143,7 @@ final class Circuit {
             if (type == TunnelFrame.ANSWER) onAnswer(new WireReader(buffer, at, length).bytes(BuildAnswer.SIZE));
             else if (type == TunnelFrame.DECLINE) onRefused(0, SHUN_DECLINED_MILLIS);
         } else if (user != null) {
-            if (type == TunnelFrame.CELL && length == HopCipher.CELL) user.onCell(buffer, at);
+            if (type == TunnelFrame.CELL && CellFormat.INWARD.isSize(length)) user.onCell(buffer, at, length);
             else if (type == TunnelFrame.CREDIT) user.onCredit(new WireReader(buffer, at, length));
             else if (type == TunnelFrame.NOTICE && length == Notice.SIZE) onNotice(user, buffer, at);
         }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Delivery(Contact to, long leaseId, byte[] bytes) {
     static final long TO_FLOODFILL = 0;
+    static final int MAX_HEADER = 1 + Contact.MAX_SIZE + Long.BYTES + Short.BYTES;
 
     static List<Delivery> readAll(WireReader cell) throws Malformed {
         var deliveries = new ArrayList<Delivery>(4);
@@ -37,7 +38,7 @@ record Delivery(Contact to, long leaseId, byte[] bytes) {
     }
 
     byte[] toBytes() {
-        var out = new WireWriter(bytes.length + 96);
+        var out = new WireWriter(bytes.length + MAX_HEADER);
         if (leaseId == TO_FLOODFILL) to.write(out.u8(2));
         else to.write(out.u8(1)).i64(leaseId);
         return out.blob(bytes).toBytes();

@@ -26,14 +26,14 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
     }
 
     @Override
-    void onCell(byte[] buffer, int at) {
+    void onCell(byte[] buffer, int at, int length) {
         if (!window.admit()) {
             ledger.onOverReservation();
-        } else if (!terms.cipher().peel(buffer, at)) {
+        } else if (!terms.cipher().peel(buffer, at, length)) {
             ledger.onUndeliverable();
             window.onDeparted();
         } else {
-            relay.forward(this, buffer, at + HopCipher.OUTWARD_PAYLOAD_AT, HopCipher.OUTWARD_PAYLOAD);
+            relay.forward(this, buffer, at + HopCipher.OUTWARD_PAYLOAD_AT, length - HopCipher.OUTWARD_OVERHEAD);
         }
     }
 
@@ -41,6 +41,7 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
     public void send(byte[] payload, int at, int length) {
         onCarried();
         if (payload[at] == 0) tell(new Notice(Notice.Kind.ECHO));
+        int cellSize = length + HopCipher.OUTWARD_OVERHEAD;
         var cell = new OpenedCell();
         Link.Priority priority = reservation.take() ? Link.Priority.PROMPT : Link.Priority.SPARE;
         try {
@@ -48,7 +49,7 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
             ledger.onRepacked(1, deliveries.size());
             for (Delivery next : deliveries) {
                 cell.parts++;
-                if (!ferry.deliver(next, HopCipher.CELL / deliveries.size(), this, priority, cell)) cell.parts--;
+                if (!ferry.deliver(next, cellSize / deliveries.size(), this, priority, cell)) cell.parts--;
             }
         } catch (Malformed _) {
             ledger.onUndeliverable();

@@ -25,7 +25,7 @@ final class GatewayHop extends Hop implements CellSender.Listener {
         super(relay, terms);
         this.leaseId = leaseId;
         sender = new CellSender(relay.timers(), terms.near(), terms.nearId(), terms.rateClass(), this);
-        packer = new CellPacker(relay.timers(), sender, HopCipher.INWARD_PAYLOAD, this::emit);
+        packer = new CellPacker(relay.timers(), sender, CellFormat.INWARD, this::emit);
         pace = new Pace(relay.timers().now());
         reservation = terms.rateClass().reservation(relay.timers());
     }
@@ -64,11 +64,12 @@ final class GatewayHop extends Hop implements CellSender.Listener {
     private void emit(byte[] payload) {
         if (isClosed()) return;
         ledger.onRepacked(countParcels(payload), 1);
+        int size = payload.length + HopCipher.INWARD_OVERHEAD;
         byte[] frame = relay.scratchFrame();
         System.arraycopy(payload, 0, frame, TunnelFrame.HEADER + HopCipher.INWARD_PAYLOAD_AT, payload.length);
         Arrays.fill(frame, TunnelFrame.HEADER, TunnelFrame.HEADER + HopCipher.INWARD_PAYLOAD_AT, (byte) 0);
-        terms.cipher().startInward(frame, TunnelFrame.HEADER, HopCipher.CELL);
-        sender.send(frame, 0);
+        terms.cipher().startInward(frame, TunnelFrame.HEADER, size);
+        sender.send(frame, 0, TunnelFrame.HEADER + size);
         onCarried();
         pace.onCell();
         watchPace();
@@ -88,12 +89,12 @@ final class GatewayHop extends Hop implements CellSender.Listener {
 
     @Override
     void onEcho() {
-        byte[] empty = new byte[HopCipher.INWARD_PAYLOAD];
+        byte[] empty = new byte[CellFormat.INWARD.payloadFor(0)];
         if (sender.hasRoom()) relay.forward((_, _, _) -> emit(empty), empty, 0, 0);
     }
 
     @Override
-    void onCell(byte[] buffer, int at) throws Malformed {
+    void onCell(byte[] buffer, int at, int length) throws Malformed {
         throw new Malformed("a gateway is sent no cells");
     }
 

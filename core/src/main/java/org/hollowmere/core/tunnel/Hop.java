@@ -44,8 +44,9 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     final void onNearFrame(int type, byte[] buffer, int at, int length) throws Malformed {
         switch (type) {
             case TunnelFrame.CELL -> {
-                if (terms.inbound || length != HopCipher.CELL) throw new Malformed("not a cell of this tunnel");
-                receiveCell(buffer, at);
+                if (terms.inbound || !CellFormat.OUTWARD.isSize(length))
+                    throw new Malformed("not a cell of this tunnel");
+                receiveCell(buffer, at, length);
             }
             case TunnelFrame.CREDIT -> {
                 if (terms.inbound) onCredit(new WireReader(buffer, at, length));
@@ -60,14 +61,14 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
         }
     }
 
-    final void receiveCell(byte[] buffer, int at) throws Malformed {
+    final void receiveCell(byte[] buffer, int at, int length) throws Malformed {
         ledger.onArrived();
-        onCell(buffer, at);
+        onCell(buffer, at, length);
         balance();
     }
 
     /** A cell, in the tunnel's own direction. */
-    abstract void onCell(byte[] buffer, int at) throws Malformed;
+    abstract void onCell(byte[] buffer, int at, int length) throws Malformed;
 
     /** Credit from the neighbour that we send cells to. */
     abstract void onCredit(WireReader in) throws Malformed;

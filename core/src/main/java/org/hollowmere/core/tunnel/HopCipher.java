@@ -10,18 +10,15 @@ import org.hollowmere.core.wire.Bytes;
  * under a number of its own, so that even a replayed or changed one comes out looking random.
  */
 final class HopCipher {
-    static final int CELL = 1132;
     private static final int NUMBER = 4;
     private static final int STEP = Crypto.TAG + NUMBER;
-    /** What an outward cell carries, and where the endpoint finds it. */
-    static final int OUTWARD_PAYLOAD = CELL - Onion.HOPS * STEP;
-
+    static final int OUTWARD_OVERHEAD = Onion.HOPS * STEP;
+    /** Where the endpoint finds the payload of an outward cell. */
     static final int OUTWARD_PAYLOAD_AT = (Onion.HOPS - 1) * STEP;
     /** Inward, each hop's number pushes as many bytes off the front, so the payload starts behind them. */
     static final int INWARD_PAYLOAD_AT = Onion.HOPS * NUMBER;
 
     static final int INWARD_OVERHEAD = INWARD_PAYLOAD_AT + Crypto.TAG;
-    static final int INWARD_PAYLOAD = CELL - INWARD_OVERHEAD;
     private static final long MASK_DOMAIN = 2L << 32;
     private static final long SEAL_DOMAIN = 3L << 32;
 
@@ -49,15 +46,15 @@ final class HopCipher {
     }
 
     /** Opens an outward cell in place, unless it was changed or has been seen before. */
-    boolean peel(byte[] cell, int at) {
-        int number = Bytes.i32(cell, at + CELL - NUMBER);
-        return isNew(number) && crypto.open(key, number, cell, at, 0, CELL - STEP) && markSeen(number);
+    boolean peel(byte[] cell, int at, int length) {
+        int number = Bytes.i32(cell, at + length - NUMBER);
+        return isNew(number) && crypto.open(key, number, cell, at, 0, length - STEP) && markSeen(number);
     }
 
     /** Turns a peeled cell into the next hop's. */
-    void passOutward(byte[] peeled, int at, byte[] next, int nextAt) {
-        Onion.fill(crypto, key, Bytes.i32(peeled, at + CELL - NUMBER), next, nextAt, STEP);
-        System.arraycopy(peeled, at, next, nextAt + STEP, CELL - STEP);
+    void passOutward(byte[] peeled, int at, int length, byte[] next, int nextAt) {
+        Onion.fill(crypto, key, Bytes.i32(peeled, at + length - NUMBER), next, nextAt, STEP);
+        System.arraycopy(peeled, at, next, nextAt + STEP, length - STEP);
     }
 
     /** Seals and masks in place {@code length} bytes that hold a payload at {@link #INWARD_PAYLOAD_AT}. */

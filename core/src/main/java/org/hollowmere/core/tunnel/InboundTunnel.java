@@ -25,25 +25,30 @@ final class InboundTunnel extends OwnTunnel implements Tunnel.Inbound {
     }
 
     @Override
-    public void onCell(byte[] buffer, int at) throws Malformed {
+    public void onCell(byte[] buffer, int at, int length) throws Malformed {
         if (!window.admit()) return;
         window.onDeparted();
         int number = 0;
-        for (HopCipher cipher : circuit.ciphers) number = cipher.unmask(buffer, at, HopCipher.CELL);
-        if (!circuit.ciphers.getLast().openInward(number, buffer, at, HopCipher.CELL)) {
+        for (HopCipher cipher : circuit.ciphers) number = cipher.unmask(buffer, at, length);
+        if (!circuit.ciphers.getLast().openInward(number, buffer, at, length)) {
             onForgery();
             return;
         }
         pool.onCell(this);
-        var in = new WireReader(buffer, at + HopCipher.INWARD_PAYLOAD_AT, HopCipher.INWARD_PAYLOAD);
+        int payloadLength = length - HopCipher.INWARD_OVERHEAD;
+        var in = new WireReader(buffer, at + HopCipher.INWARD_PAYLOAD_AT, payloadLength);
         if (Bytes.u16(buffer, at + HopCipher.INWARD_PAYLOAD_AT) == 0) echoes.onEcho();
         else echoes.onAlive();
+        int used = 0;
         while (in.remaining() >= 2) {
             byte[] parcel = in.blob();
-            if (parcel.length == 0) return;
+            if (parcel.length == 0) break;
             Delivery.checkLength(parcel.length);
+            used += Short.BYTES + parcel.length;
             pool.onParcel(parcel);
         }
+        // A gateway that could choose sizes freely could signal to the guard without delaying or adding a cell.
+        if (CellFormat.INWARD.payloadFor(used) != payloadLength) onForgery();
     }
 
     @Override

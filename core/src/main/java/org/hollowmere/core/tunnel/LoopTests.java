@@ -91,7 +91,7 @@ final class LoopTests {
         Lease lease = ((InboundTunnel) (suspect.circuit.inbound ? suspect : partner)).lease();
         if (!out.hasRoom()) return;
         // As long as an acknowledgement, so that a hop cannot let tests through and drop the rest.
-        byte[] parcel = Bytes.random(essentials.random(), 128);
+        byte[] parcel = Bytes.random(essentials.random(), Tunnel.Outbound.SMALL_PARCEL);
         long name = Bytes.i64(parcel, 0);
         long patience = (crowded.getAsBoolean()
                         ? CROWDED_PATIENCE_MILLIS

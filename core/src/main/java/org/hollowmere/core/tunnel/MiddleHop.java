@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel;
 
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
@@ -50,8 +51,9 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     void onFarFrame(int type, byte[] buffer, int at, int length) throws Malformed {
         switch (type) {
             case TunnelFrame.CELL -> {
-                if (!terms.inbound() || length != HopCipher.CELL) throw new Malformed("not a cell of this tunnel");
-                receiveCell(buffer, at);
+                if (!terms.inbound() || !CellFormat.INWARD.isSize(length))
+                    throw new Malformed("not a cell of this tunnel");
+                receiveCell(buffer, at, length);
             }
             case TunnelFrame.CREDIT -> {
                 if (!terms.inbound()) onCredit(new WireReader(buffer, at, length));
@@ -76,28 +78,28 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     }
 
     @Override
-    void onCell(byte[] buffer, int at) {
+    void onCell(byte[] buffer, int at, int length) {
         if (!window.admit()) {
             ledger.onOverReservation();
             return;
         }
         byte[] frame = relay.scratchFrame();
         if (terms.inbound()) {
-            terms.cipher().passInward(buffer, at, HopCipher.CELL, frame, TunnelFrame.HEADER);
-        } else if (terms.cipher().peel(buffer, at)) {
-            terms.cipher().passOutward(buffer, at, frame, TunnelFrame.HEADER);
+            terms.cipher().passInward(buffer, at, length, frame, TunnelFrame.HEADER);
+        } else if (terms.cipher().peel(buffer, at, length)) {
+            terms.cipher().passOutward(buffer, at, length, frame, TunnelFrame.HEADER);
         } else {
             ledger.onUndeliverable();
             window.onDeparted();
             return;
         }
-        relay.forward(this, frame, 0, frame.length);
+        relay.forward(this, frame, 0, TunnelFrame.HEADER + length);
     }
 
     @Override
     public void send(byte[] frame, int at, int length) {
         onCarried();
-        if (!isClosed()) sender.send(frame, at);
+        if (!isClosed()) sender.send(frame, at, length);
     }
 
     @Override
@@ -119,12 +121,12 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     }
 
     @Override
-    public byte[] lendFrame() {
+    public ByteBuffer lendFrame() {
         return relay.spareFrames.take();
     }
 
     @Override
-    public void takeBack(byte[] frame) {
+    public void takeBack(ByteBuffer frame) {
         relay.spareFrames.give(frame);
     }
 

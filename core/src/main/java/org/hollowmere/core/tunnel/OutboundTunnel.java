@@ -44,7 +44,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
 
         timers = essentials.timers();
         pace = new Pace(timers.now());
-        packer = new CellPacker(essentials.timers(), sender, HopCipher.OUTWARD_PAYLOAD, this::emit);
+        packer = new CellPacker(essentials.timers(), sender, CellFormat.OUTWARD, this::emit);
     }
 
     @Override
@@ -91,15 +91,16 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
 
     @Override
     void askForEcho() {
-        emit(new byte[HopCipher.OUTWARD_PAYLOAD]);
+        emit(new byte[CellFormat.OUTWARD.payloadFor(0)]);
     }
 
     private void emit(byte[] payload) {
         var layers = new ArrayList<Onion.Layer>(Onion.HOPS);
         for (HopCipher cipher : circuit.ciphers) layers.add(cipher.outwardLayer());
-        byte[] frame = new byte[CellSender.FRAME];
-        System.arraycopy(Onion.wrap(crypto, layers, payload), 0, frame, TunnelFrame.HEADER, HopCipher.CELL);
-        sender.send(frame, 0);
+        byte[] cell = Onion.wrap(crypto, layers, payload);
+        byte[] frame = new byte[TunnelFrame.HEADER + cell.length];
+        System.arraycopy(cell, 0, frame, TunnelFrame.HEADER, cell.length);
+        sender.send(frame, 0, frame.length);
         pool.onCell(this);
         pace.onCell();
         watchPace();
@@ -125,7 +126,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     }
 
     @Override
-    public void onCell(byte[] buffer, int at) throws Malformed {
+    public void onCell(byte[] buffer, int at, int length) throws Malformed {
         throw new Malformed("no cells come back through an outbound tunnel");
     }
 

@@ -40,7 +40,7 @@ public final class Relay {
     private final LongObjectHashMap<Hop> byNearId = new LongObjectHashMap<>();
     private final LongObjectHashMap<MiddleHop> byFarId = new LongObjectHashMap<>();
     private final LongObjectHashMap<GatewayHop> byLeaseId = new LongObjectHashMap<>();
-    private final byte[] scratchFrame = new byte[CellSender.FRAME];
+    private final byte[] scratchFrame = new byte[CellSender.MAX_FRAME];
     private long nextCrowdedNoticeAt = Long.MIN_VALUE;
     private long nextTakeBackAt = Long.MIN_VALUE;
     private long takenBack;

@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
@@ -10,7 +11,7 @@ import org.hollowmere.core.time.Timers;
 final class SpareFrames {
     private static final long TRIM_MILLIS = 5_000;
 
-    private final ArrayDeque<byte[]> frames = new ArrayDeque<>(1);
+    private final ArrayDeque<ByteBuffer> frames = new ArrayDeque<>(1);
     private final Timer trim;
     private int unused;
 
@@ -18,13 +19,13 @@ final class SpareFrames {
         trim = timers.timer(this::trim);
     }
 
-    byte[] take() {
-        byte[] frame = frames.pollLast();
+    ByteBuffer take() {
+        ByteBuffer frame = frames.pollLast();
         unused = Math.min(unused, frames.size());
-        return frame == null ? new byte[CellSender.FRAME] : frame;
+        return frame == null ? ByteBuffer.allocate(CellSender.MAX_FRAME) : frame;
     }
 
-    void give(byte[] frame) {
+    void give(ByteBuffer frame) {
         frames.add(frame);
         if (!trim.isSet()) trim.after(TRIM_MILLIS);
     }

@@ -19,6 +19,8 @@ public interface Tunnel {
     interface Outbound extends Tunnel {
         /** The longest parcel. Shorter ones that are sent in the same turn share a cell. */
         int MAX_PARCEL = 976;
+        /** The longest parcel that is sure to fit the smallest cell. */
+        int SMALL_PARCEL = 128;
 
         /**
          * Sends to another destination, whose gateway must not be one of our hops. The parcel must not change later.

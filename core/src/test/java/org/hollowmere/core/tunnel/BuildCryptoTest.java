@@ -111,7 +111,7 @@ class BuildCryptoTest {
         BuildRequest stolen = open(0, build);
         byte[] hopEphemeral = key();
         byte[] shared = crypto.agree(hopEphemeral, stolen.ownerEphemeral());
-        byte[] cell = new byte[HopCipher.CELL];
+        byte[] cell = new byte[CellFormat.MAX_SIZE];
         new HopCipher(crypto, stolen.key(), shared, RateClass.CHAT).startInward(cell, 0, cell.length);
         byte[] disk = routerSecrets.getFirst();
         assertThat(opens(stolen.key(), crypto.agree(disk, stolen.ownerEphemeral()), cell))

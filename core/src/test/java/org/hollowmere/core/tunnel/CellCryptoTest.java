@@ -11,6 +11,8 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.router.Pieces;
 import org.hollowmere.core.wire.Bytes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a hostile hop does to a cell or a notice, its accomplice beyond an honest hop cannot recognise it. */
 class CellCryptoTest {
@@ -30,27 +32,28 @@ class CellCryptoTest {
         }
     }
 
-    @Test
-    void anOutwardCellArrivesWholeAndLooksUnrelatedOnEachLink() {
-        byte[] payload = Bytes.random(random, HopCipher.OUTWARD_PAYLOAD);
+    @ParameterizedTest
+    @ValueSource(ints = {0, Tunnel.Outbound.MAX_PARCEL})
+    void anOutwardCellArrivesWholeAndLooksUnrelatedOnEachLink(int bytes) {
+        byte[] payload = Bytes.random(random, CellFormat.OUTWARD.payloadFor(bytes));
         byte[] cell = wrap(payload);
         Pieces seen = Pieces.of(payload);
         for (int hop = 0; hop < Onion.HOPS; hop++) {
-            assertThat(cell).hasSize(HopCipher.CELL);
+            assertThat(cell).hasSize(payload.length + HopCipher.OUTWARD_OVERHEAD);
             assertThat(seen.occurIn(cell)).isFalse();
             seen.add(cell);
             if (hop + 1 < Onion.HOPS) cell = passOutward(hop, cell);
         }
-        assertThat(hops.getLast().peel(cell, 0)).isTrue();
+        assertThat(peels(hops.getLast(), cell)).isTrue();
         assertThat(slice(cell, HopCipher.OUTWARD_PAYLOAD_AT, payload.length)).isEqualTo(payload);
     }
 
     @Test
     void aChangeToAnyByteOfAnOutwardCellStopsAtTheNextHopAndDoesNotBlockTheTrueOne() {
-        byte[] cell = wrap(new byte[HopCipher.OUTWARD_PAYLOAD]);
+        byte[] cell = wrap(new byte[CellFormat.OUTWARD.maxPayload()]);
         for (int hop = 0; hop < Onion.HOPS; hop++) {
             for (int at = 0; at < cell.length; at++) {
-                assertThat(hops.get(hop).peel(flipped(cell, at), 0)).isFalse();
+                assertThat(peels(hops.get(hop), flipped(cell, at))).isFalse();
             }
             cell = passOutward(hop, cell);
         }
@@ -58,43 +61,43 @@ class CellCryptoTest {
 
     @Test
     void anErasedKeyOpensNoRecordedCell() {
-        byte[] cell = wrap(new byte[HopCipher.OUTWARD_PAYLOAD]);
+        byte[] cell = wrap(new byte[CellFormat.OUTWARD.maxPayload()]);
         hops.getFirst().erase();
-        assertThat(hops.getFirst().peel(cell, 0)).isFalse();
+        assertThat(peels(hops.getFirst(), cell)).isFalse();
     }
 
     @Test
     void anOutwardCellPassesOnceInAnyOrderAndNeverWhenTooOldToTell() {
         var cells = new ArrayList<byte[]>();
-        while (cells.size() < 3_000) cells.add(wrap(new byte[HopCipher.OUTWARD_PAYLOAD]));
+        while (cells.size() < 3_000) cells.add(wrap(new byte[CellFormat.OUTWARD.maxPayload()]));
         HopCipher guard = hops.getFirst();
         for (byte[] cell : cells.subList(1, 500).reversed()) {
-            assertThat(guard.peel(cell.clone(), 0)).isTrue();
+            assertThat(peels(guard, cell.clone())).isTrue();
         }
         for (byte[] cell : cells.subList(1, 500)) {
-            assertThat(guard.peel(cell.clone(), 0)).isFalse();
+            assertThat(peels(guard, cell.clone())).isFalse();
         }
-        assertThat(guard.peel(cells.getLast().clone(), 0)).isTrue();
+        assertThat(peels(guard, cells.getLast().clone())).isTrue();
         for (byte[] cell : cells.subList(0, 500)) {
-            assertThat(guard.peel(cell.clone(), 0)).isFalse();
+            assertThat(peels(guard, cell.clone())).isFalse();
         }
         // These share their bits of the window with cells that were seen.
         for (byte[] cell : cells.subList(2_048, 2_548)) {
-            assertThat(guard.peel(cell.clone(), 0)).isTrue();
+            assertThat(peels(guard, cell.clone())).isTrue();
         }
     }
 
     @Test
     void equalPayloadsMakeUnrelatedCells() {
-        byte[] zeros = new byte[HopCipher.OUTWARD_PAYLOAD];
+        byte[] zeros = new byte[CellFormat.OUTWARD.maxPayload()];
         assertThat(Pieces.of(wrap(zeros)).occurIn(wrap(zeros))).isFalse();
-        assertThat(Pieces.of(start(2, HopCipher.CELL)).occurIn(start(2, HopCipher.CELL)))
+        assertThat(Pieces.of(start(2, CellFormat.MAX_SIZE)).occurIn(start(2, CellFormat.MAX_SIZE)))
                 .isFalse();
     }
 
     @Test
     void theOwnerOpensAnInwardCellOnceAndOnlyIfNoByteThatMattersWasChanged() {
-        byte[] cell = start(2, HopCipher.CELL);
+        byte[] cell = start(2, CellFormat.MAX_SIZE);
         // The first bytes are only there to be pushed off the front.
         for (int at = 8; at < cell.length; at++) {
             assertThat(origin(passInward(0, passInward(1, flipped(cell, at))))).isEqualTo(-1);
@@ -105,7 +108,9 @@ class CellCryptoTest {
 
     @Test
     void inwardNeitherAChangeNorAReplayNorAPatternShowsPastAnHonestHop() {
-        for (int size : new int[] {HopCipher.CELL, Notice.SIZE}) {
+        for (int size : new int[] {
+            CellFormat.INWARD.maxSize(), CellFormat.INWARD.payloadFor(0) + HopCipher.INWARD_OVERHEAD, Notice.SIZE
+        }) {
             byte[] honest = start(2, size);
             var seen = Pieces.of(honest).add(new byte[size]);
             for (byte[] sent : List.of(honest, honest, flipped(honest, size / 2), new byte[size], new byte[size])) {
@@ -125,15 +130,19 @@ class CellCryptoTest {
         assertThat(origin(passInward(0, start(0, Notice.SIZE)))).isEqualTo(-1);
     }
 
+    private static boolean peels(HopCipher hop, byte[] cell) {
+        return hop.peel(cell, 0, cell.length);
+    }
+
     private byte[] wrap(byte[] payload) {
         return Onion.wrap(crypto, owner.stream().map(HopCipher::outwardLayer).toList(), payload);
     }
 
     private byte[] passOutward(int hop, byte[] cell) {
         byte[] peeled = cell.clone();
-        assertThat(hops.get(hop).peel(peeled, 0)).isTrue();
-        byte[] next = new byte[HopCipher.CELL];
-        hops.get(hop).passOutward(peeled, 0, next, 0);
+        assertThat(peels(hops.get(hop), peeled)).isTrue();
+        byte[] next = new byte[cell.length];
+        hops.get(hop).passOutward(peeled, 0, peeled.length, next, 0);
         return next;
     }
 

@@ -58,10 +58,7 @@ class HostileFarEndTest {
     void aGatewayThatSignalsToTheGuardLosesItsTunnel(int kind) throws Exception {
         town.run(10_000);
         Tunnel.Inbound tunnel = victim.tunnels().inbound().getFirst();
-        Hop gateway = all(GatewayHop.class).stream()
-                .filter(hop -> hop.leaseId == tunnel.lease().id())
-                .findFirst()
-                .orElseThrow();
+        Hop gateway = gatewayOf(tunnel);
         for (int i = 0; i < 5; i++) {
             assertThat(tunnel.isInService() || i > 1)
                     .as("one or two may be accidents")
@@ -69,7 +66,7 @@ class HostileFarEndTest {
             if (kind == TunnelFrame.BOUNCE) {
                 gateway.tell(Notice.of(Bounce.BUSY, 1));
             } else {
-                int size = kind == TunnelFrame.CELL ? HopCipher.CELL : Notice.SIZE;
+                int size = kind == TunnelFrame.CELL ? CellFormat.INWARD.maxSize() : Notice.SIZE;
                 gateway.terms
                         .near()
                         .send(TunnelFrame.start(kind, gateway.terms.nearId())
@@ -80,6 +77,13 @@ class HostileFarEndTest {
         }
         town.run(1_000);
         assertThat(tunnel.isInService()).isFalse();
+    }
+
+    private Hop gatewayOf(Tunnel.Inbound tunnel) throws ReflectiveOperationException {
+        return all(GatewayHop.class).stream()
+                .filter(hop -> hop.leaseId == tunnel.lease().id())
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Of every relay: the attacker may be any. */

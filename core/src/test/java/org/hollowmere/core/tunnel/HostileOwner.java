@@ -68,9 +68,9 @@ public final class HostileOwner extends Intruder {
 
     /** A cell that the relay can peel, with as many of these deliveries as fit. */
     byte[] cell(List<Delivery> deliveries) {
-        byte[] cell = new byte[HopCipher.CELL];
+        byte[] cell = new byte[CellFormat.MAX_SIZE];
         int at = HopCipher.OUTWARD_PAYLOAD_AT;
-        int end = at + HopCipher.OUTWARD_PAYLOAD;
+        int end = at + CellFormat.OUTWARD.maxPayload();
         for (Delivery delivery : deliveries) {
             byte[] bytes = delivery.toBytes();
             if (at + bytes.length > end) break;

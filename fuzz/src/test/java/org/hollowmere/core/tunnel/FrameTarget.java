@@ -85,18 +85,28 @@ public final class FrameTarget implements Target, LinkListener {
     @Override
     public void onClosed(Link link, boolean failed) {}
 
+    private static byte[] padded(byte[] payload) {
+        return Arrays.copyOf(
+                payload, CellFormat.OUTWARD.payloadFor(Math.min(payload.length, CellFormat.OUTWARD.maxPayload())));
+    }
+
     private WireWriter frame(Input in) {
         return switch (in.below(7)) {
             case 0 -> new WireWriter().bytes(in.chunk(Link.MAX_FRAME));
             case 1 -> TunnelFrame.start(in.u8(), id(in)).bytes(in.chunk(Link.MAX_FRAME));
             case 2 ->
-                TunnelFrame.start(in.u8(), id(in))
-                        .bytes(in.padded(in.oneOf(new Integer[] {BuildAnswer.SIZE, Notice.SIZE, HopCipher.CELL})));
+                TunnelFrame.start(in.u8(), id(in)).bytes(in.padded(in.oneOf(new Integer[] {
+                    BuildAnswer.SIZE,
+                    Notice.SIZE,
+                    CellFormat.MAX_SIZE,
+                    CellFormat.INWARD.maxSize(),
+                    CellFormat.INWARD.payloadFor(0) + HopCipher.INWARD_OVERHEAD
+                })));
             case 3 -> build(in);
             case 4 ->
                 TunnelFrame.start(TunnelFrame.CELL, id(in))
                         .zeros(HopCipher.OUTWARD_PAYLOAD_AT)
-                        .bytes(Arrays.copyOf(naming(in), HopCipher.OUTWARD_PAYLOAD))
+                        .bytes(padded(naming(in)))
                         .zeros(Crypto.TAG)
                         .u32(cellNumber++);
             case 5 -> new WireWriter().bytes(naming(in));
