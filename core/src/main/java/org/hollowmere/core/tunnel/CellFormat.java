@@ -18,7 +18,12 @@ enum CellFormat {
 
     CellFormat(int overhead) {
         this.overhead = overhead;
-        this.sizes = new int[] {1132};
+        this.sizes = CellTrial.ONE_SIZE > 0
+                ? new int[] {CellTrial.ONE_SIZE}
+                : java.util.Arrays.stream(CellTrial.parcels())
+                        .map(parcel ->
+                                overhead + (overhead == HopCipher.INWARD_OVERHEAD ? 2 : Delivery.MAX_HEADER) + parcel)
+                        .toArray();
     }
 
     int maxSize() {

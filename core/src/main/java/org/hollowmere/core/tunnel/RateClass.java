@@ -20,13 +20,13 @@ enum RateClass {
     final int window;
 
     RateClass(double cellsPerSecond, int burst, int window) {
-        this.cellsPerSecond = cellsPerSecond;
-        this.burst = burst;
-        this.window = window;
+        this.cellsPerSecond = cellsPerSecond * CellTrial.SCALE;
+        this.burst = burst * CellTrial.SCALE;
+        this.window = window * CellTrial.SCALE;
     }
 
     double kbit() {
-        return cellsPerSecond * KBIT_PER_CELL;
+        return cellsPerSecond * KBIT_PER_CELL / CellTrial.SCALE;
     }
 
     Allowance reservation(Timers timers) {

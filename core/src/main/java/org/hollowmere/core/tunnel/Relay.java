@@ -191,6 +191,10 @@ public final class Relay {
         return scratchFrame;
     }
 
+    long networkTime() {
+        return essentials.time().now();
+    }
+
     Timers timers() {
         return essentials.timers();
     }
