@@ -19,7 +19,7 @@ final class Admission {
     private static final double LARGE_SHARE = 0.5;
 
     /** The windows of all tunnels together: 75 MB if every one were full at once. */
-    private static final int MOST_CELLS = 65_536 * CellTrial.SCALE;
+    private static final int MOST_CELLS = 65_536;
 
     private static final long MOST_BACKLOG_MILLIS = 250;
     private static final long MOST_LAG_MILLIS = 200;

@@ -18,12 +18,7 @@ enum CellFormat {
 
     CellFormat(int overhead) {
         this.overhead = overhead;
-        this.sizes = CellTrial.ONE_SIZE > 0
-                ? new int[] {CellTrial.ONE_SIZE}
-                : java.util.Arrays.stream(CellTrial.parcels())
-                        .map(parcel ->
-                                overhead + (overhead == HopCipher.INWARD_OVERHEAD ? 2 : Delivery.MAX_HEADER) + parcel)
-                        .toArray();
+        this.sizes = new int[] {1132};
     }
 
     int maxSize() {

@@ -35,7 +35,6 @@ final class CellLedger {
 
     /** {@code found} is all that the hop has ever sent on, and all that is in its queues. */
     void balance(long found) {
-        if (CellTrial.ONE_SIZE > 0) return; // It does not count fragments.
         for (; owed > found; owed--) relay.onDropped(true);
     }
 }

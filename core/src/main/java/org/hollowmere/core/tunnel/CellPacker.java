@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.function.Consumer;
 import org.hollowmere.core.time.Timers;
-import org.hollowmere.core.wire.WireWriter;
 
 /**
  * Items on their way into a tunnel. They are packed at the last moment, so the busier the tunnel, the fuller its cells.
@@ -18,9 +17,6 @@ final class CellPacker {
         final long name;
         final ArrayDeque<Item> items = new ArrayDeque<>(2);
         long inLineSince;
-        int packed;
-        int fragments;
-        int item;
 
         Source(long name, long now) {
             this.name = name;
@@ -36,7 +32,6 @@ final class CellPacker {
     private final LinkedHashMap<Long, Source> line = new LinkedHashMap<>(2);
 
     private int bytes;
-    private int nextItem;
     private int items;
     private boolean flushDue;
 
@@ -95,37 +90,7 @@ final class CellPacker {
         while (!line.isEmpty() && sender.hasRoom()) emit.accept(pack());
     }
 
-    private byte[] packFragments() {
-        var out = new WireWriter(format.maxPayload());
-        Source first = next();
-        while (!line.isEmpty()) {
-            Source source = next();
-            byte[] item = source.items.element().bytes;
-            int room = format.maxPayload() - out.length() - CellTrial.FRAGMENT_HEADER;
-            if (room <= 0) break;
-            if (source.packed == 0) source.item = nextItem++;
-            int length = Math.min(room, item.length - source.packed);
-            boolean last = source.packed + length == item.length;
-            out.u16(length).u16(source.item & 0xffff).u8(2 * source.fragments++ + (last ? 1 : 0));
-            out.bytes(item, source.packed, length);
-            source.packed += length;
-            bytes -= length;
-            if (!last) break;
-            source.items.remove();
-            items--;
-            source.packed = 0;
-            source.fragments = 0;
-            if (source.items.isEmpty()) line.remove(source.name);
-        }
-        if (!first.items.isEmpty()) {
-            first.inLineSince = timers.now();
-            line.putLast(first.name, first);
-        }
-        return Arrays.copyOf(out.toBytes(), format.maxPayload());
-    }
-
     private byte[] pack() {
-        if (CellTrial.ONE_SIZE > 0) return packFragments();
         byte[] payload = new byte[format.maxPayload()];
         Source first = next();
         int used = 0;

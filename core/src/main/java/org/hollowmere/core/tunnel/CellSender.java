@@ -19,7 +19,7 @@ final class CellSender implements Link.Departure {
     /** A receiver that gives no credit for this long is not keeping its reservation. */
     private static final long STALL_MILLIS = 20_000;
     /** Enough to keep the link busy; the rest wait where they can still be packed or refused. */
-    private static final int MOST_ON_LINK = 24 * CellTrial.SCALE;
+    private static final int MOST_ON_LINK = 24;
 
     interface Listener {
         /** A cell has left this router. */

@@ -5,7 +5,6 @@ import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
-import org.hollowmere.core.wire.WireWriter;
 
 /** The far end of an outbound tunnel: it opens cells, and delivers what they hold. */
 final class EndpointHop extends Hop implements RelayInstruments.Onward {
@@ -16,7 +15,6 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
     private final CreditWindow window;
     private final Allowance reservation;
     private long sent;
-    private final CellTrial fragments = new CellTrial();
     private long lastBounced;
     private long lastBouncedAt = Long.MIN_VALUE;
 
@@ -42,19 +40,16 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
     @Override
     public void send(byte[] payload, int at, int length) {
         onCarried();
-        CellTrial.trace("endpoint", terms.cipher(), relay.networkTime(), length + HopCipher.OUTWARD_OVERHEAD);
-        if (payload[at] == 0 && payload[at + 1] == 0) tell(new Notice(Notice.Kind.ECHO));
+        if (payload[at] == 0) tell(new Notice(Notice.Kind.ECHO));
         int cellSize = length + HopCipher.OUTWARD_OVERHEAD;
         var cell = new OpenedCell();
         Link.Priority priority = reservation.take() ? Link.Priority.PROMPT : Link.Priority.SPARE;
         try {
-            List<Delivery> deliveries = Delivery.readAll(whole(new WireReader(payload, at, length)));
+            List<Delivery> deliveries = Delivery.readAll(new WireReader(payload, at, length));
             ledger.onRepacked(1, deliveries.size());
             for (Delivery next : deliveries) {
                 cell.parts++;
-                if (!ferry.deliver(
-                        next, Math.max(cellSize / deliveries.size(), next.bytes().length), this, priority, cell))
-                    cell.parts--;
+                if (!ferry.deliver(next, cellSize / deliveries.size(), this, priority, cell)) cell.parts--;
             }
         } catch (Malformed _) {
             ledger.onUndeliverable();
@@ -65,13 +60,6 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
 
     void onSent() {
         sent++;
-    }
-
-    private WireReader whole(WireReader payload) throws Malformed {
-        if (CellTrial.ONE_SIZE == 0) return payload;
-        var items = new WireWriter();
-        fragments.reassemble(payload, items::bytes);
-        return new WireReader(items.toBytes());
     }
 
     void bounce(Bounce why, long target) {

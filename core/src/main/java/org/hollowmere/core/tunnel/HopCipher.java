@@ -38,10 +38,6 @@ final class HopCipher {
         nextNumber = firstNumber;
     }
 
-    int name() {
-        return firstNumber;
-    }
-
     /** The owner's next layer for this hop. */
     Onion.Layer outwardLayer() {
         byte[] number = new byte[NUMBER];

@@ -9,8 +9,6 @@ import org.hollowmere.core.wire.WireReader;
 final class InboundTunnel extends OwnTunnel implements Tunnel.Inbound {
     private final Lease lease;
     private final CreditWindow window;
-    private final CellTrial fragments = new CellTrial();
-    private int cells;
 
     InboundTunnel(TunnelPool pool, Circuit circuit, int number, Essentials essentials) {
         super(pool, circuit, number, essentials);
@@ -36,15 +34,11 @@ final class InboundTunnel extends OwnTunnel implements Tunnel.Inbound {
             onForgery();
             return;
         }
-        if (cells++ % CellTrial.SCALE == 0) pool.onCell(this);
+        pool.onCell(this);
         int payloadLength = length - HopCipher.INWARD_OVERHEAD;
         var in = new WireReader(buffer, at + HopCipher.INWARD_PAYLOAD_AT, payloadLength);
         if (Bytes.u16(buffer, at + HopCipher.INWARD_PAYLOAD_AT) == 0) echoes.onEcho();
         else echoes.onAlive();
-        if (CellTrial.ONE_SIZE > 0) {
-            fragments.reassemble(in, item -> pool.onParcel(java.util.Arrays.copyOfRange(item, 2, item.length)));
-            return;
-        }
         int used = 0;
         while (in.remaining() >= 2) {
             byte[] parcel = in.blob();

@@ -83,7 +83,6 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
             ledger.onOverReservation();
             return;
         }
-        if (!terms.inbound()) CellTrial.trace("hop", terms.cipher(), relay.networkTime(), length);
         byte[] frame = relay.scratchFrame();
         if (terms.inbound()) {
             terms.cipher().passInward(buffer, at, length, frame, TunnelFrame.HEADER);

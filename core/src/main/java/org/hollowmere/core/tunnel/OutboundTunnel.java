@@ -11,9 +11,9 @@ import org.hollowmere.core.wire.WireReader;
 /** A tunnel that a destination sends through. */
 final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSender.Listener {
     /** Cells that may wait for credit before the tunnel says that it has no room; one 32 KB message fits. */
-    private static final int ROOM = 40 * CellTrial.SCALE;
+    private static final int ROOM = 40;
 
-    private static final int MOST_WAITING = 256 * CellTrial.SCALE;
+    private static final int MOST_WAITING = 256;
     /** A tunnel whose queue has stood this long has no room, however short the queue is. */
     private static final long MOST_WAIT_MILLIS = 300;
 
@@ -21,7 +21,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
      * What goes first on our own line, whatever the relays have reserved. A transfer's reservations can add up to more
      * than a home line has, and would starve every other destination on it.
      */
-    private static final double PROMPT_CELLS_PER_SECOND = 10 * CellTrial.SCALE;
+    private static final double PROMPT_CELLS_PER_SECOND = 10;
 
     private static final long JAMMED_MILLIS = 700;
 
@@ -35,12 +35,9 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     private final Pace pace;
     private final Addressees addressees = new Addressees();
     private boolean roomAwaited;
-    private int cells;
-    private final org.hollowmere.core.time.NetworkTime time;
 
     OutboundTunnel(TunnelPool pool, Circuit circuit, int number, Essentials essentials) {
         super(pool, circuit, number, essentials);
-        time = essentials.time();
         crypto = essentials.crypto();
         var prompt = new Allowance(essentials.timers(), PROMPT_CELLS_PER_SECOND, ROOM);
         sender = new CellSender(essentials.timers(), circuit.link, circuit.id, circuit.rateClass, prompt, this);
@@ -84,8 +81,6 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
         if (circuit.isClosed() || packer.cellsWaiting() >= MOST_WAITING) return;
         addressees.add(delivery.target(), timers.now());
         pool.onSent(this, delivery, label);
-        CellTrial.trace(
-                "parcel", circuit.ciphers.getFirst(), time.now(), label.purpose() + " " + delivery.bytes().length);
         packer.add(OWNER, delivery.toBytes());
     }
 
@@ -106,12 +101,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
         byte[] frame = new byte[TunnelFrame.HEADER + cell.length];
         System.arraycopy(cell, 0, frame, TunnelFrame.HEADER, cell.length);
         sender.send(frame, 0, frame.length);
-        CellTrial.trace(
-                "owner",
-                circuit.ciphers.getFirst(),
-                time.now(),
-                circuit.ciphers.getLast().name());
-        if (cells++ % CellTrial.SCALE == 0) pool.onCell(this);
+        pool.onCell(this);
         pace.onCell();
         watchPace();
         offerRoom();

@@ -20,13 +20,13 @@ enum RateClass {
     final int window;
 
     RateClass(double cellsPerSecond, int burst, int window) {
-        this.cellsPerSecond = cellsPerSecond * CellTrial.SCALE;
-        this.burst = burst * CellTrial.SCALE;
-        this.window = window * CellTrial.SCALE;
+        this.cellsPerSecond = cellsPerSecond;
+        this.burst = burst;
+        this.window = window;
     }
 
     double kbit() {
-        return cellsPerSecond * KBIT_PER_CELL / CellTrial.SCALE;
+        return cellsPerSecond * KBIT_PER_CELL;
     }
 
     Allowance reservation(Timers timers) {

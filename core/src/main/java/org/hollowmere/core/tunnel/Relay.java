@@ -191,10 +191,6 @@ public final class Relay {
         return scratchFrame;
     }
 
-    long networkTime() {
-        return essentials.time().now();
-    }
-
     Timers timers() {
         return essentials.timers();
     }
