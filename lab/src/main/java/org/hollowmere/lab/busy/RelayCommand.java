@@ -18,6 +18,7 @@ import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.node.UdpSocket;
 import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.lab.history.Scratch;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;

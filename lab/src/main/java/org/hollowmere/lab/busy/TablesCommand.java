@@ -12,6 +12,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.node.Deadline;
 import org.hollowmere.daemon.problem.Problem;
 import org.hollowmere.daemon.testnet.LocalRouter;
+import org.hollowmere.lab.history.Scratch;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;

@@ -104,13 +104,13 @@ final class Load {
         int from = sender.firstDestination() + random.nextInt(sender.destinations());
         if (random.nextDouble(1 + traffic.deadShare()) >= 1) {
             return new Conversation(
-                    id, Kind.DEAD, from, Conversation.NOBODY, new long[] {at}, new int[] {size(random)});
+                    id, Kind.DEAD, from, Conversation.NOBODY, new long[] {at}, new int[] {traffic.drawSize(random)});
         }
         int to = popularity.draw(sender.index(), at, hotShare(at), random);
         if (to == Conversation.NOBODY) return null;
         long[] times = times(at, random);
         int[] sizes = new int[times.length];
-        for (int i = 0; i < sizes.length; i++) sizes[i] = size(random);
+        for (int i = 0; i < sizes.length; i++) sizes[i] = traffic.drawSize(random);
         return new Conversation(id, Kind.MEASURED, from, to, times, sizes);
     }
 
@@ -133,10 +133,5 @@ final class Load {
             times.add((long) at);
         }
         return times.build().toArray();
-    }
-
-    private int size(RandomGenerator random) {
-        var size = traffic.sizes().get(Dice.byShare(traffic.sizes(), random));
-        return Math.max(Payloads.MIN_SIZE, random.nextInt(size.min(), size.max() + 1));
     }
 }

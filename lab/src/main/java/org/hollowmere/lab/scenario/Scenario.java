@@ -3,6 +3,7 @@ package org.hollowmere.lab.scenario;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
 
 /**
  * A scenario file, checked; {@code scenarios/FORMAT.md} gives the meaning. Times are milliseconds, and those of events
@@ -44,7 +45,13 @@ public record Scenario(
             double zipf,
             int hotDestinations,
             double hotShare,
-            double deadShare) {}
+            double deadShare) {
+
+        int drawSize(RandomGenerator random) {
+            Size size = sizes.get(Dice.byShare(sizes, random));
+            return Math.max(Payloads.MIN_SIZE, random.nextInt(size.min(), size.max() + 1));
+        }
+    }
 
     public record Size(double share, int min, int max) implements Shared {}
 

@@ -1,12 +1,17 @@
 package org.hollowmere.lab.sim;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.hollowmere.lab.calm.CalmResult;
+import org.hollowmere.lab.calm.CalmScenario;
+import org.hollowmere.lab.calm.CalmSummary;
 import org.hollowmere.lab.history.Run;
 import org.hollowmere.lab.report.Reports;
 import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.Plan;
+import org.hollowmere.lab.scenario.Scenario;
 import org.hollowmere.lab.scenario.ScenarioOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -61,6 +66,18 @@ public final class SimCommand implements Callable<Integer> {
     private boolean explore;
 
     @Option(
+            names = "--calm",
+            description = "With --explore: search larger networks with no faults, on any lines, for long waits and"
+                    + " failures.")
+    private boolean calm;
+
+    @Option(
+            names = "--max-routers",
+            paramLabel = "N",
+            description = "With --calm: draw networks of up to N routers (default: ${DEFAULT-VALUE}).")
+    private int maxRouters = CalmScenario.MAX_ROUTERS;
+
+    @Option(
             names = "--seeds",
             paramLabel = "N",
             description = "How many seeds to explore (default: " + DEFAULT_SEEDS + ").")
@@ -70,8 +87,11 @@ public final class SimCommand implements Callable<Integer> {
     public Integer call() throws BadScenario, IOException, InterruptedException {
         if (threads != null && threads < 1) throw usage("--threads must be at least 1");
         if (statusSeconds < 0) throw usage("--status cannot be negative");
+        if (maxRouters != CalmScenario.MAX_ROUTERS && (!calm || maxRouters < CalmScenario.MIN_ROUTERS)) {
+            throw usage("--max-routers goes with --calm, and is at least " + CalmScenario.MIN_ROUTERS);
+        }
         if (explore) return explore();
-        if (seeds != null) throw usage("--seeds goes with --explore");
+        if (seeds != null || calm) throw usage("--seeds and --calm go with --explore");
         if (file == null || out == null) throw usage("Name a SCENARIO and an --out directory, or --explore");
         var plan = new Plan(options.read(file));
         int routers = plan.scenario().routers();
@@ -88,15 +108,31 @@ public final class SimCommand implements Callable<Integer> {
         if (seeds != null && (seeds < 1 || out != null)) {
             throw usage("--seeds is at least 1, and does not go with --out");
         }
-        var explorer = new Explorer(isStandIn(true));
         long seed = options.seed().orElse(1);
+        int count = seeds == null ? DEFAULT_SEEDS : seeds;
+        if (calm) return exploreCalm(seed, count);
+        var explorer = new Explorer(isStandIn(true));
         if (out != null) {
             var settings = RandomScenario.settings(seed, explorer.standInCrypto());
             return simulate(new Plan(RandomScenario.draw(seed)), settings, out, explorer.replay(seed));
         }
-        int count = seeds == null ? DEFAULT_SEEDS : seeds;
         int failures = explorer.search(seed, count, threads(count), System.out, System.err);
         return failures == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private int exploreCalm(long seed, int count) throws IOException, InterruptedException {
+        var search = new CalmSearch(maxRouters, isStandIn(true));
+        if (out == null)
+            return search.search(seed, count, threads(count), System.out) ? ExitCode.OK : ExitCode.SOFTWARE;
+        Scenario scenario = CalmScenario.draw(seed, maxRouters);
+        Files.writeString(Files.createDirectories(out).resolve("scenario.json"), scenario.json());
+        System.out.println(CalmSummary.keys(scenario));
+        var settings = Settings.of(threads(scenario.routers() / ROUTERS_PER_THREAD), search.standInCrypto());
+        int exitCode = simulate(new Plan(scenario), settings, out, search.replay(seed));
+        if (exitCode != ExitCode.OK) return exitCode;
+        var result = CalmResult.read(scenario, out);
+        System.out.println(result.describe());
+        return result.passed() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     private int simulate(Plan plan, Settings settings, Path directory, String replay)

@@ -1,4 +1,4 @@
-package org.hollowmere.lab.busy;
+package org.hollowmere.lab.history;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -6,12 +6,12 @@ import java.nio.file.Path;
 import java.util.Comparator;
 
 /** A temporary directory, removed with all that is in it. */
-final class Scratch implements AutoCloseable {
-    private final Path root = Files.createTempDirectory("hollowmere-busy");
+public final class Scratch implements AutoCloseable {
+    private final Path root = Files.createTempDirectory("hollowmere-lab-");
 
-    Scratch() throws IOException {}
+    public Scratch() throws IOException {}
 
-    Path resolve(String name) {
+    public Path resolve(String name) {
         return root.resolve(name);
     }
 
