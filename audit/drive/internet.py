@@ -10,6 +10,7 @@ import multiprocessing
 import os
 import random
 import select
+import signal
 import socket
 import struct
 import subprocess
@@ -53,6 +54,7 @@ def start(network, addresses, draws):
 
 
 def _carry(device, network, regions):
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)  # The fork kept the audit's own handler.
     waiting, order, parent = [], itertools.count(), os.getppid()
     while os.getppid() == parent:
         if select.select([device], [], [], max(0, waiting[0][0] - time.monotonic()) if waiting else 1)[0]:

@@ -23,7 +23,9 @@ class SmallWorld(World):
     def _make_routers(self, launcher, count):
         routers = []
         for index in range(count):
-            router = Router(index, "floodfill" if index < FLOODFILLS else "host", 7117 + index, launcher, self.folder, self.record)
+            router = Router(
+                index, "floodfill" if index < FLOODFILLS else "host", 7117 + index, launcher, self.folder, self.record
+            )
             router.ip, router.testnet = f"{32 if self.public else 10}.{index + 1}.0.1", not self.public
             routers.append(router)
         return routers
@@ -51,7 +53,9 @@ class SmallWorld(World):
         while not self.winding_down:
             up = [app for app in self.apps if app.router.process]
             sender = random.choice(up)
-            self.spawn(self._conversation(sender, random.choice([app for app in up if app.router is not sender.router])))
+            self.spawn(
+                self._conversation(sender, random.choice([app for app in up if app.router is not sender.router]))
+            )
             await asyncio.sleep(random.expovariate(per_second / traffic["messages_per_conversation"]))
 
     async def _conversation(self, sender, target):
@@ -62,7 +66,9 @@ class SmallWorld(World):
                 stream, outcomes = next(self._labels), []
             sizes = random.choices(traffic["sizes"], [sizes["share"] for sizes in traffic["sizes"]])[0]
             key = f"{stream}/{len(outcomes)}" if target.mailbox else None
-            outcomes.append(session.send(stream, target.address, random.randint(sizes["min"], sizes["max"]), "talk", key))
+            outcomes.append(
+                session.send(stream, target.address, random.randint(sizes["min"], sizes["max"]), "talk", key)
+            )
             if random.random() < 1 / traffic["messages_per_conversation"]:
                 break
             await asyncio.sleep(random.expovariate(1 / traffic["gap_s"]))
