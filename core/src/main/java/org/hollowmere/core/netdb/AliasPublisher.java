@@ -4,6 +4,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Exposure;
 import org.hollowmere.core.tunnel.Label;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ final class AliasPublisher {
     }
 
     private void renew() {
-        if (!essentials.time().isSure() || table.size() == 0 || errands.way(round) == null) {
+        if (!essentials.time().isSure() || table.size() == 0 || !errands.hasTunnels()) {
             renewal.after(essentials.jitter(NOT_READY_RETRY_MILLIS));
             return;
         }
@@ -73,9 +74,10 @@ final class AliasPublisher {
     private void store(long day, Runnable onStored) {
         var slot = AliasSlot.of(essentials.crypto(), alias, day);
         var entry = AliasSlot.Entry.of(essentials.crypto(), alias, day, address);
-        List<RouterCard> homes = table.closest(slot.revealPrefix(), wanted);
+        List<RouterCard> homes = errands.nearest(table, slot.revealPrefix(), wanted);
+        var exposure = new Exposure();
         for (int i = 0; i < homes.size(); i++) {
-            Errands.Way way = errands.way(round + i, homes.get(i));
+            Errands.Way way = errands.way(exposure, round + i, homes.get(i));
             if (way == null) continue;
             ReturnAddress replyTo = errands.awaitReply(way, reply -> {
                 if (reply == Reply.Word.STORED) onStored.run();

@@ -8,6 +8,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Exposure;
 import org.hollowmere.core.tunnel.Label;
 
 /**
@@ -27,9 +28,11 @@ final class AliasSearch {
     private final Predicate<Address> isNamed;
     private final Aliases.Answer answer;
     private final Set<RouterId> saidNo = new HashSet<>();
+    private final Exposure exposure = new Exposure();
     private final Timer timer;
     private final long startedAt;
     private int rounds;
+    private int candidates;
 
     AliasSearch(
             Essentials essentials,
@@ -55,7 +58,7 @@ final class AliasSearch {
     }
 
     private void round() {
-        if (rounds > 1 && 2 * saidNo.size() > Math.min(table.size(), AliasPublisher.MOST_HOMES)) {
+        if (rounds > 1 && 2 * saidNo.size() > candidates) {
             fail(Lookups.Failure.NOT_FOUND);
         } else if (essentials.now() - startedAt >= GIVE_UP_MILLIS) {
             fail(rounds == 0 ? Lookups.Failure.NOT_READY : Lookups.Failure.TIMEOUT);
@@ -72,11 +75,12 @@ final class AliasSearch {
     private long ask(long day) {
         var slot = AliasSlot.of(essentials.crypto(), alias, day);
         List<RouterCard> homes =
-                table.closest(slot.revealPrefix(), rounds == 0 ? Publication.REPLICAS : AliasPublisher.MOST_HOMES);
+                errands.nearest(table, slot.revealPrefix(), rounds == 0 ? Publication.REPLICAS : AliasPublisher.MOST_HOMES);
+        candidates = homes.size();
         long patience = 0;
         for (int i = 0; i < homes.size(); i++) {
             RouterCard home = homes.get(i);
-            Errands.Way way = saidNo.contains(home.id()) ? null : errands.way(rounds + i, home);
+            Errands.Way way = saidNo.contains(home.id()) ? null : errands.way(exposure, rounds + i, home);
             if (way == null) continue;
             ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(home, day, reply));
             errands.send(way, home, new Request.FindAlias(slot, replyTo), Label.of(Label.Purpose.ALIAS));

@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
@@ -7,12 +8,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The floodfills nearest a key during one lookup: whom to ask next, and when their "not found" can be believed. */
 final class Canvass {
-    private static final int FARTHEST = 24;
+    static final int FARTHEST = 24;
     private static final int NEAREST = Publication.REPLICAS;
     /** Of the nearest. Not all, or one dead floodfill would slow every verdict. */
     static final int DENIALS_NEEDED = 6;
@@ -25,9 +25,9 @@ final class Canvass {
     private int frontsAsked;
     private boolean lapsed;
 
-    Canvass(FloodfillTable table, BlindedKey key, RandomGenerator random, Predicate<RouterCard> wasSilent) {
+    Canvass(List<RouterCard> nearestFirst, RandomGenerator random, Predicate<RouterCard> wasSilent) {
         this.wasSilent = wasSilent;
-        homes = table.closest(key.revealPrefix(), FARTHEST);
+        homes = new ArrayList<>(nearestFirst);
         timesAsked = new int[homes.size()];
         Collections.shuffle(homes.subList(0, Math.min(NEAREST, homes.size())), random);
     }
@@ -65,12 +65,6 @@ final class Canvass {
         return emptyFronts.size() >= 2;
     }
 
-    List<RouterCard> nearestNeverAsked() {
-        return IntStream.range(0, Math.min(NEAREST, homes.size()))
-                .filter(rank -> timesAsked[rank] == 0)
-                .mapToObj(homes::get)
-                .toList();
-    }
 
     int denials() {
         return denied.cardinality();
@@ -83,10 +77,10 @@ final class Canvass {
     /**
      * Those further out deny every record, so most of the nearest must too, and the others must have had two chances.
      */
-    boolean isDeniedByAllWhoAnswer() {
+    boolean isDeniedByAllWhoAnswer(Predicate<RouterCard> reachable) {
         int nearest = Math.min(NEAREST, homes.size());
         for (int rank = 0; rank < nearest; rank++) {
-            if (!denied.get(rank) && timesAsked[rank] < 2) return false;
+            if (!denied.get(rank) && timesAsked[rank] < 2 && reachable.test(homes.get(rank))) return false;
         }
         return 2 * denied.get(0, nearest).cardinality() > nearest;
     }

@@ -1,13 +1,16 @@
 package org.hollowmere.core.netdb;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Exposure;
 import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.Tunnel;
 import org.hollowmere.core.tunnel.Tunnels;
@@ -18,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One destination's requests to floodfills: the choice of tunnels for each, and the replies that it waits for. */
 public final class Errands {
-    /** A way to a floodfill and back, on which it is no hop. */
-    record Way(Tunnel.Outbound out, Tunnel.Inbound in) {
+    /** A way to a floodfill and back, on which it is no inner hop. */
+    record Way(Tunnel.Outbound out, Tunnel.Inbound in, Exposure exposure, List<Contact> floodfills) {
         /** Out through one tunnel and back through the other is half of each one's round trip. */
         long expectedMillis() {
             return (out.roundTripMillis() + in.roundTripMillis()) / 2;
@@ -71,17 +74,33 @@ public final class Errands {
         return true;
     }
 
+    /** The floodfills nearest a place, without those that may be guards. */
+    List<RouterCard> nearest(FloodfillTable table, long place, int count) {
+        List<RouterCard> nearest = table.closest(place, count);
+        if (nearest.stream().noneMatch(card -> tunnels.mayBeGuard(card.contact()))) return nearest;
+        return table.closest(place, table.size()).stream()
+                .filter(card -> !tunnels.mayBeGuard(card.contact()))
+                .limit(count)
+                .toList();
+    }
+
     /**
-     * Successive turns take different tunnels, starting with the quickest. Null if every way has one of these as a hop.
+     * Successive turns take different tunnels, starting with the quickest. Null if no way may show the request to all of
+     * these floodfills, given the {@code exposure} of the lookup or publication that it is part of.
      */
     @Nullable
-    Way way(int turn, RouterCard... floodfills) {
-        Tunnel.Outbound out = pick(tunnels.outbound(), turn, floodfills);
+    Way way(Exposure exposure, int turn, RouterCard... cards) {
+        List<Contact> floodfills = Arrays.stream(cards).map(RouterCard::contact).toList();
+        Tunnel.Outbound out = pick(tunnels.outbound(), turn, floodfills, exposure::permits);
         if (out != null && out.isJammed()) {
-            out = Objects.requireNonNullElse(pick(tunnels.outbound(), turn + 1, floodfills), out);
+            out = Objects.requireNonNullElse(pick(tunnels.outbound(), turn + 1, floodfills, exposure::permits), out);
         }
-        Tunnel.Inbound in = pick(tunnels.inbound(), turn + turn / 2, floodfills);
-        return out == null || in == null ? null : new Way(out, in);
+        Tunnel.Inbound in = pick(tunnels.inbound(), turn + turn / 2, floodfills, (tunnel, to) -> !tunnel.hasInnerHop(to));
+        return out == null || in == null ? null : new Way(out, in, exposure, floodfills);
+    }
+
+    boolean hasTunnels() {
+        return !tunnels.outbound().isEmpty() && !tunnels.inbound().isEmpty();
     }
 
     boolean isCrowded() {
@@ -93,10 +112,6 @@ public final class Errands {
         return !tunnels.outbound().stream().allMatch(Tunnel.Outbound::isJammed) || jamPasses.take();
     }
 
-    /** In a small network, the only floodfill that is left can be a hop of every tunnel. */
-    void makeWayFor(RouterCard floodfill) {
-        tunnels.makeWayFor(floodfill.contact(), List.of());
-    }
 
     boolean wasSilent(RouterCard floodfill) {
         return silent.has(floodfill.id().revealPrefix());
@@ -123,6 +138,7 @@ public final class Errands {
     }
 
     void send(Way way, RouterCard floodfill, Request request, Label label) {
+        for (Contact shown : way.floodfills) way.exposure.add(way.out, shown, essentials.now());
         // Only a lookup is in a hurry. Without early keys, four renewals share a cell.
         boolean lookup = request instanceof Request.Lookup || request instanceof Request.FindAlias;
         Contact to = lookup ? floodfill.contact() : floodfill.contact().withoutEarlyKey();
@@ -139,12 +155,12 @@ public final class Errands {
         }
     }
 
-    private static <T extends Tunnel> @Nullable T pick(List<T> tunnels, int turn, RouterCard[] floodfills) {
+    private static <T extends Tunnel> @Nullable T pick(List<T> tunnels, int turn, List<Contact> floodfills, BiPredicate<T, Contact> allowed) {
         candidates:
         for (int i = 0; i < tunnels.size(); i++) {
             T tunnel = tunnels.get((turn + i) % tunnels.size());
-            for (RouterCard floodfill : floodfills) {
-                if (tunnel.hasHop(floodfill.contact())) continue candidates;
+            for (Contact floodfill : floodfills) {
+                if (!allowed.test(tunnel, floodfill)) continue candidates;
             }
             return tunnel;
         }

@@ -10,6 +10,7 @@ import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Bounce;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Exposure;
 import org.hollowmere.core.tunnel.Label;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ final class Publication {
     private final Crypto.Signer signer;
     private List<Home> homes = List.of();
     private @Nullable LeaseRecord record;
+    private Exposure exposure = new Exposure();
     private int turn;
 
     Publication(
@@ -89,6 +91,7 @@ final class Publication {
                 new LeaseRecord(Proof.make(signer, newest.version(), now, ciphertext, essentials.crypto()), ciphertext);
         chooseHomes(record.proof().key());
         turn++;
+        exposure = new Exposure();
         // One acknowledgement a round tests the tunnels; a home that is dead or empty shows by a bounce.
         Home witness = homes.stream()
                 .filter(home -> !home.doubted)
@@ -101,7 +104,6 @@ final class Publication {
             home.refilled = home.doubted && home.sentVersion != newest.version() && unasked-- > 0;
             send(home, record, home == witness);
         }
-        if (homes.stream().allMatch(home -> home.doubted)) homes.forEach(home -> errands.makeWayFor(home.card));
     }
 
     void onBounce(long target, Bounce bounce) {
@@ -116,7 +118,7 @@ final class Publication {
         var chosen = new ArrayList<Home>();
         int doubted = (int) homes.stream().filter(home -> home.doubted).count();
         int trusted = 0;
-        for (RouterCard card : table.closest(key.revealPrefix(), Math.min(REPLICAS + doubted, MOST_HOMES))) {
+        for (RouterCard card : errands.nearest(table, key.revealPrefix(), Math.min(REPLICAS + doubted, MOST_HOMES))) {
             if (trusted == REPLICAS) break;
             Home home = homes.stream()
                     .filter(known -> known.card.id().equals(card.id()))
@@ -133,7 +135,7 @@ final class Publication {
     }
 
     private void send(Home home, LeaseRecord current, boolean witness) {
-        Errands.Way way = errands.way(turn, home.card);
+        Errands.Way way = errands.way(exposure, turn, home.card);
         if (way == null) {
             home.doubted = true;
             return;

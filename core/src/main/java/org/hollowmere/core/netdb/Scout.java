@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Exposure;
 import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.RelayList;
 
@@ -66,7 +67,7 @@ public final class Scout implements RelayList {
 
     private void ask() {
         RouterCard floodfill = table.anyNear(0, 0, essentials.random());
-        Errands.Way way = floodfill == null ? null : errands.way(turn++, floodfill);
+        Errands.Way way = floodfill == null ? null : errands.way(new Exposure(), turn++, floodfill);
         if (floodfill == null || way == null) {
             next.after(essentials.jitter(FIRST_INTERVAL_MILLIS));
             return;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.tunnel.Exposure;
 import org.hollowmere.core.tunnel.Label;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ final class Search {
     private final Listener listener;
     private final Canvass canvass;
     private final List<Ask> unanswered = new ArrayList<>(AT_ONCE);
+    private final Exposure exposure = new Exposure();
     private final Timer timer;
     private final long startedAt;
     private int asks;
@@ -74,13 +76,13 @@ final class Search {
         this.listener = listener;
         this.startedAt = essentials.now();
         this.timer = essentials.timers().timer(this::round);
-        this.canvass = new Canvass(table, key, essentials.random(), errands::wasSilent);
+        this.canvass = new Canvass(errands.nearest(table, key.revealPrefix(), Canvass.FARTHEST), essentials.random(), errands::wasSilent);
     }
 
     void round() {
         long age = essentials.now() - startedAt;
         if (listener.settle()) stop();
-        else if (age >= WAIT_FOR_THE_SILENT_MILLIS && canvass.isDeniedByAllWhoAnswer()) fail(canvass.denial());
+        else if (age >= WAIT_FOR_THE_SILENT_MILLIS && canvass.isDeniedByAllWhoAnswer(this::isReachable)) fail(canvass.denial());
         else if (age >= GIVE_UP_MILLIS) giveUp();
         else askAgain();
     }
@@ -121,11 +123,11 @@ final class Search {
     /** Says how long the reply should take, or 0 if nobody could be asked. */
     private long ask(boolean throughFront, boolean mayRepeat) {
         int turn = Math.max(0, asks - rivals);
-        RouterCard home = canvass.next(card -> errands.way(turn, card) != null, throughFront, mayRepeat);
+        RouterCard home = canvass.next(this::isReachable, throughFront, mayRepeat);
         if (home == null) return 0;
         RouterCard front = throughFront ? table.anyNear(key.revealPrefix(), FRONT_BITS, essentials.random()) : null;
-        if (front == null || errands.way(turn, front, home) == null) front = home;
-        Errands.Way way = Objects.requireNonNull(errands.way(turn, front, home));
+        if (front == null || errands.way(exposure, turn, front, home) == null) front = home;
+        Errands.Way way = Objects.requireNonNull(errands.way(exposure, turn, front, home));
         asks++;
         boolean direct = front.equals(home);
         if (direct) canvass.onAsked(home);
@@ -172,12 +174,15 @@ final class Search {
         }
     }
 
+    private boolean isReachable(RouterCard floodfill) {
+        return errands.way(exposure, 0, floodfill) != null;
+    }
+
     private boolean hasFronts() {
         return table.size() >= FRONTS_FROM;
     }
 
     private void giveUp() {
-        canvass.nearestNeverAsked().forEach(errands::makeWayFor);
         fail(asks == 0 ? Lookups.Failure.NOT_READY : Lookups.Failure.TIMEOUT);
     }
 

@@ -107,7 +107,6 @@ final class AssembledRouter implements Router, LinkListener {
 
     @Override
     public long finishTurn() {
-        circuits.onFloodfillsCounted(netDb.knownFloodfills());
         return timers.run();
     }
 

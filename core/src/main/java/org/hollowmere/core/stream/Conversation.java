@@ -78,9 +78,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     @Override
     public boolean hasRoom() {
         if (closing || ended) return false;
-        // The walls stand until nothing waits, so a stream that kept accepting would never get out.
-        boolean walledIn = courier != null && courier.isWalledIn();
-        boolean ownRoom = !walledIn && outbox.hasRoom(host.dispatcher().isCongested());
+        boolean ownRoom = outbox.hasRoom(host.dispatcher().isCongested());
         if (ownRoom && destinationHasRoom()) return true;
         wantsRoom = true;
         if (ownRoom) host.roster().awaitRoom(this);

@@ -54,7 +54,6 @@ final class Courier {
     private int pushedIn = -1;
     private boolean lacksLeases;
     private boolean piecesStranded;
-    private boolean walledIn;
     private long lookedUpAt = Long.MIN_VALUE;
     private long retryAt = Timers.NEVER;
     private @Nullable End end;
@@ -85,10 +84,6 @@ final class Courier {
         return flight.isPeerFull();
     }
 
-    /** Whether the messages that wait can go only to a lease that the peer has withdrawn. */
-    boolean isWalledIn() {
-        return walledIn;
-    }
 
     int inFlight() {
         return flight.awaited();
@@ -134,7 +129,6 @@ final class Courier {
 
     void onDelivered() {
         questions.onDelivered();
-        if (outbox.isEmpty()) walledIn = false;
     }
 
     void oweReceipt() {
@@ -176,7 +170,6 @@ final class Courier {
         if (flight.expire()) {
             offer.suspect();
             resendIf(true);
-            makeWayIfStuck();
         }
         if (around.now() >= retryAt) retryAt = Timers.NEVER;
         // Pieces that have no route may have arrived all the same, and a question can go where they cannot.
@@ -234,17 +227,11 @@ final class Courier {
         if (!session.isEstablished() && dispatcher.isStarved()) return;
         Route route = around.time().isSure() ? routes.choose(Need.NOTHING, null) : null;
         if (route != null) send(route, answers.current(around.now()), List.of(), Need.NOTHING);
-        else routes.makeWay(); // The last word holds receipts, and the peer will ask for it again.
     }
 
     private @Nullable Route routeForPieces() {
         Route route = routes.choose(Need.WINDOW_AND_ROOM, null);
         piecesStranded = route == null && routes.obstacle() == Routes.Obstacle.NO_LEASE;
-        if (piecesStranded) {
-            routes.makeWay();
-            route = routes.chooseWithdrawn();
-        }
-        if (route != null) walledIn = piecesStranded;
         return route;
     }
 
@@ -252,10 +239,6 @@ final class Courier {
         return outbox.hasPiece() && flight.allowsData();
     }
 
-    /** The leases that may be tried can all be dead, while the one that lives is barred. */
-    private void makeWayIfStuck() {
-        if (around.now() - outbox.oldestAcceptedAt() >= STUCK_MILLIS) routes.makeWay();
-    }
 
     /** Nothing goes unanswered while all leases rest, and yet the peer may have published better ones. */
     private void lookAgainIfStuck() {
@@ -294,11 +277,9 @@ final class Courier {
             case WINDOW -> {}
             case RESTING -> {
                 retryAt = routes.restEndsAt();
-                makeWayIfStuck();
                 lookAgainIfStuck();
             }
             case NO_LEASE -> {
-                routes.makeWay();
                 // A new peer's leases may be a moment behind its first piece.
                 boolean expectsLeases = pushedIn < 0 && session.counter() == 0 && session.isEstablished();
                 if (!lacksLeases && !expectsLeases) {
@@ -360,7 +341,7 @@ final class Courier {
     }
 
     private byte[] seal(Route route, Cloves cloves, List<Slice> slices) {
-        if (!slices.isEmpty()) route.lastPiece = around.now();
+        if (!slices.isEmpty()) routes.onPiecesSent(route);
         if (!cloves.leases().isEmpty()) offer.onSent(session.counter());
         flight.add(session.counter(), route, slices, cloves.wantsAnswer());
         return session.seal(cloves.toBytes());

@@ -8,7 +8,7 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.tunnel.Lease;
 import org.hollowmere.core.tunnel.Tunnel;
 
-/** The inbound tunnels through which one peer is asked to answer. None has a hop that is a gateway we send to. */
+/** The inbound tunnels through which one peer is asked to answer. No inner hop of one is a gateway we send to. */
 final class Offer {
     /** A destination with more inbound tunnels than this is busy, and spreads its peers over them. */
     private static final int FEW_TUNNELS = 4;
@@ -25,18 +25,18 @@ final class Offer {
         this.around = around;
     }
 
-    boolean hasHop(Contact gateway) {
-        for (Tunnel.Inbound tunnel : offered) if (tunnel.hasHop(gateway)) return true;
+    boolean hasInnerHop(Contact gateway) {
+        for (Tunnel.Inbound tunnel : offered) if (tunnel.hasInnerHop(gateway)) return true;
         return false;
     }
 
     /** Brings the offer up to date for sending to {@code gateway}, and says whether it changed. */
     boolean prepareFor(Contact gateway, Predicate<Tunnel> clearOfOtherGateways) {
-        if (!stale && !hasHop(gateway)) return false;
+        if (!stale && !hasInnerHop(gateway)) return false;
         stale = false;
         var candidates = new ArrayList<>(around.tunnels().inbound());
         if (candidates.size() > FEW_TUNNELS) Collections.shuffle(candidates, around.random());
-        candidates.removeIf(tunnel -> tunnel.hasHop(gateway));
+        candidates.removeIf(tunnel -> tunnel.hasInnerHop(gateway));
         var next = new ArrayList<>(candidates);
         next.removeIf(tunnel -> !offered.contains(tunnel));
         for (Tunnel.Inbound tunnel : candidates) {

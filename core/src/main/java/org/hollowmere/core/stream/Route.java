@@ -19,7 +19,6 @@ final class Route {
     int highestArrived = -1;
     long lastUsed;
     long lastBusy = Long.MIN_VALUE;
-    long lastPiece = Long.MIN_VALUE;
     long lastStirred = Long.MIN_VALUE;
     long restsUntil = Long.MIN_VALUE;
 

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.Exposure;
 import org.hollowmere.core.tunnel.Lease;
 import org.hollowmere.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Routes {
     private static final int MAX_LEASES = 2 * Cloves.MAX_LEASES;
     private static final int MAX_USED = 24;
-    private static final long MAKE_WAY_EVERY_MILLIS = 5_000;
 
     // Among routes with equally little trouble, the cheapest wins. Its places in the two lists cost one each.
-    private static final int CLOSES_OTHER_WAYS = 1000;
     private static final int SHARES_WITH_TWIN = 400;
     private static final int NARROWS_OFFER = 200;
     private static final int SHARES_WITH_BUSY_ROUTE = 100;
@@ -45,12 +44,11 @@ final class Routes {
     private final Outbox outbox;
     private final BusyLeases busyLeases;
     private final List<Route> used = new ArrayList<>(2);
+    private final Exposure exposure = new Exposure();
     private List<Lease> leases = List.of();
     private @Nullable Route preferred;
     private @Nullable Route lastSilent;
     private Obstacle obstacle = Obstacle.NO_LEASE;
-
-    private long mayMakeWayAt = Long.MIN_VALUE;
 
     Routes(Surroundings around, Offer offer, Outbox outbox, BusyLeases busyLeases) {
         this.busyLeases = busyLeases;
@@ -108,49 +106,41 @@ final class Routes {
     /** The best route, or the best for a copy of what goes on {@code twin}. If there is none, see {@link #obstacle}. */
     @Nullable
     Route choose(Need need, @Nullable Route twin) {
+        exposure.forgetBefore(outbox.oldestAcceptedAt());
         if (twin == null && preferred != null && isReady(preferred, need)) return preferred;
-        return chooseAmong(leases, need, twin);
+        return best(need, twin);
     }
 
-    /**
-     * For pieces that the anonymity rules bar from all of the peer's leases. A gateway that has carried them cannot
-     * also have been a guard, and a tunnel that the peer has retired works on for longer than a message lives.
-     */
-    @Nullable
-    Route chooseWithdrawn() {
-        return chooseAmong(withdrawn(), Need.WINDOW_AND_ROOM, null);
+    /** From now until they are delivered, other tries at those messages must be compatible with this route. */
+    void onPiecesSent(Route route) {
+        exposure.add(route.tunnel, route.gateway(), around.now());
     }
 
-    private List<Lease> withdrawn() {
-        return used.stream()
-                .filter(route -> hasCarriedWhatWaits(route) && find(leases, route.lease) == null)
-                .map(route -> route.lease)
-                .toList();
-    }
 
-    private @Nullable Route chooseAmong(List<Lease> candidates, Need need, @Nullable Route twin) {
+    private @Nullable Route best(Need need, @Nullable Route twin) {
         List<Tunnel.Outbound> tunnels = around.tunnels().outbound();
         Tunnel.Outbound bestTunnel = null;
         Lease bestLease = null;
         int bestCost = Integer.MAX_VALUE;
         int leastTrouble = Integer.MAX_VALUE;
         obstacle = Obstacle.NO_LEASE;
-        for (int l = 0; l < candidates.size(); l++) {
-            Lease lease = candidates.get(l);
+        for (int l = 0; l < leases.size(); l++) {
+            Lease lease = leases.get(l);
             Contact gateway = lease.gateway();
-            int clashes = countWithHop(around.tunnels().inbound(), gateway);
+            int clashes = countWithInnerHop(around.tunnels().inbound(), gateway);
             if (!lease.isLive(around.time())
                     || clashes == around.tunnels().inbound().size()) {
                 continue;
             }
-            if (twin != null && offer.hasHop(gateway)) continue;
+            if (twin != null && offer.hasInnerHop(gateway)) continue;
             if (need != Need.NOTHING && isResting(lease)) {
                 if (obstacle == Obstacle.NO_LEASE) obstacle = Obstacle.RESTING;
                 continue;
             }
             for (int t = 0; t < tunnels.size(); t++) {
                 Tunnel.Outbound tunnel = tunnels.get(t);
-                if (!isAllowed(tunnel, gateway, need) || (twin != null && wouldLink(twin, tunnel, gateway))) continue;
+                if (!isAllowed(tunnel, gateway, need)) continue;
+                if (twin != null && Exposure.conflict(twin.tunnel, twin.gateway(), tunnel, gateway)) continue;
                 if (twin != null && twin.uses(tunnel) && twin.gateway().id().equals(gateway.id())) continue;
                 // A sound route that is merely full is worth waiting for.
                 int trouble = trouble(tunnel, lease);
@@ -167,7 +157,6 @@ final class Routes {
                     continue;
                 }
                 int cost = l + t + (clashes > 0 ? NARROWS_OFFER : 0) + sharing(tunnel, lease, twin);
-                if (cost < bestCost && closesOtherWays(tunnel, gateway)) cost += CLOSES_OTHER_WAYS;
                 if (cost < bestCost) {
                     bestCost = cost;
                     bestTunnel = tunnel;
@@ -196,28 +185,6 @@ final class Routes {
         return freeAt == Long.MIN_VALUE ? freeAt : freeAt - (freeAt - outbox.oldestAcceptedAt()) / 1000;
     }
 
-    /** The last resort: has a tunnel replaced, if the anonymity rules bar a lease from all that we have. */
-    void makeWay() {
-        if (around.now() < mayMakeWayAt) return;
-        List<Route> tried = used.stream().filter(this::hasCarriedWhatWaits).toList();
-        var candidates = new ArrayList<>(leases);
-        candidates.addAll(withdrawn());
-        for (Lease lease : candidates) {
-            Contact gateway = lease.gateway();
-            // No new tunnel helps with a gateway that has been the guard of an earlier try.
-            if (!lease.isLive(around.time()) || tried.stream().anyMatch(route -> route.tunnel.hasGuard(gateway))) {
-                continue;
-            }
-            List<Tunnel.Outbound> tunnels = around.tunnels().outbound();
-            boolean noWayOut = !tunnels.isEmpty()
-                    && tunnels.stream().noneMatch(tunnel -> isAllowed(tunnel, gateway, Need.WINDOW_AND_ROOM));
-            if (!noWayOut && !isHopOfAll(around.tunnels().inbound(), gateway)) continue;
-            mayMakeWayAt = around.now() + MAKE_WAY_EVERY_MILLIS;
-            around.tunnels()
-                    .makeWayFor(gateway, tried.stream().map(Route::gateway).toList());
-            return;
-        }
-    }
 
     private boolean isReady(Route route, Need need) {
         return route.strikes(around.now()) == 0
@@ -225,37 +192,21 @@ final class Routes {
                 && !isResting(route.lease)
                 && (need != Need.WINDOW_AND_ROOM || !route.isFull())
                 && route.tunnel.hasRoom()
-                && !offer.hasHop(route.gateway())
+                && !offer.hasInnerHop(route.gateway())
                 && !offer.isAllGone()
-                && !closesOtherWays(route.tunnel, route.gateway())
                 && isAllowed(route.tunnel, route.gateway(), need);
     }
 
-    /** No relay may be the gateway and also a hop of this try, or the first hop of another try at the same message. */
+    /** Only pieces, which are what needs a window, belong to a message and so to its earlier tries. */
     private boolean isAllowed(Tunnel.Outbound tunnel, Contact gateway, Need need) {
-        if (tunnel.hasHop(gateway)) return false;
-        if (need != Need.WINDOW_AND_ROOM) return true;
-        for (Route route : used) if (hasCarriedWhatWaits(route) && wouldLink(route, tunnel, gateway)) return false;
-        return true;
+        return need == Need.WINDOW_AND_ROOM ? exposure.permits(tunnel, gateway) : !tunnel.hasInnerHop(gateway);
     }
 
-    private boolean hasCarriedWhatWaits(Route route) {
-        return route.lastPiece >= outbox.oldestAcceptedAt();
-    }
 
-    private static boolean wouldLink(Route other, Tunnel.Outbound tunnel, Contact gateway) {
-        return other.tunnel.hasGuard(gateway) || tunnel.hasGuard(other.gateway());
-    }
 
-    /** Whether using this pair would, by that rule, close another way for a second try. */
-    private boolean closesOtherWays(Tunnel.Outbound tunnel, Contact gateway) {
-        for (Lease lease : leases) if (tunnel.hasGuard(lease.gateway())) return true;
-        for (Tunnel.Outbound other : around.tunnels().outbound()) if (other.hasGuard(gateway)) return true;
-        return false;
-    }
 
     private boolean isClearOfUsedGateways(Tunnel tunnel) {
-        return used.stream().noneMatch(route -> isRecent(route) && tunnel.hasHop(route.gateway()));
+        return used.stream().noneMatch(route -> isRecent(route) && tunnel.hasInnerHop(route.gateway()));
     }
 
     private boolean isRecent(Route route) {
@@ -343,13 +294,10 @@ final class Routes {
         return null;
     }
 
-    private static int countWithHop(List<? extends Tunnel> tunnels, Contact router) {
+    private static int countWithInnerHop(List<? extends Tunnel> tunnels, Contact router) {
         int count = 0;
-        for (Tunnel tunnel : tunnels) if (tunnel.hasHop(router)) count++;
+        for (Tunnel tunnel : tunnels) if (tunnel.hasInnerHop(router)) count++;
         return count;
     }
 
-    private static boolean isHopOfAll(List<? extends Tunnel> tunnels, Contact router) {
-        return !tunnels.isEmpty() && countWithHop(tunnels, router) == tunnels.size();
-    }
 }

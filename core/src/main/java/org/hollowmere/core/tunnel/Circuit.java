@@ -41,8 +41,8 @@ final class Circuit {
 
         void onLost();
 
-        /** The network has grown, and its hops are no longer allowed. */
-        void onOutgrown();
+        /** Relays have come or gone, and its hops no longer have the roles that they were drawn for. */
+        void onMisplaced();
     }
 
     final Link link;
@@ -101,7 +101,7 @@ final class Circuit {
                 layers.add(BuildRequest.layer(crypto, secrets.getLast(), relay, order));
             } catch (Malformed _) {
                 circuits.reputation().shun(relay, SHUN_UNREACHABLE_MILLIS);
-                essentials.timers().defer(this::onLinkFailed);
+                essentials.timers().defer(this::onUnreachable);
                 return;
             }
             buildKeys.add(layers.getLast().key());
@@ -119,23 +119,21 @@ final class Circuit {
         return Objects.requireNonNull(farEnd);
     }
 
-    boolean hasHop(Contact router) {
-        for (Contact hop : hops) {
-            if (circuits.countsAs(hop, router)) return true;
-        }
-        return false;
+    RouterId hop(RelayRoles.Role role) {
+        return hops.get(role.ordinal()).id();
     }
 
-    List<Contact> hopsLike(Contact router) {
-        return hops.stream().filter(hop -> circuits.countsAs(hop, router)).toList();
+    boolean hasInnerHop(Contact router) {
+        return hasGuard(router) || circuits.roles().countsAs(hops.get(1), router);
     }
+
 
     boolean hasGuard(Contact router) {
-        return circuits.countsAs(hops.getFirst(), router);
+        return circuits.roles().countsAs(hops.getFirst(), router);
     }
 
-    void checkRings() {
-        if (user != null && !circuits.rings().allow(hops)) user.onOutgrown();
+    void checkRoles() {
+        if (user != null && !circuits.roles().tolerate(hops)) user.onMisplaced();
     }
 
     void onFrame(int type, byte[] buffer, int at, int length) throws Malformed {
@@ -150,6 +148,11 @@ final class Circuit {
     }
 
     void onLinkFailed() {
+        circuits.reputation().shun(hops.getFirst().id(), SHUN_UNREACHABLE_MILLIS);
+        onUnreachable();
+    }
+
+    private void onUnreachable() {
         if (timeout.isSet()) fail(TunnelObserver.BuildResult.UNREACHABLE);
         else if (user != null) user.onLost();
     }
@@ -157,7 +160,13 @@ final class Circuit {
     /** The hops were all willing, yet nothing got through: any of them may be to blame. */
     void blame() {
         guard.onTunnelCarriedNothing();
-        for (Contact hop : hops) circuits.reputation().doubt(hop.id());
+        for (Contact hop : hops) circuits.reputation().onCarriedNothing(hop.id());
+    }
+
+    /** A parcel has passed through all of its hops. */
+    void onWorked() {
+        guard.onTunnelWorked();
+        for (Contact hop : hops) circuits.reputation().onWorked(hop.id(), startedAt);
     }
 
     boolean isClosed() {
@@ -221,8 +230,8 @@ final class Circuit {
 
     private void onRefused(int hop, long millis) {
         // Being refused a large tunnel is no reason to leave a guard.
-        if (hop > 0) circuits.reputation().shun(hops.get(hop).id(), millis);
-        else if (rateClass == RateClass.CHAT) guard.rest(millis);
+        if (hop > 0 || rateClass == RateClass.CHAT) circuits.reputation().shun(hops.get(hop).id(), millis);
+        if (hop == 0 && rateClass == RateClass.CHAT) guard.rest(millis);
         fail(TunnelObserver.BuildResult.REFUSED);
     }
 

@@ -7,13 +7,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
-import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
+import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
@@ -21,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a router's destinations cannot help having in common: its guards, its links to them, and its view of relays. */
 public final class Circuits {
-    private static final long SCARCE_MILLIS = 60_000;
+    /** In a small network, relays that come or go change the roles of others, even while nothing is being built. */
+    private static final long REVIEW_ROLES_MILLIS = 5_000;
+
     /**
      * A tunnel pays for this many tries. With half the network dead one in eight succeeds, before anything is learnt.
      */
@@ -37,14 +37,17 @@ public final class Circuits {
     private final Reputation reputation;
     private final PathChooser chooser;
     private final Guards guards;
+    private final RelayList relays;
+    private final Timer review;
     private final Set<Circuit> all = new LinkedHashSet<>();
     private final LongObjectHashMap<Circuit> byId = new LongObjectHashMap<>();
     private final Map<TunnelObserver.BuildResult, Long> results = new EnumMap<>(TunnelObserver.BuildResult.class);
-    private long scarceUntil = Long.MIN_VALUE;
 
     public Circuits(Essentials essentials, Internet internet, Links links, RelayList relays) {
         this.essentials = essentials;
         this.links = links;
+        this.relays = relays;
+        review = essentials.timers().timer(this::reviewRoles);
         tries = new Allowance(essentials.timers(), 2, 240);
         reputation = new Reputation(essentials.timers());
         chooser = new PathChooser(essentials.random(), internet, relays, reputation);
@@ -67,11 +70,6 @@ public final class Circuits {
         }
     }
 
-    /** When a network grows large enough to keep to {@link Rings}, the tunnels that do not are replaced. */
-    public void onFloodfillsCounted(int count) {
-        if (!rings().onFloodfillsCounted(count)) return;
-        for (Circuit circuit : List.copyOf(all)) circuit.checkRings();
-    }
 
     public List<RelayList.Entry> savedGuards() {
         return guards.saved();
@@ -90,8 +88,7 @@ public final class Circuits {
                 false,
                 RateClass.CHAT,
                 List.of(),
-                _ -> 1,
-                _ -> false,
+                (_, _) -> 1,
                 (circuit, _) -> essentials.timers().after(Hop.LIFETIME_MILLIS, circuit::close));
     }
 
@@ -122,22 +119,14 @@ public final class Circuits {
             boolean inbound,
             RateClass rateClass,
             List<RelayList.Entry> own,
-            ToDoubleFunction<RouterId> liking,
-            Predicate<Contact> isFarEnd,
+            PathChooser.Preference preference,
             Circuit.Builder builder) {
         List<Contact> hops =
-                essentials.time().isSure() ? chooser.pathFrom(guard.contact(), rateClass, own, liking) : null;
+                essentials.time().isSure() ? chooser.pathFrom(guard.contact(), rateClass, own, preference) : null;
         Link link = hops == null ? null : guard.link();
         if (hops == null || link == null) return null;
-        // Two leases at one gateway are barred together, and die together.
-        if (isFarEnd.test(hops.getLast()) && !rings().arePreferred()) {
-            hops = List.of(hops.get(0), hops.get(2), hops.get(1));
-        }
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, (built, result) -> {
             results.merge(result, 1L, Long::sum);
-            if (result == TunnelObserver.BuildResult.REFUSED && rateClass == RateClass.CHAT) {
-                scarceUntil = essentials.now() + SCARCE_MILLIS;
-            }
             guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT);
             if (result == TunnelObserver.BuildResult.BUILT) tries.spend(-TRIES_PER_TUNNEL);
             builder.onBuildEnded(built, result);
@@ -154,26 +143,23 @@ public final class Circuits {
         byId.remove(circuit.id);
     }
 
-    /** Whether relays have lately had no room even for the smallest tunnel. */
-    boolean areScarce() {
-        return essentials.now() < scarceUntil;
-    }
 
-    int knownRelays() {
-        return chooser.knownRelays();
-    }
 
     Guards guards() {
         return guards;
     }
 
-    Rings rings() {
-        return chooser.rings();
+    RelayRoles roles() {
+        return chooser.roles();
     }
 
-    boolean countsAs(Contact hop, Contact recipient) {
-        return rings().areStrict() ? rings().areNeighbours(hop, recipient) : chooser.mayBeOneOperator(hop, recipient);
+    /** Brings the roles up to date with the relays that work, and has tunnels replaced that no longer fit them. */
+    void reviewRoles() {
+        roles().update(relays);
+        for (Circuit circuit : List.copyOf(all)) circuit.checkRoles();
+        if (!roles().areUsual()) review.after(REVIEW_ROLES_MILLIS);
     }
+
 
     Reputation reputation() {
         return reputation;

@@ -102,9 +102,9 @@ final class Guards {
         return sample.stream().filter(this::isEligible);
     }
 
-    /** One that was drawn while the network was small may be in the wrong ring. */
+    /** Roles change as relays come and go, so it may no longer be one. */
     private boolean isEligible(Guard guard) {
-        return chooser.rings().allow(guard.contact(), false);
+        return chooser.roles().allow(guard.contact(), RelayRoles.Role.GUARD);
     }
 
     private boolean add(RateClass rateClass) {

@@ -7,11 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.tunnel.RelayRoles.Role;
 
 /** A destination's tunnels in one direction: it keeps enough of them, and replaces each before it expires. */
 final class Lane {
@@ -23,10 +22,9 @@ final class Lane {
     private static final long LAST_CALL_MILLIS = 10_000;
     private static final long OVERDUE_MILLIS = 1_700;
     private static final long URGENT_PAUSE_MILLIS = 3_000;
-    private static final long BARRED_MILLIS = 7_000;
+    private static final long FIRST_DIVERSIFY_BACKOFF_MILLIS = 1_000;
     private static final int MOST_AT_ONCE = 6;
     private static final int STRANDED_AFTER = 6;
-    private static final int SHARES_RELAYS_AFTER = 3;
 
     private final TunnelPool pool;
     private final Circuits circuits;
@@ -50,7 +48,8 @@ final class Lane {
     private int builtSoFar;
     private int failuresInARow;
     private int refusalsInARow;
-    private long barredUntil = Long.MIN_VALUE;
+    private long diversifyBackoff = FIRST_DIVERSIFY_BACKOFF_MILLIS;
+    private long mayDiversifyAt = Long.MIN_VALUE;
     private long notBefore = Long.MIN_VALUE;
 
     Lane(TunnelPool pool, Circuits circuits, TunnelObserver observer, boolean inbound) {
@@ -104,19 +103,7 @@ final class Lane {
         pool.onChanged();
     }
 
-    /** Puts a spare to use, in place of the last of those that were. */
-    void promote(OwnTunnel spare) {
-        serving.remove(spare);
-        serving.addFirst(spare);
-        pool.onChanged();
-    }
 
-    /** None of its tunnels may be used for someone, so for a while it is in as much of a hurry as if it had none. */
-    void onBarred() {
-        barredUntil = essentials.now() + BARRED_MILLIS;
-        notBefore = Math.min(notBefore, essentials.now() + URGENT_PAUSE_MILLIS);
-        next.noLaterThan(essentials.now());
-    }
 
     void onProven(OwnTunnel tunnel) {
         proving.remove(tunnel);
@@ -147,6 +134,7 @@ final class Lane {
 
     private void maintain() {
         followDemand();
+        diversify();
         while (building.size() < buildsWanted() + overdueBuilds()) {
             if (essentials.now() < notBefore) {
                 next.noLaterThan(notBefore);
@@ -178,6 +166,28 @@ final class Lane {
         if (wanted != before) pool.onChanged();
     }
 
+    /**
+     * Tunnels that were built at the same time, or from few working relays, can all have one middle hop or one far end.
+     * That relay is then a single point of failure, and can bar every route to a peer. The network may be too small to
+     * do better, so the tries back off.
+     */
+    private void diversify() {
+        if (missing() > 0) return;
+        if (!allShare(Role.MIDDLE) && !allShare(Role.FAR_END)) {
+            diversifyBackoff = FIRST_DIVERSIFY_BACKOFF_MILLIS;
+        } else if (essentials.now() < mayDiversifyAt) {
+            next.noLaterThan(mayDiversifyAt);
+        } else {
+            mayDiversifyAt = essentials.now() + diversifyBackoff;
+            diversifyBackoff = Math.min(2 * diversifyBackoff, Hop.LIFETIME_MILLIS);
+            inUse().getLast().markDue();
+        }
+    }
+
+    private boolean allShare(Role role) {
+        return inUse().stream().map(tunnel -> tunnel.circuit.hop(role)).distinct().count() == 1;
+    }
+
     private int missing() {
         return Math.max(
                 0,
@@ -188,13 +198,10 @@ final class Lane {
                                 .count());
     }
 
-    private boolean isUrgent() {
-        return serving.isEmpty() || essentials.now() < barredUntil;
-    }
 
     /** With no tunnel at all, each failure adds a parallel try: in a half-dead network most paths have a dead hop. */
     private int buildsWanted() {
-        int extra = serving.isEmpty() || (isUrgent() && missing() > 0) ? failuresInARow : 0;
+        int extra = serving.isEmpty() ? failuresInARow : 0;
         return Math.min(missing() + extra, Math.max(MOST_AT_ONCE, wanted));
     }
 
@@ -218,6 +225,7 @@ final class Lane {
     }
 
     private boolean build() {
+        circuits.reviewRoles();
         RateClass first = classToBuild();
         for (int size = first.ordinal(); size >= 0; size--) {
             RateClass rateClass = RateClass.ALL[size];
@@ -225,7 +233,7 @@ final class Lane {
             if (guard == null) continue;
             if (!budget.has() || !circuits.mayTry()) return false;
             Circuit circuit = circuits.build(
-                    guard, inbound, rateClass, ownRelays(), liking(), this::hasFarEnd, this::onBuildEnded);
+                    guard, inbound, rateClass, ownRelays(), pool.preferenceOf(this), this::onBuildEnded);
             if (circuit == null) continue;
             budget.take();
             int number = pool.nextNumber();
@@ -238,18 +246,10 @@ final class Lane {
 
     /** A guard that fails every build carries nothing, so after a run of failures that must stop favouring it. */
     private double loadOn(Contact guard) {
-        return pool.loadOn(guard, this, failuresInARow < STRANDED_AFTER);
+        return failuresInARow < STRANDED_AFTER ? pool.loadOn(guard, this) : 0;
     }
 
-    /** In a small network, the relays that no tunnel has may be just those that do not work. */
-    private ToDoubleFunction<RouterId> liking() {
-        return pool.likingFor(this, failuresInARow < SHARES_RELAYS_AFTER);
-    }
 
-    private boolean hasFarEnd(Contact relay) {
-        return TunnelPool.circuitsOf(this).stream()
-                .anyMatch(circuit -> circuit.hops.getLast().id().equals(relay.id()));
-    }
 
     /** They are refreshed through tunnels, so a lane that cannot get one with them falls back on the router's. */
     private List<RelayList.Entry> ownRelays() {
@@ -280,8 +280,8 @@ final class Lane {
      * yield.
      */
     private long pauseAfter(TunnelObserver.BuildResult result) {
-        if (result != TunnelObserver.BuildResult.REFUSED) return isUrgent() || failuresInARow < 5 ? 0 : 1_000;
-        return Math.min(100L << Math.min(refusalsInARow, 10), isUrgent() ? URGENT_PAUSE_MILLIS : 20_000);
+        if (result != TunnelObserver.BuildResult.REFUSED) return serving.isEmpty() || failuresInARow < 5 ? 0 : 1_000;
+        return Math.min(100L << Math.min(refusalsInARow, 10), serving.isEmpty() ? URGENT_PAUSE_MILLIS : 20_000);
     }
 
     private void serve(OwnTunnel tunnel) {
@@ -292,10 +292,6 @@ final class Lane {
         // Tunnels that are born together must not expire together, so the first ones are replaced early.
         long early = 40_000 + essentials.random().nextLong(builtSoFar++ < target ? 400_000 : 50_000);
         alarms.put(tunnel, essentials.timers().after(timeLeft(tunnel) - early, () -> onAlarm(tunnel)));
-        // If a tunnel is making way, its place must not go to a spare that is in the way too.
-        if (serving.size() > wanted) {
-            serving.subList(wanted, serving.size()).sort(Comparator.comparing(pool::isInTheWay));
-        }
         putFailingLast();
         if (serving.size() > wanted + spares) {
             serving.stream()

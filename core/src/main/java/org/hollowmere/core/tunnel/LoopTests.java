@@ -62,7 +62,7 @@ final class LoopTests {
         end(loop);
         for (OwnTunnel tunnel : List.of(loop.suspect, loop.partner)) {
             pass(tunnel.standing);
-            tunnel.circuit.guard.onTunnelWorked();
+            tunnel.circuit.onWorked();
         }
         return true;
     }
@@ -140,7 +140,7 @@ final class LoopTests {
     }
 
     private static boolean mayLoop(OwnTunnel out, OwnTunnel in) {
-        return !out.hasHop(in.circuit.hops.getLast());
+        return !out.hasInnerHop(in.circuit.hops.getLast());
     }
 
     private void pass(Standing standing) {

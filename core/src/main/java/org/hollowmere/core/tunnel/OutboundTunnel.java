@@ -63,6 +63,11 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     }
 
     @Override
+    public Contact endpoint() {
+        return circuit.hops.getLast();
+    }
+
+    @Override
     public boolean hasRoom() {
         boolean room = hasRoomBelow(ROOM);
         roomAwaited |= !room;
@@ -77,7 +82,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
 
     private void add(Delivery delivery, Label label) {
         // The rule that promise 2 rests on. Callers choose their tunnel by it; this is the last line of defence.
-        if (hasHop(delivery.to())) throw new IllegalArgumentException("a hop must not also be the recipient");
+        if (hasInnerHop(delivery.to())) throw new IllegalArgumentException("an inner hop must not also be the recipient");
         if (circuit.isClosed() || packer.cellsWaiting() >= MOST_WAITING) return;
         addressees.add(delivery.target(), timers.now());
         pool.onSent(this, delivery, label);

@@ -40,12 +40,12 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
     void start() {
         circuit.usedBy(this);
         echoes.start();
-        circuit.checkRings();
+        circuit.checkRoles();
     }
 
     @Override
-    public final boolean hasHop(Contact router) {
-        return circuit.hasHop(router);
+    public final boolean hasInnerHop(Contact router) {
+        return circuit.hasInnerHop(router);
     }
 
     @Override
@@ -88,8 +88,8 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
     }
 
     @Override
-    public final void onOutgrown() {
-        pool.onOutgrown(this);
+    public final void onMisplaced() {
+        pool.onMisplaced(this);
     }
 
     final boolean isDue() {

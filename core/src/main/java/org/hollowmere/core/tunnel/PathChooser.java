@@ -3,10 +3,10 @@ package org.hollowmere.core.tunnel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.tunnel.RelayRoles.Role;
 import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
 
@@ -15,35 +15,40 @@ final class PathChooser {
     /** Any relay is believed this far, or a network of thin lines would drown them while its servers stood idle. */
     private static final long ORDINARY_KBIT = 8_000;
 
+    @FunctionalInterface
+    interface Preference {
+        double weight(RouterId relay, Role role);
+    }
+
     private final RandomGenerator random;
     private final Internet internet;
     private final RelayList relays;
     private final Reputation reputation;
-    private final Rings rings;
+    private final RelayRoles roles;
 
     PathChooser(RandomGenerator random, Internet internet, RelayList relays, Reputation reputation) {
         this.random = random;
         this.internet = internet;
         this.relays = relays;
         this.reputation = reputation;
-        this.rings = new Rings(internet);
+        this.roles = new RelayRoles(internet, reputation);
     }
 
-    Rings rings() {
-        return rings;
+    RelayRoles roles() {
+        return roles;
     }
 
     /**
      * The guard and two more, no two from one subnet. Each relay's chance is multiplied by the destination's
-     * {@code liking} for it. They come from the destination's {@code own} relays, if it has enough.
+     * {@code preference} for it. They come from the destination's {@code own} relays, if it has enough.
      */
     @Nullable
     List<Contact> pathFrom(
-            Contact guard, RateClass rateClass, List<RelayList.Entry> own, ToDoubleFunction<RouterId> liking) {
-        List<RelayList.Entry> from = rings.areFilledBy(own) ? own : relays.candidates();
+            Contact guard, RateClass rateClass, List<RelayList.Entry> own, Preference preference) {
+        List<RelayList.Entry> from = roles.areFilledBy(own) ? own : relays.candidates();
         var path = new ArrayList<>(List.of(guard));
         while (path.size() < Onion.HOPS) {
-            RelayList.Entry next = draw(from, rateClass, path, path.size() == Onion.HOPS - 1, liking);
+            RelayList.Entry next = draw(from, rateClass, path, Role.values()[path.size()], preference);
             if (next == null) return null;
             path.add(next.contact());
         }
@@ -51,24 +56,24 @@ final class PathChooser {
     }
 
     RelayList.@Nullable Entry drawGuard(RateClass rateClass, List<Contact> apartFrom) {
-        return draw(relays.guardCandidates(), rateClass, apartFrom, false, _ -> 1);
+        return draw(roles.guardsAmong(relays), rateClass, apartFrom, Role.GUARD, (_, _) -> 1);
     }
 
     private RelayList.@Nullable Entry draw(
             List<RelayList.Entry> candidates,
             RateClass rateClass,
             List<Contact> apartFrom,
-            boolean farEnd,
-            ToDoubleFunction<RouterId> liking) {
+            Role role,
+            Preference preference) {
         if (candidates.isEmpty()) return null;
         long cap = capacityCap(candidates, rateClass);
         RelayList.Entry chosen = null;
         double total = 0;
         for (RelayList.Entry candidate : candidates) {
             RouterId id = candidate.contact().id();
+            if (!roles.allow(candidate.contact(), role)) continue;
             if (!rateClass.fits(candidate.upKbit()) || isNear(candidate.contact(), apartFrom)) continue;
-            double weight = Math.clamp(candidate.upKbit(), 1, cap) * reputation.weight(id) * liking.applyAsDouble(id);
-            weight *= rings.weight(candidate.contact(), farEnd);
+            double weight = Math.clamp(candidate.upKbit(), 1, cap) * reputation.weight(id) * preference.weight(id, role);
             total += weight;
             if (random.nextDouble() * total < weight) chosen = candidate;
         }
@@ -86,11 +91,8 @@ final class PathChooser {
         return Math.max(ORDINARY_KBIT, (rateClass == RateClass.CHAT ? 1L : 2L) * claims[(claims.length - 1) / 4]);
     }
 
-    int knownRelays() {
-        return relays.candidates().size();
-    }
 
-    boolean mayBeOneOperator(Contact one, Contact other) {
+    private boolean mayBeOneOperator(Contact one, Contact other) {
         return one.id().equals(other.id()) || internet.subnet(one.endpoint()) == internet.subnet(other.endpoint());
     }
 

@@ -9,18 +9,25 @@ import org.hollowmere.core.time.Timers;
 final class Reputation {
     private static final int MOST_REMEMBERED = 512;
     private static final long REMEMBER_MILLIS = 600_000;
-    /** Not nothing: in a small network the relay that just failed may be the only one left to try. */
-    private static final double SHUNNED = 0.001;
-
     /**
-     * Many that fail have only restarted, so they regain this much by degrees: too little to matter where others work.
+     * A shunned relay is drawn only where there is no other, and then the sooner the longer ago it failed: many that fail
+     * have only restarted.
      */
-    private static final double LONG_SHUNNED = 0.03;
+    private static final double WEIGHT_PER_MILLI_SHUNNED = 1e-18;
 
-    private static final double REGAINS_DOUBLE_IN_MILLIS = 4_000;
     private static final double MOST_DOUBTED = 0.01;
 
-    private record Standing(double weight, long shunnedAt, long shunnedUntil) {}
+    /** A tunnel that carries nothing does not show which hop is at fault. A hop of several in a row probably is. */
+    private static final int SILENT_TUNNELS_TO_SHUN = 2;
+
+    private static final long SHUN_SILENT_MILLIS = 60_000;
+
+    private static final class Standing {
+        double weight = 1;
+        long shunnedAt;
+        long shunnedUntil = Long.MIN_VALUE;
+        int silentTunnels;
+    }
 
     private final Timers timers;
     private final Expiring<RouterId, Standing> standings;
@@ -34,18 +41,47 @@ final class Reputation {
         Standing standing = standings.get(relay);
         if (standing == null) return 1;
         if (timers.now() >= standing.shunnedUntil) return standing.weight;
-        double regained = SHUNNED * StrictMath.pow(2, (timers.now() - standing.shunnedAt) / REGAINS_DOUBLE_IN_MILLIS);
-        return Math.min(standing.weight, Math.min(regained, LONG_SHUNNED));
+        return WEIGHT_PER_MILLI_SHUNNED * (1 + timers.now() - standing.shunnedAt);
+    }
+
+    boolean isShunned(RouterId relay) {
+        return shunnedSince(relay) != Long.MIN_VALUE;
+    }
+
+    /** {@link Long#MIN_VALUE} if it is not shunned. */
+    long shunnedSince(RouterId relay) {
+        Standing standing = standings.get(relay);
+        return standing != null && timers.now() < standing.shunnedUntil ? standing.shunnedAt : Long.MIN_VALUE;
     }
 
     void shun(RouterId relay, long millis) {
-        Standing old = standings.get(relay);
-        standings.put(relay, new Standing(old == null ? 1 : old.weight, timers.now(), timers.now() + millis));
+        Standing standing = touch(relay);
+        standing.shunnedAt = timers.now();
+        standing.shunnedUntil = timers.now() + millis;
     }
 
     /** The relay had a part in a failure that may not have been its fault. */
     void doubt(RouterId relay) {
-        Standing old = Objects.requireNonNullElse(standings.get(relay), new Standing(1, 0, Long.MIN_VALUE));
-        standings.put(relay, new Standing(Math.max(MOST_DOUBTED, old.weight * 0.6), old.shunnedAt, old.shunnedUntil));
+        Standing standing = touch(relay);
+        standing.weight = Math.max(MOST_DOUBTED, standing.weight * 0.6);
+    }
+
+    void onCarriedNothing(RouterId relay) {
+        doubt(relay);
+        if (++touch(relay).silentTunnels >= SILENT_TUNNELS_TO_SHUN) shun(relay, SHUN_SILENT_MILLIS);
+    }
+
+    /** A tunnel through it, whose build began at {@code builtAt}, has carried a parcel. */
+    void onWorked(RouterId relay, long builtAt) {
+        Standing standing = standings.get(relay);
+        if (standing == null) return;
+        standing.silentTunnels = 0;
+        if (builtAt > standing.shunnedAt) standing.shunnedUntil = Long.MIN_VALUE;
+    }
+
+    private Standing touch(RouterId relay) {
+        Standing standing = Objects.requireNonNullElseGet(standings.get(relay), Standing::new);
+        standings.put(relay, standing);
+        return standing;
     }
 }

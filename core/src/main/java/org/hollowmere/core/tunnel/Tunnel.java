@@ -4,8 +4,11 @@ import org.hollowmere.core.link.Contact;
 
 /** One of a destination's own tunnels. */
 public interface Tunnel {
-    /** A router at an address near a hop's counts as that hop: one operator can have many identities. */
-    boolean hasHop(Contact router);
+    /**
+     * Whether {@code router} is the guard or the middle hop, or at an address near one. Neither may be a parcel's
+     * recipient. The far end may, because it learns where parcels go in any case.
+     */
+    boolean hasInnerHop(Contact router);
 
     /** There and back along its three links, when idle. */
     long roundTripMillis();
@@ -23,7 +26,7 @@ public interface Tunnel {
         int SMALL_PARCEL = 128;
 
         /**
-         * Sends to another destination, whose gateway must not be one of our hops. The parcel must not change later.
+         * Sends to another destination, whose gateway must not be an inner hop. The parcel must not change later.
          */
         void send(Lease to, byte[] parcel, Label label);
 
@@ -38,6 +41,8 @@ public interface Tunnel {
 
         /** Whether {@code router} is the first hop, the one that knows who we are. */
         boolean hasGuard(Contact router);
+
+        Contact endpoint();
     }
 
     interface Inbound extends Tunnel {

@@ -5,29 +5,19 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
-import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.time.Timers;
 
 /** One destination's tunnels. No other destination ever uses them. */
 public final class TunnelPool implements Tunnels {
     public static final int LEAST_TUNNELS = 2 * Demand.LEAST_TUNNELS;
-    /**
-     * A peer chooses its gateways, so it must not be able to make us rebuild at will, and draw new hops until it is
-     * one.
-     */
-    private static final double MAKE_WAY_PER_SECOND = 1 / 30.0;
-    /** Turning to a spare draws no new hops, but it may change the lease set. */
-    private static final double PROMOTIONS_PER_SECOND = 1 / 5.0;
     /** Where all lines are full, moving only adds builds. */
     private static final double MOVES_PER_SECOND = 1 / 60.0;
 
-    private static final double LIKING_IF_IN_USE = 0.01;
-    private static final double LIKING_IF_AVOIDED = 0.0005;
+    private static final double WEIGHT_IF_IN_USE = 1e-2;
+    private static final double WEIGHT_IF_IN_SAME_ROLE = 1e-6;
 
     private final Timers timers;
     private final Circuits circuits;
@@ -38,12 +28,7 @@ public final class TunnelPool implements Tunnels {
     private final Lane inboundLane;
     private final LoopTests tests;
     private final Thrift thrift;
-    private final Redraw redraw;
-    private final Allowance makingWayOut;
-    private final Allowance makingWayIn;
-    private final Allowance promotions;
     private final Allowance moves;
-    private final Expiring<RouterId, Boolean> avoided;
     private List<Tunnel.Outbound> outbound = List.of();
     private List<Tunnel.Inbound> inbound = List.of();
     private RelayList relays = List::of;
@@ -62,13 +47,8 @@ public final class TunnelPool implements Tunnels {
         outboundLane = new Lane(this, circuits, observer, false);
         inboundLane = new Lane(this, circuits, observer, true);
         tests = new LoopTests(circuits.essentials(), outboundLane, inboundLane, this::excusesDelay);
-        redraw = new Redraw(this, circuits, inboundLane);
         thrift = new Thrift(timers);
-        makingWayOut = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
-        makingWayIn = new Allowance(timers, MAKE_WAY_PER_SECOND, 4);
-        promotions = new Allowance(timers, PROMOTIONS_PER_SECOND, 4);
         moves = new Allowance(timers, MOVES_PER_SECOND, 3);
-        avoided = new Expiring<>(timers, 30_000, 16);
     }
 
     @Override
@@ -83,13 +63,12 @@ public final class TunnelPool implements Tunnels {
 
     @Override
     public boolean mayBeGateway(Contact router) {
-        return circuits.rings().allow(router, true);
+        return !circuits.roles().allow(router, RelayRoles.Role.GUARD);
     }
 
     @Override
-    public void makeWayFor(Contact router, List<Contact> notAsGuard) {
-        makeWay(outboundLane, makingWayOut, router, notAsGuard);
-        makeWay(inboundLane, makingWayIn, router, List.of());
+    public boolean mayBeGuard(Contact floodfill) {
+        return circuits.roles().mayBeGuard(floodfill);
     }
 
     @Override
@@ -136,7 +115,6 @@ public final class TunnelPool implements Tunnels {
     public void close() {
         closed = true;
         tests.close();
-        redraw.close();
         outboundLane.close();
         inboundLane.close();
         relist();
@@ -167,28 +145,30 @@ public final class TunnelPool implements Tunnels {
     }
 
     /**
-     * A new tunnel does without the hops of {@code lane}, and perhaps those of the other, unless the network is too
-     * small. Where every relay is in use, those that it is to make way for must still come last.
+     * A new tunnel does without the hops of the others, so that they do not fail together. Where the network is too small
+     * for that, it at least does not give a relay the same role twice in one direction.
      */
-    ToDoubleFunction<RouterId> likingFor(Lane lane, boolean inBothLanes) {
-        var relays = new HashSet<RouterId>();
-        for (Lane each : inBothLanes ? List.of(outboundLane, inboundLane) : List.of(lane)) {
-            for (Circuit circuit : circuitsOf(each)) circuit.hops.forEach(hop -> relays.add(hop.id()));
+    PathChooser.Preference preferenceOf(Lane lane) {
+        List<Circuit> siblings = circuitsOf(lane);
+        var inUse = new HashSet<RouterId>();
+        for (Lane each : List.of(outboundLane, inboundLane)) {
+            for (Circuit circuit : circuitsOf(each)) circuit.hops.forEach(hop -> inUse.add(hop.id()));
         }
-        return relay -> avoided.has(relay) ? LIKING_IF_AVOIDED : relays.contains(relay) ? LIKING_IF_IN_USE : 1;
+        return (relay, role) -> {
+            if (!inUse.contains(relay)) return 1;
+            boolean sameRole = siblings.stream().anyMatch(circuit -> circuit.hop(role).equals(relay));
+            return sameRole ? WEIGHT_IF_IN_SAME_ROLE : WEIGHT_IF_IN_USE;
+        };
     }
 
-    boolean isInTheWay(OwnTunnel tunnel) {
-        return tunnel.circuit.hops.stream().anyMatch(hop -> avoided.has(hop.id()));
-    }
 
     /** How bad it would be for {@code lane} to use this guard: worst of all if its own tunnels already do. */
-    double loadOn(Contact guard, Lane lane, boolean countTunnels) {
-        double load = avoided.has(guard.id()) ? 100 : 0;
-        if (!countTunnels) return load;
+    double loadOn(Contact guard, Lane lane) {
+        double load = 0;
         for (Lane other : List.of(outboundLane, inboundLane)) {
             for (Circuit circuit : circuitsOf(other)) {
-                if (circuit.hasHop(guard)) load += other == lane ? 3 : 1;
+                if (circuit.hasGuard(guard)) load += other == lane ? 3 : 1;
+                else if (circuit.hasInnerHop(guard)) load += 1;
             }
         }
         return load;
@@ -248,13 +228,12 @@ public final class TunnelPool implements Tunnels {
         if (tunnel.isInService() && !tunnel.isDue() && !isLineBehind() && moves.take()) replaceNow(tunnel);
     }
 
-    void onOutgrown(OwnTunnel tunnel) {
+    void onMisplaced(OwnTunnel tunnel) {
         laneOf(tunnel).replace(tunnel);
     }
 
     void onLost(OwnTunnel tunnel) {
         if (tunnel.isInService() && !tunnel.isDue()) tunnel.circuit.guard.onTunnelCutShort();
-        if (inboundLane.inUse().contains(tunnel)) redraw.onInboundLost();
         laneOf(tunnel).onLost(tunnel);
     }
 
@@ -291,26 +270,6 @@ public final class TunnelPool implements Tunnels {
         listener.onBounce(target, bounce);
     }
 
-    private void makeWay(Lane lane, Allowance budget, Contact router, List<Contact> notAsGuard) {
-        List<OwnTunnel> inUse = lane.inUse();
-        Predicate<OwnTunnel> barred =
-                tunnel -> tunnel.hasHop(router) || notAsGuard.stream().anyMatch(tunnel.circuit::hasGuard);
-        if (inUse.isEmpty() || !inUse.stream().allMatch(barred)) return;
-        OwnTunnel spare =
-                lane.serving().stream().filter(barred.negate()).findFirst().orElse(null);
-        if (spare != null && promotions.take()) {
-            lane.promote(spare);
-            return;
-        }
-        // With rings only a far end can be in the way, and the identities that a peer names must not steer our guards.
-        if (!circuits.rings().areStrict()) {
-            for (Contact other : notAsGuard) avoided.put(other.id(), true);
-            avoided.put(router.id(), true);
-        }
-        for (OwnTunnel tunnel : inUse) tunnel.circuit.hopsLike(router).forEach(hop -> avoided.put(hop.id(), true));
-        if (inUse.stream().noneMatch(OwnTunnel::isDue) && budget.take()) lane.replace(inUse.getFirst());
-        lane.onBarred();
-    }
 
     private Lane laneOf(OwnTunnel tunnel) {
         return tunnel.circuit.inbound ? inboundLane : outboundLane;

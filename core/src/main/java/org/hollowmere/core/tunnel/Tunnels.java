@@ -12,11 +12,8 @@ public interface Tunnels {
     /** By a public rule, which says nothing of our own hops. A lease at any other router must be ignored. */
     boolean mayBeGateway(Contact router);
 
-    /**
-     * Says that {@code router} must be sent to, through no first hop that is among {@code notAsGuard}. In a direction
-     * where no tunnel allows that, one will be replaced.
-     */
-    void makeWayFor(Contact router, List<Contact> notAsGuard);
+    /** Likewise. A floodfill that may be a guard must not be asked for a record, or given one. */
+    boolean mayBeGuard(Contact floodfill);
 
     /** Whether relays all round say that their lines are full. Nothing should be sent twice then. */
     boolean isCrowded();
