@@ -77,9 +77,9 @@ public final class Errands {
     /** The floodfills nearest a place, without those that may be guards. */
     List<RouterCard> nearest(FloodfillTable table, long place, int count) {
         List<RouterCard> nearest = table.closest(place, count);
-        if (nearest.stream().noneMatch(card -> tunnels.mayBeGuard(card.contact()))) return nearest;
+        if (nearest.stream().noneMatch(card -> mayBeGuard(card.contact()))) return nearest;
         return table.closest(place, table.size()).stream()
-                .filter(card -> !tunnels.mayBeGuard(card.contact()))
+                .filter(card -> !mayBeGuard(card.contact()))
                 .limit(count)
                 .toList();
     }
@@ -97,6 +97,10 @@ public final class Errands {
         }
         Tunnel.Inbound in = pick(tunnels.inbound(), turn + turn / 2, floodfills, (tunnel, to) -> !tunnel.hasInnerHop(to));
         return out == null || in == null ? null : new Way(out, in, exposure, floodfills);
+    }
+
+    boolean rulesOutATunnel(Exposure exposure) {
+        return tunnels.outbound().stream().anyMatch(exposure::rulesOut);
     }
 
     boolean hasTunnels() {
@@ -153,6 +157,11 @@ public final class Errands {
         } catch (Malformed _) {
             // A floodfill with a useless key is one more that does not answer.
         }
+    }
+
+    /** A guard that was drawn before it became a floodfill keeps its place, so our own are looked at too. */
+    private boolean mayBeGuard(Contact floodfill) {
+        return tunnels.mayBeGuard(floodfill) || tunnels.outbound().stream().anyMatch(out -> out.hasGuard(floodfill));
     }
 
     private static <T extends Tunnel> @Nullable T pick(List<T> tunnels, int turn, List<Contact> floodfills, BiPredicate<T, Contact> allowed) {

@@ -82,16 +82,15 @@ final class Publication {
 
     /** Proves that {@code newest} is the newest. Nothing else makes a proof, so a superseded set is never renewed. */
     void renew(LeaseSet newest) {
-        byte[] ciphertext = record != null && record.proof().version() == newest.version()
-                ? record.ciphertext()
-                : keys.encrypt(essentials, newest);
+        LeaseRecord same = record != null && record.proof().version() == newest.version() ? record : null;
+        if (same == null) exposure = new Exposure();
+        byte[] ciphertext = same != null ? same.ciphertext() : keys.encrypt(essentials, newest);
         // Rounded down, which is safe, so that it shows nothing of how our clock differs from others.
         long now = essentials.time().now() / 1000 * 1000;
         record =
                 new LeaseRecord(Proof.make(signer, newest.version(), now, ciphertext, essentials.crypto()), ciphertext);
         chooseHomes(record.proof().key());
         turn++;
-        exposure = new Exposure();
         // One acknowledgement a round tests the tunnels; a home that is dead or empty shows by a bounce.
         Home witness = homes.stream()
                 .filter(home -> !home.doubted)
@@ -104,6 +103,11 @@ final class Publication {
             home.refilled = home.doubted && home.sentVersion != newest.version() && unasked-- > 0;
             send(home, record, home == witness);
         }
+    }
+
+    /** Whether a relay that was shown this version has since become a first hop, so that it cannot be renewed. */
+    boolean needsNewVersion() {
+        return errands.rulesOutATunnel(exposure);
     }
 
     void onBounce(long target, Bounce bounce) {

@@ -189,6 +189,7 @@ public final class Publisher implements Publication.Listener {
         superseded = false;
         if (old != null
                 && !outranked
+                && byDay.values().stream().noneMatch(Publication::needsNewVersion)
                 && old.openingKey().equals(openingKey)
                 && Set.copyOf(old.leases()).equals(Set.copyOf(leases))) {
             return old;

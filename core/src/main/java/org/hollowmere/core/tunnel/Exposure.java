@@ -44,6 +44,11 @@ public final class Exposure {
         return ways.size() < MAX_WAYS;
     }
 
+    /** Whether nothing more may go through this tunnel to a new recipient. */
+    public boolean rulesOut(Tunnel.Outbound tunnel) {
+        return ways.size() >= MAX_WAYS || ways.stream().anyMatch(way -> isShown(tunnel, way.tunnel, way.recipient));
+    }
+
     public void add(Tunnel.Outbound tunnel, Contact recipient, long now) {
         for (Way way : ways) {
             if (!way.is(tunnel, recipient)) continue;
