@@ -74,8 +74,8 @@ final class AliasSearch {
     /** Says how long the replies should take, or 0 if nobody could be asked. */
     private long ask(long day) {
         var slot = AliasSlot.of(essentials.crypto(), alias, day);
-        List<RouterCard> homes =
-                errands.nearest(table, slot.revealPrefix(), rounds == 0 ? Publication.REPLICAS : AliasPublisher.MOST_HOMES);
+        List<RouterCard> homes = errands.nearest(
+                table, slot.revealPrefix(), rounds == 0 ? Publication.REPLICAS : AliasPublisher.MOST_HOMES);
         candidates = homes.size();
         long patience = 0;
         for (int i = 0; i < homes.size(); i++) {

@@ -65,7 +65,6 @@ final class Canvass {
         return emptyFronts.size() >= 2;
     }
 
-
     int denials() {
         return denied.cardinality();
     }

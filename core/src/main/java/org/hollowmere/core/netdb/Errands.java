@@ -95,7 +95,8 @@ public final class Errands {
         if (out != null && out.isJammed()) {
             out = Objects.requireNonNullElse(pick(tunnels.outbound(), turn + 1, floodfills, exposure::permits), out);
         }
-        Tunnel.Inbound in = pick(tunnels.inbound(), turn + turn / 2, floodfills, (tunnel, to) -> !tunnel.hasInnerHop(to));
+        Tunnel.Inbound in =
+                pick(tunnels.inbound(), turn + turn / 2, floodfills, (tunnel, to) -> !tunnel.hasInnerHop(to));
         return out == null || in == null ? null : new Way(out, in, exposure, floodfills);
     }
 
@@ -115,7 +116,6 @@ public final class Errands {
     boolean mayAsk() {
         return !tunnels.outbound().stream().allMatch(Tunnel.Outbound::isJammed) || jamPasses.take();
     }
-
 
     boolean wasSilent(RouterCard floodfill) {
         return silent.has(floodfill.id().revealPrefix());
@@ -164,7 +164,8 @@ public final class Errands {
         return tunnels.mayBeGuard(floodfill) || tunnels.outbound().stream().anyMatch(out -> out.hasGuard(floodfill));
     }
 
-    private static <T extends Tunnel> @Nullable T pick(List<T> tunnels, int turn, List<Contact> floodfills, BiPredicate<T, Contact> allowed) {
+    private static <T extends Tunnel> @Nullable T pick(
+            List<T> tunnels, int turn, List<Contact> floodfills, BiPredicate<T, Contact> allowed) {
         candidates:
         for (int i = 0; i < tunnels.size(); i++) {
             T tunnel = tunnels.get((turn + i) % tunnels.size());

@@ -76,13 +76,15 @@ final class Search {
         this.listener = listener;
         this.startedAt = essentials.now();
         this.timer = essentials.timers().timer(this::round);
-        this.canvass = new Canvass(errands.nearest(table, key.revealPrefix(), Canvass.FARTHEST), essentials.random(), errands::wasSilent);
+        this.canvass = new Canvass(
+                errands.nearest(table, key.revealPrefix(), Canvass.FARTHEST), essentials.random(), errands::wasSilent);
     }
 
     void round() {
         long age = essentials.now() - startedAt;
         if (listener.settle()) stop();
-        else if (age >= WAIT_FOR_THE_SILENT_MILLIS && canvass.isDeniedByAllWhoAnswer(this::isReachable)) fail(canvass.denial());
+        else if (age >= WAIT_FOR_THE_SILENT_MILLIS && canvass.isDeniedByAllWhoAnswer(this::isReachable))
+            fail(canvass.denial());
         else if (age >= GIVE_UP_MILLIS) giveUp();
         else askAgain();
     }

@@ -84,7 +84,6 @@ final class Courier {
         return flight.isPeerFull();
     }
 
-
     int inFlight() {
         return flight.awaited();
     }
@@ -238,7 +237,6 @@ final class Courier {
     private boolean hasData() {
         return outbox.hasPiece() && flight.allowsData();
     }
-
 
     /** Nothing goes unanswered while all leases rest, and yet the peer may have published better ones. */
     private void lookAgainIfStuck() {

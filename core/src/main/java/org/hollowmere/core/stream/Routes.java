@@ -116,7 +116,6 @@ final class Routes {
         exposure.add(route.tunnel, route.gateway(), around.now());
     }
 
-
     private @Nullable Route best(Need need, @Nullable Route twin) {
         List<Tunnel.Outbound> tunnels = around.tunnels().outbound();
         Tunnel.Outbound bestTunnel = null;
@@ -185,7 +184,6 @@ final class Routes {
         return freeAt == Long.MIN_VALUE ? freeAt : freeAt - (freeAt - outbox.oldestAcceptedAt()) / 1000;
     }
 
-
     private boolean isReady(Route route, Need need) {
         return route.strikes(around.now()) == 0
                 && isOpen(route)
@@ -201,9 +199,6 @@ final class Routes {
     private boolean isAllowed(Tunnel.Outbound tunnel, Contact gateway, Need need) {
         return need == Need.WINDOW_AND_ROOM ? exposure.permits(tunnel, gateway) : !tunnel.hasInnerHop(gateway);
     }
-
-
-
 
     private boolean isClearOfUsedGateways(Tunnel tunnel) {
         return used.stream().noneMatch(route -> isRecent(route) && tunnel.hasInnerHop(route.gateway()));
@@ -299,5 +294,4 @@ final class Routes {
         for (Tunnel tunnel : tunnels) if (tunnel.hasInnerHop(router)) count++;
         return count;
     }
-
 }

@@ -127,7 +127,6 @@ final class Circuit {
         return hasGuard(router) || circuits.roles().countsAs(hops.get(1), router);
     }
 
-
     boolean hasGuard(Contact router) {
         return circuits.roles().countsAs(hops.getFirst(), router);
     }
@@ -230,7 +229,8 @@ final class Circuit {
 
     private void onRefused(int hop, long millis) {
         // Being refused a large tunnel is no reason to leave a guard.
-        if (hop > 0 || rateClass == RateClass.CHAT) circuits.reputation().shun(hops.get(hop).id(), millis);
+        if (hop > 0 || rateClass == RateClass.CHAT)
+            circuits.reputation().shun(hops.get(hop).id(), millis);
         if (hop == 0 && rateClass == RateClass.CHAT) guard.rest(millis);
         fail(TunnelObserver.BuildResult.REFUSED);
     }

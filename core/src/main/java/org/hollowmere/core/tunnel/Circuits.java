@@ -70,7 +70,6 @@ public final class Circuits {
         }
     }
 
-
     public List<RelayList.Entry> savedGuards() {
         return guards.saved();
     }
@@ -143,8 +142,6 @@ public final class Circuits {
         byId.remove(circuit.id);
     }
 
-
-
     Guards guards() {
         return guards;
     }
@@ -159,7 +156,6 @@ public final class Circuits {
         for (Circuit circuit : List.copyOf(all)) circuit.checkRoles();
         if (!roles().areUsual()) review.after(REVIEW_ROLES_MILLIS);
     }
-
 
     Reputation reputation() {
         return reputation;

@@ -103,8 +103,6 @@ final class Lane {
         pool.onChanged();
     }
 
-
-
     void onProven(OwnTunnel tunnel) {
         proving.remove(tunnel);
         int number = Objects.requireNonNull(building.remove(tunnel.circuit));
@@ -185,7 +183,11 @@ final class Lane {
     }
 
     private boolean allShare(Role role) {
-        return inUse().stream().map(tunnel -> tunnel.circuit.hop(role)).distinct().count() == 1;
+        return inUse().stream()
+                        .map(tunnel -> tunnel.circuit.hop(role))
+                        .distinct()
+                        .count()
+                == 1;
     }
 
     private int missing() {
@@ -197,7 +199,6 @@ final class Lane {
                                 .filter(tunnel -> !tunnel.isDue())
                                 .count());
     }
-
 
     /** With no tunnel at all, each failure adds a parallel try: in a half-dead network most paths have a dead hop. */
     private int buildsWanted() {
@@ -232,8 +233,8 @@ final class Lane {
             Guard guard = circuits.guards().choose(rateClass, wanted, this::loadOn);
             if (guard == null) continue;
             if (!budget.has() || !circuits.mayTry()) return false;
-            Circuit circuit = circuits.build(
-                    guard, inbound, rateClass, ownRelays(), pool.preferenceOf(this), this::onBuildEnded);
+            Circuit circuit =
+                    circuits.build(guard, inbound, rateClass, ownRelays(), pool.preferenceOf(this), this::onBuildEnded);
             if (circuit == null) continue;
             budget.take();
             int number = pool.nextNumber();
@@ -248,8 +249,6 @@ final class Lane {
     private double loadOn(Contact guard) {
         return failuresInARow < STRANDED_AFTER ? pool.loadOn(guard, this) : 0;
     }
-
-
 
     /** They are refreshed through tunnels, so a lane that cannot get one with them falls back on the router's. */
     private List<RelayList.Entry> ownRelays() {

@@ -82,7 +82,8 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
 
     private void add(Delivery delivery, Label label) {
         // The rule that promise 2 rests on. Callers choose their tunnel by it; this is the last line of defence.
-        if (hasInnerHop(delivery.to())) throw new IllegalArgumentException("an inner hop must not also be the recipient");
+        if (hasInnerHop(delivery.to()))
+            throw new IllegalArgumentException("an inner hop must not also be the recipient");
         if (circuit.isClosed() || packer.cellsWaiting() >= MOST_WAITING) return;
         addressees.add(delivery.target(), timers.now());
         pool.onSent(this, delivery, label);

@@ -43,8 +43,7 @@ final class PathChooser {
      * {@code preference} for it. They come from the destination's {@code own} relays, if it has enough.
      */
     @Nullable
-    List<Contact> pathFrom(
-            Contact guard, RateClass rateClass, List<RelayList.Entry> own, Preference preference) {
+    List<Contact> pathFrom(Contact guard, RateClass rateClass, List<RelayList.Entry> own, Preference preference) {
         List<RelayList.Entry> from = roles.areFilledBy(own) ? own : relays.candidates();
         var path = new ArrayList<>(List.of(guard));
         while (path.size() < Onion.HOPS) {
@@ -73,7 +72,8 @@ final class PathChooser {
             RouterId id = candidate.contact().id();
             if (!roles.allow(candidate.contact(), role)) continue;
             if (!rateClass.fits(candidate.upKbit()) || isNear(candidate.contact(), apartFrom)) continue;
-            double weight = Math.clamp(candidate.upKbit(), 1, cap) * reputation.weight(id) * preference.weight(id, role);
+            double weight =
+                    Math.clamp(candidate.upKbit(), 1, cap) * reputation.weight(id) * preference.weight(id, role);
             total += weight;
             if (random.nextDouble() * total < weight) chosen = candidate;
         }
@@ -90,7 +90,6 @@ final class PathChooser {
         Arrays.sort(claims);
         return Math.max(ORDINARY_KBIT, (rateClass == RateClass.CHAT ? 1L : 2L) * claims[(claims.length - 1) / 4]);
     }
-
 
     private boolean mayBeOneOperator(Contact one, Contact other) {
         return one.id().equals(other.id()) || internet.subnet(one.endpoint()) == internet.subnet(other.endpoint());

@@ -53,8 +53,10 @@ final class RelayRoles {
 
     /** Places the bounds among the relays that are listed now. */
     void update(RelayList relays) {
-        long[] positions =
-                working(relays.candidates()).stream().mapToLong(this::position).sorted().toArray();
+        long[] positions = working(relays.candidates()).stream()
+                .mapToLong(this::position)
+                .sorted()
+                .toArray();
         int count = positions.length;
         if (count < Onion.HOPS) return;
         int inRole = Math.min(Math.ceilDiv(count, 3), ENOUGH_IN_ROLE);
@@ -84,9 +86,7 @@ final class RelayRoles {
 
     /** Whether a path that was drawn under earlier bounds may stay in use. */
     boolean tolerate(List<Contact> path) {
-        return position(path.get(0)) < midpoint
-                && allow(path.get(1), Role.MIDDLE)
-                && position(path.get(2)) >= midpoint;
+        return position(path.get(0)) < midpoint && allow(path.get(1), Role.MIDDLE) && position(path.get(2)) >= midpoint;
     }
 
     /** The relays that new guards are drawn from: those that the list prefers, unless too few of them work. */

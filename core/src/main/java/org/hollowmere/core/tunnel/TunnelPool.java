@@ -156,11 +156,11 @@ public final class TunnelPool implements Tunnels {
         }
         return (relay, role) -> {
             if (!inUse.contains(relay)) return 1;
-            boolean sameRole = siblings.stream().anyMatch(circuit -> circuit.hop(role).equals(relay));
+            boolean sameRole =
+                    siblings.stream().anyMatch(circuit -> circuit.hop(role).equals(relay));
             return sameRole ? WEIGHT_IF_IN_SAME_ROLE : WEIGHT_IF_IN_USE;
         };
     }
-
 
     /** How bad it would be for {@code lane} to use this guard: worst of all if its own tunnels already do. */
     double loadOn(Contact guard, Lane lane) {
@@ -269,7 +269,6 @@ public final class TunnelPool implements Tunnels {
         if (bounce == Bounce.BUSY) tests.onBusy(target);
         listener.onBounce(target, bounce);
     }
-
 
     private Lane laneOf(OwnTunnel tunnel) {
         return tunnel.circuit.inbound ? inboundLane : outboundLane;

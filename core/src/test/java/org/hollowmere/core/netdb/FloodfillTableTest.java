@@ -54,13 +54,13 @@ class FloodfillTableTest {
         fill(table, 100);
         var key = new BlindedKey(Bytes.random(random, Id.SIZE));
         List<RouterCard> nearest = table.closest(key.revealPrefix(), 24);
-        var canvass = new Canvass(table, key, random, _ -> false);
+        var canvass = new Canvass(table.closest(key.revealPrefix(), Canvass.FARTHEST), random, _ -> false);
         for (RouterCard home : nearest.subList(3, 24)) canvass.onDenied(home, false);
         assertThat(canvass.isDeniedByEnough()).isFalse();
-        assertThat(canvass.isDeniedByAllWhoAnswer()).isFalse();
+        assertThat(canvass.isDeniedByAllWhoAnswer(_ -> true)).isFalse();
 
         for (int twice = 0; twice < 2; twice++) nearest.subList(0, 3).forEach(canvass::onAsked);
-        assertThat(canvass.isDeniedByAllWhoAnswer()).isTrue();
+        assertThat(canvass.isDeniedByAllWhoAnswer(_ -> true)).isTrue();
         canvass.onDenied(nearest.getFirst(), true);
         assertThat(canvass.isDeniedByEnough()).isTrue();
         assertThat(canvass.denial()).isEqualTo(Lookups.Failure.LAPSED);

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.tunnel.Bounce;
@@ -41,12 +40,8 @@ final class FakeTunnels implements Tunnels {
         int suspicions;
 
         @Override
-        public boolean hasHop(Contact router) {
-            return hasHop(router.id());
-        }
-
-        boolean hasHop(RouterId router) {
-            return hops.contains(router);
+        public boolean hasInnerHop(Contact router) {
+            return hops.subList(0, hops.size() - 1).contains(router.id());
         }
 
         @Override
@@ -72,6 +67,11 @@ final class FakeTunnels implements Tunnels {
         @Override
         public boolean hasGuard(Contact router) {
             return hasGuard(router.id());
+        }
+
+        @Override
+        public Contact endpoint() {
+            return contact(hops.getLast());
         }
 
         boolean hasGuard(RouterId router) {
@@ -103,7 +103,9 @@ final class FakeTunnels implements Tunnels {
 
         @Override
         public void send(Lease to, byte[] parcel, Label label) {
-            assertThat(hasHop(to.gateway().id())).as("the gateway is a hop").isFalse();
+            assertThat(hasInnerHop(to.gateway()))
+                    .as("the gateway is an inner hop")
+                    .isFalse();
             assertThat(parcel.length).isLessThanOrEqualTo(MAX_PARCEL);
             assertThat(site.sure).as("sent while unsure of the time").isTrue();
             world.wire.add(new World.Wire(
@@ -155,7 +157,7 @@ final class FakeTunnels implements Tunnels {
 
         @Override
         public Lease lease() {
-            return new Lease(new Contact(hops.getLast(), Endpoint.ipv4(1, 1), null), id, expiresAt);
+            return new Lease(contact(hops.getLast()), id, expiresAt);
         }
 
         private boolean carry(byte[] parcel) {
@@ -213,13 +215,8 @@ final class FakeTunnels implements Tunnels {
     }
 
     @Override
-    public void makeWayFor(Contact router, List<Contact> notAsGuard) {
-        Predicate<Path> barred = path -> path.hasHop(router)
-                || (path instanceof Out out && notAsGuard.stream().anyMatch(out::hasGuard));
-        for (List<? extends Path> paths : List.of(outs, ins)) {
-            Path first = paths.getFirst();
-            if (paths.stream().allMatch(barred)) world.after(1_000, () -> replace(first));
-        }
+    public boolean mayBeGuard(Contact floodfill) {
+        throw new AssertionError("streams do not talk to floodfills");
     }
 
     /** Takes a tunnel out of service, as its owner does on noticing its death or at its retirement. */
@@ -237,11 +234,21 @@ final class FakeTunnels implements Tunnels {
         closed = true;
     }
 
+    private static Contact contact(RouterId router) {
+        return new Contact(router, Endpoint.ipv4((int) router.revealPrefix(), 1), null);
+    }
+
     private void add(Path path, long life) {
         List<? extends Path> siblings = path instanceof In ? ins : outs;
         while (path.hops.size() < 3) {
-            RouterId hop = world.relays.get(world.random.nextInt(world.relays.size()));
-            if (!path.hasHop(hop) && siblings.stream().noneMatch(other -> other.hasHop(hop))) path.hops.add(hop);
+            // The roles of a real network, where far ends and inner hops come from different relays.
+            int farEnds = world.relays.size() / 3;
+            RouterId hop = world.relays.get(
+                    path.hops.size() == 2
+                            ? world.random.nextInt(farEnds)
+                            : world.random.nextInt(farEnds, world.relays.size()));
+            if (!path.hops.contains(hop) && siblings.stream().noneMatch(other -> other.hops.contains(hop)))
+                path.hops.add(hop);
         }
         long expiresAt = (World.EPOCH + world.now() + life) / 60_000 * 60_000;
         if (path instanceof In in) {

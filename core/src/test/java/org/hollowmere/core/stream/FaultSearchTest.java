@@ -1,15 +1,10 @@
 package org.hollowmere.core.stream;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.hollowmere.core.stream.Ledger.Letter;
-import org.hollowmere.core.stream.World.Wire;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -41,39 +36,15 @@ class FaultSearchTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void whileBothEndsAreWellOnlyAnonymityCanFailAMessage(long seed) {
-        Set<Stream> walledIn = new HashSet<>();
+    void whileBothEndsAreWellNoMessageFails(long seed) {
         World world = hostile(seed, 0.05);
         List<Site> sites = populate(world);
         while (world.now() < TRAFFIC_MILLIS) {
             act(world, sites, false);
             if (world.chance(0.02)) killTunnel(world, pick(world, sites));
-            Letter letter = world.ledger.letters.getLast();
-            world.after(40_000, () -> {
-                if (letter.settledAt == Ledger.NOT_YET && isWalledIn(world, letter)) walledIn.add(letter.stream);
-            });
         }
         world.run(60_000);
-        assertThat(world.ledger.letters).allMatch(letter -> letter.delivered || isOn(letter, walledIn));
-    }
-
-    /** A failure ends a stream in both directions. */
-    private static boolean isOn(Letter letter, Set<Stream> streams) {
-        Stream farEnd = letter.from.app().farEndOf(letter.stream);
-        return streams.contains(letter.stream) || streams.contains(farEnd);
-    }
-
-    /**
-     * Whether every gateway that the peer has was the guard of an earlier try, so that no tunnel of ours, old or new,
-     * could reach it without showing one relay both ends of this message. Tiny networks allow that.
-     */
-    private static boolean isWalledIn(World world, Letter letter) {
-        Site to = requireNonNull(world.sites.get(letter.stream.peer()));
-        List<Wire> tries = world.sentBy(letter.from, letter.acceptedAt).stream()
-                .filter(parcel -> to.equals(parcel.to()))
-                .toList();
-        return to.tunnels().ins.stream()
-                .allMatch(in -> tries.stream().anyMatch(tried -> tried.tunnel().hasGuard(in.hops.getLast())));
+        assertThat(world.ledger.letters).allMatch(letter -> letter.delivered);
     }
 
     private static World hostile(long seed, double worstLoss) {

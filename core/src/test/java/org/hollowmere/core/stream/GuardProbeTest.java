@@ -11,12 +11,11 @@ import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.Town;
 import org.hollowmere.core.tunnel.Tunnel;
 import org.hollowmere.core.wire.Endpoint;
-import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Test;
 
 /**
- * One peer names a hop of its victim's as its gateway. At the same moment another names a relay of the same ring that
+ * One peer names a hop of its victim's as its gateway. At the same moment another names a relay of the same role that
  * is no hop. If they are answered differently, that hop can be found.
  */
 class GuardProbeTest {
@@ -33,27 +32,25 @@ class GuardProbeTest {
     }
 
     @Test
-    void aSmallNetworkGivesItsGuardsAway() throws Malformed {
+    void inASmallNetworkNoGuardCanBeFound() throws Malformed {
         town.run(10_000);
         for (Tactic tactic : Tactic.values()) {
-            assertThat(found(tactic))
-                    .as("%s", tactic)
-                    .containsAll(hops(victim.tunnels().inbound(), 0));
+            assertThat(found(tactic)).as("%s", tactic).doesNotContainAnyElementsOf(hops(tunnels(), 0));
         }
     }
 
     @Test
-    void onceItHasGrownOnlyFarEndsCanBeFound() throws Malformed, Refused {
+    void onceItHasGrownNoHopCanBeFound() throws Malformed, Refused {
         while (town.floodfills.size() < 48) town.addFloodfill();
         town.run(60_000);
         for (Tactic tactic : Tactic.values()) {
-            assertThat(found(tactic)).as("%s", tactic).isSubsetOf(hops(tunnels(), 2));
+            assertThat(found(tactic)).as("%s", tactic).isEmpty();
         }
         for (Contact guard : hops(tunnels(), 0)) {
             var floodfill = new Contact(decoyFor(guard).id(), shift(guard.endpoint(), 256), null);
             assertThat(tunnels())
                     .as("avoided by a floodfill in a guard's subnet")
-                    .noneMatch(tunnel -> tunnel.hasHop(floodfill));
+                    .noneMatch(tunnel -> tunnel.hasInnerHop(floodfill));
         }
         town.relays.getLast().host().tell(victim, new byte[1]);
     }
@@ -78,10 +75,10 @@ class GuardProbeTest {
 
     private Prober probe(Tactic tactic, Contact relay) throws Malformed {
         Endpoint home =
-                tactic == Tactic.FROM_NEXT_DOOR ? shift(relay.endpoint(), town.random.nextInt(1, 250)) : outerSubnet();
+                tactic == Tactic.FROM_NEXT_DOOR ? shift(relay.endpoint(), town.random.nextInt(1, 250)) : farEndSubnet();
         var prober = new Prober(town, home, victim.destination().address(), victim.leaseSet());
         if (tactic == Tactic.BY_ADDRESS) prober.askToBeAnsweredAt(relay);
-        if (tactic == Tactic.BY_IDENTITY) prober.askToBeAnsweredAt(new Contact(relay.id(), outerSubnet(), null));
+        if (tactic == Tactic.BY_IDENTITY) prober.askToBeAnsweredAt(new Contact(relay.id(), farEndSubnet(), null));
         prober.essentials.timers().after(800, () -> prober.askToBeAnsweredAt(prober.contact()));
         prober.essentials.timers().after(1_500, prober::leave);
         return prober;
@@ -90,8 +87,11 @@ class GuardProbeTest {
     private Contact decoyFor(Contact hop) {
         return Stream.concat(town.relays.stream().skip(1), town.floodfills.stream())
                 .map(Machine::contact)
-                .filter(relay -> isOuter(relay.endpoint()) == isOuter(hop.endpoint()))
-                .filter(relay -> tunnels().stream().noneMatch(tunnel -> tunnel.hasHop(relay)))
+                .filter(relay ->
+                        victim.tunnels().mayBeGateway(relay) == victim.tunnels().mayBeGateway(hop))
+                .filter(relay -> paths(tunnels())
+                        .flatMap(List::stream)
+                        .noneMatch(used -> used.id().equals(relay.id())))
                 .findFirst()
                 .orElseThrow();
     }
@@ -103,20 +103,22 @@ class GuardProbeTest {
     }
 
     private List<Contact> hops(List<? extends Tunnel> tunnels, int position) {
+        return paths(tunnels).map(path -> path.get(position)).toList();
+    }
+
+    private Stream<List<Contact>> paths(List<? extends Tunnel> tunnels) {
         return victim.paths.stream()
-                .filter(path ->
-                        tunnels.stream().anyMatch(tunnel -> path.stream().allMatch(tunnel::hasHop)))
-                .map(path -> path.get(position))
-                .toList();
+                .filter(path -> tunnels.stream()
+                        .anyMatch(tunnel -> path.subList(0, 2).stream().allMatch(tunnel::hasInnerHop)));
     }
 
-    private Endpoint outerSubnet() {
+    private Endpoint farEndSubnet() {
         Endpoint next = town.newSubnet();
-        return isOuter(next) ? next : outerSubnet();
-    }
-
-    private static boolean isOuter(Endpoint endpoint) {
-        return Long.remainderUnsigned(Internet.PUBLIC.place(endpoint), 4) == 0;
+        return victim.tunnels()
+                        .mayBeGateway(
+                                new Contact(town.relays.getLast().contact().id(), next, null))
+                ? next
+                : farEndSubnet();
     }
 
     private static Endpoint shift(Endpoint endpoint, int addresses) {

@@ -137,64 +137,31 @@ class RoutesTest {
     }
 
     @Test
-    void aTunnelIsReplacedWhenNothingElseWillDo() {
-        alice.tunnels().outs.forEach(out -> bob.tunnels().ins.forEach(in -> out.hops.add(in.hops.getLast())));
+    void aGatewayMayAlsoBeOurEndpoint() {
+        for (FakeTunnels.Out out : alice.tunnels().outs) {
+            out.hops.set(2, bob.tunnels().ins.getFirst().hops.getLast());
+        }
+        bob.tunnels().ins.getLast().dead = true;
         assertThat(send(100).delivered).isTrue();
     }
 
+    /** Roles can change under a message, so that a relay which has seen the lease becomes a guard. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aTunnelIsReplacedWhenEveryGuardHasBeenTheGatewayOfAnEarlierTry(boolean aDeadLeaseStaysOpen) {
-        List<FakeTunnels.In> tried = List.copyOf(bob.tunnels().ins);
-        tried.forEach(in -> in.dead = true);
+    void aNewGuardThatHasSeenTheLeaseIsNotUsedForThatMessage(boolean asEndpoint) {
+        bob.mute = true;
         Letter letter = alice.app().send(stream, 100);
         world.run(1_000);
+        Wire first = world.sentBy(alice, 0).getFirst();
         List.copyOf(alice.tunnels().outs).forEach(alice.tunnels()::replace);
-        List<FakeTunnels.Out> outs = alice.tunnels().outs;
-        outs.getFirst().hops.set(0, tried.getFirst().hops.getLast());
-        if (!aDeadLeaseStaysOpen) {
-            outs.getLast().hops.set(0, tried.getLast().hops.getLast());
-        }
-        tried.forEach(bob.tunnels()::replace);
-        if (aDeadLeaseStaysOpen) {
-            bob.tunnels().ins.forEach(in -> outs.getLast().hops.add(in.hops.getLast()));
-        }
-        world.run(30_000);
+        FakeTunnels.Out barred = alice.tunnels().outs.getFirst();
+        barred.hops.set(0, asEndpoint ? first.tunnel().hops.getLast() : first.gateway());
+        world.run(20_000);
+        assertThat(world.sentBy(alice, 0)).noneMatch(parcel -> parcel.tunnel().equals(barred));
 
+        bob.mute = false;
+        world.run(20_000);
         assertThat(letter.delivered).isTrue();
-        List<Wire> tries = world.sentBy(alice, 0).stream()
-                .filter(parcel -> parcel.at() < letter.handedAt)
-                .toList();
-        assertThat(tries.getLast().tunnel().hops.getFirst())
-                .isNotIn(tried.stream().map(in -> in.hops.getLast()).toList());
-    }
-
-    /** The transfer outlasts the retired tunnels, so it must also find its way back to the new ones. */
-    @Test
-    void aTransferGoesOnWhenThePeersNewGatewaysAreTheGuardsThatHaveCarriedIt() {
-        alice.uplinkParcels = 200;
-        Runnable fill = () -> {
-            while (stream.hasRoom()) alice.app().trySend(stream, Message.MAX_DATA);
-        };
-        alice.app().onRoom = _ -> fill.run();
-        alice.turn(fill);
-        world.run(2_000);
-        List.copyOf(bob.tunnels().ins).forEach(bob.tunnels()::replace);
-        for (int i = 0; i < 2; i++) {
-            bob.tunnels()
-                    .ins
-                    .get(i)
-                    .hops
-                    .set(2, alice.tunnels().outs.get(i).hops.getFirst());
-        }
-        world.run(100_000);
-        alice.app().onRoom = _ -> {};
-        world.run(30_000);
-
-        List<Letter> letters = world.ledger.letters;
-        assertThat(letters).hasSizeGreaterThan(10).allMatch(letter -> letter.delivered);
-        int pieces = letters.size() * Piece.count(Message.MAX_DATA);
-        assertThat(world.sentBy(alice, 0).size()).isLessThan(pieces * 11 / 10);
     }
 
     private Letter send(int size) {

@@ -106,7 +106,8 @@ class PathAttackTest {
             boolean works;
             do {
                 guard = requireNonNull(guards.choose(RateClass.CHAT, 2, relay -> load(serving, relay)));
-                path = requireNonNull(chooser.pathFrom(guard.contact(), RateClass.CHAT, relays(share, tactic), _ -> 1));
+                path = requireNonNull(
+                        chooser.pathFrom(guard.contact(), RateClass.CHAT, relays(share, tactic), (_, _) -> 1));
                 exposed |= isHostile(guard.contact());
                 // The middle hop is drawn afresh each time, as a first hop would be.
                 exposedWithoutGuards |= isHostile(path.get(1));

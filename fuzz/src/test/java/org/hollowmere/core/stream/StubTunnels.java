@@ -39,7 +39,9 @@ final class StubTunnels implements Tunnels {
     }
 
     @Override
-    public void makeWayFor(Contact router, List<Contact> notAsGuard) {}
+    public boolean mayBeGuard(Contact floodfill) {
+        return false;
+    }
 
     @Override
     public boolean isRationed() {
@@ -64,7 +66,7 @@ final class StubTunnels implements Tunnels {
     private record Stub(int guard) implements Tunnel.Outbound, Tunnel.Inbound {
         @Override
         public void send(Lease to, byte[] parcel, Label label) {
-            if (hasHop(to.gateway())) throw new AssertionError("a hop is also the recipient");
+            if (hasInnerHop(to.gateway())) throw new AssertionError("a hop is also the recipient");
             if (parcel.length > MAX_PARCEL) throw new AssertionError("no cell could carry it");
         }
 
@@ -74,13 +76,18 @@ final class StubTunnels implements Tunnels {
         }
 
         @Override
-        public boolean hasHop(Contact router) {
-            return is(guard, router) || is(guard + 1, router) || is(guard + 2, router);
+        public boolean hasInnerHop(Contact router) {
+            return is(guard, router) || is(guard + 1, router);
         }
 
         @Override
         public boolean hasGuard(Contact router) {
             return is(guard, router);
+        }
+
+        @Override
+        public Contact endpoint() {
+            return lease().gateway();
         }
 
         @Override

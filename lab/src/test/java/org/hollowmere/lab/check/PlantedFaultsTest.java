@@ -44,9 +44,11 @@ class PlantedFaultsTest {
     @Test
     void aSenderThatForgetsWhoItsHopsAre(@TempDir Path out) throws Exception {
         var fault = Rewrite.body(
-                "tunnel.OwnTunnel", "hasHop", code -> code.iconst_0().ireturn());
+                "tunnel.OwnTunnel", "hasInnerHop", code -> code.iconst_0().ireturn());
+        var anyRole = Rewrite.body(
+                "netdb.Errands", "mayBeGuard", code -> code.iconst_0().ireturn());
 
-        assertCaught(run(out, fault), "linkage", "was the first hop");
+        assertCaught(run(out, fault, anyRole), "linkage", "was the first hop");
     }
 
     @Test
