@@ -145,7 +145,7 @@ class OutcomesTest {
 
     @Test
     void aRestartBeforeAnythingLeftCostsNothing() {
-        alice.tunnels().outs.forEach(out -> bob.tunnels().ins.forEach(in -> out.hops.add(in.hops.getLast())));
+        alice.tunnels().outs.forEach(out -> bob.tunnels().ins.forEach(in -> out.hops.addFirst(in.hops.getLast())));
         world.lookupMillis = 200;
         Letter letter = sendAndRun(100, 600);
         assertThat(world.wire).isEmpty();

@@ -156,8 +156,11 @@ class RoutesTest {
         List.copyOf(alice.tunnels().outs).forEach(alice.tunnels()::replace);
         FakeTunnels.Out barred = alice.tunnels().outs.getFirst();
         barred.hops.set(0, asEndpoint ? first.tunnel().hops.getLast() : first.gateway());
+        long since = world.now() + 1;
         world.run(20_000);
-        assertThat(world.sentBy(alice, 0)).noneMatch(parcel -> parcel.tunnel().equals(barred));
+        assertThat(world.sentBy(alice, since))
+                .isNotEmpty()
+                .noneMatch(parcel -> parcel.tunnel().equals(barred));
 
         bob.mute = false;
         world.run(20_000);

@@ -36,7 +36,10 @@ class DeadChoiceTest implements Tunnels.Listener {
     void aGuardThatCannotBeDialledIsNotChosenAgain() {
         var owner = new Intruder(town);
         var circuits = new Circuits(owner.essentials, Internet.PUBLIC, owner.links, this::honestRelays);
-        Contact bad = undialable();
+        Contact bad = Stream.generate(this::undialable)
+                .filter(relay -> circuits.roles().allow(relay, RelayRoles.Role.GUARD))
+                .findFirst()
+                .orElseThrow();
         circuits.restoreGuards(List.of(new RelayList.Entry(bad, 8_000)));
         Guards guards = circuits.guards();
         Guard first = requireNonNull(guards.choose(RateClass.CHAT, 2, guard -> guard.equals(bad) ? 0 : 1));
