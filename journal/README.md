@@ -36,6 +36,7 @@ Up to `cc99feb`, real routers' CPU and memory were measured with the JVM options
 - [Cells](tunnel-cells.md) that carry no mark, and tunnels that are known to work.
 - [Path bias](path-bias.md): guards that fail paths, and relays that lie about their lines.
 - [One operator](tunnel-one-operator.md): why a hop is known by its subnet too.
+- [Roles](relay-roles.md): one rule for small networks, in place of making way, withdrawing and redrawing.
 - [Rings](tunnel-rings.md): keeping a peer from feeling for guards.
 - [Turns at a gateway](gateway-turns.md): a conversation beside a flood of openings.
 - [Silent guards](tunnel-silent-guards.md): starting up among relays that drop.

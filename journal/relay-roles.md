@@ -1,0 +1,44 @@
+# Roles: one rule for small networks
+
+**The problem.** With half of twelve routers dead, promise 4 failed: at `cc99feb`, seeds 8 and 9 of `scenarios/small.json` never got
+through, and in each of seeds 1 to 16, 4% to 49% of the unexcused messages failed (simulated). Routes existed. But hops were drawn with no
+regard to each other, and a route needs a gateway that is none of the sender's hops: among five relays, two chances in five for
+each direction. Four patches dealt with the rest after the fact: making way, promoting a spare, using withdrawn leases, and
+redrawing gateways ([their history](stream-walled-in.md)). And once the linkage check compared a message's copies and retries, it
+found that promise 2 was broken in 22 of 24 drawn networks: the guard of one try was the *endpoint* or the floodfill of another.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| The sender holds to two inner hops, and the receiver offers three gateways | Worked through on paper, not built. It needs no agreement between routers. But when both inner hops die (27% of half-kills), both new ones have often seen the waiting message's lease already, which by arithmetic fails about 2 messages in 1,000. It needs a third tunnel, and a switch between small and large networks. And a peer can still probe for guards |
+| [Rings](tunnel-rings.md) with a fixed bound at every size | A quarter of six relays is often none |
+| Two rings with a bound at the median of the live relays | Any disagreement about who is alive gives some relay both roles |
+| **Three layers by rank, with the middle one as a margin** | Built |
+
+**Why thirds.** Put the relays in a public order. Guards are the lowest third of those that work, and far ends the highest third. Kill
+any half of `n`. The survivors' lowest third reaches at most rank `n/2 + n/6 = 2n/3`, which is where the old far ends began. So no relay
+that was shown a lease before the failure is a guard after it, and a router that has not yet heard of the deaths does not conflict
+with one that has. Nobody has to agree on anything. `RelayRolesTest` tries all 924 halves of twelve. As the network grows the bounds settle on the
+old rings' three quarters, with no switch.
+
+**One rule had to give.** A recipient may now be the tunnel's own far end. With six routers there are two far ends, and each can
+build only through the other, so they could never reach each other. An endpoint already sees every lease that it delivers to. A
+floodfill that is the endpoint sees a blinded key three hops from the sender and not four, which is what every endpoint and gateway sees of a
+lease. It also ends a peer's probing for endpoints.
+
+## Wrong guesses
+
+- *Weights in place of a count.* I meant to place the bounds by the relays' reputation weights. But an honest hop that reports a dead
+  neighbour is doubted too, so after a failure the living guards would have weighed least, and the bound would have moved onto the gateways.
+  Only being shunned counts.
+- *The margin protects middle hops.* It does not: they are drawn from it. In 2 of the first 8 seeds both of a destination's tunnels had
+  one middle hop, which was the peer's gateway in the peer's own count. Builds that run at once had drawn the same. Now a relay
+  is not given one role twice in a direction, and a tunnel is replaced if that happens all the same.
+- *Shunned relays were preferred to those in use* (0.03 against 0.01), a patch for relays that carried nothing. With six alive, it sent
+  most builds to the dead. A relay in two silent tunnels is now shunned like a dead one, and that patch is gone.
+
+## What it costs
+
+An attacker chooses its role by choosing its subnets. With thirds, it holds both ends of 2.25 times as many tunnels as it would with no
+roles (1.33 in a large network, as before). In exchange a peer can no longer find guards in a small network, which needed no relay at all.
