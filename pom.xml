@@ -10,6 +10,7 @@
   <modules>
     <module>core</module>
     <module>client</module>
+    <module>newsroom</module>
     <module>daemon</module>
     <module>lab</module>
   </modules>

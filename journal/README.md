@@ -80,3 +80,4 @@ Up to `cc99feb`, real routers' CPU and memory were measured with the JVM options
 - [The checker](lab-checker.md): showing that it can fail.
 - [Real against simulated](lab-bench-against-sim.md): the first figures from real processes.
 - [Fuzzing](fuzzing.md): reaching the parsers behind the cryptography.
+- [The newsroom format](newsroom-format.md): items, tombstones, boxes and prekeys.

@@ -12,7 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 
-/** Finds libsodium and binds its functions. They are all short, so they work on heap arrays without a copy. */
+/** Finds libsodium and binds its functions. Most are short, so they work on heap arrays without a copy. */
 final class Sodium {
     private static final String PROPERTY = "hollowmere.libsodium";
     private static final SymbolLookup LIBRARY = load();
@@ -26,6 +26,12 @@ final class Sodium {
     /** A function that returns a status. */
     static MethodHandle function(String name, MemoryLayout... parameters) {
         return bind(name, FunctionDescriptor.of(JAVA_INT, parameters));
+    }
+
+    /** A function that takes so long that it must not hold up the garbage collector. Its memory is off the heap. */
+    static MethodHandle slowFunction(String name, MemoryLayout... parameters) {
+        return Linker.nativeLinker()
+                .downcallHandle(LIBRARY.findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
     }
 
     /** A function that cannot fail, and returns nothing. */

@@ -1,0 +1,87 @@
+package org.hollowmere.newsroom.format;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Optional;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/**
+ * The secret behind one item of files. The files are joined, padded, and encrypted in chunks that are numbered by
+ * their nonces, so that any chunk can be made or read without those before it.
+ *
+ * @param length of the files together, before padding
+ */
+public record FilesKey(Seed secret, int day, int expires, long length) {
+    private static final int MIN_PADDED = 64 << 10;
+
+    /** Reads the joined files at any place. */
+    @FunctionalInterface
+    public interface Plaintext {
+        byte[] read(long offset, int length) throws IOException;
+    }
+
+    static FilesKey read(WireReader in) throws Malformed {
+        var key = new FilesKey(new Seed(in.bytes(Seed.SIZE)), Encoding.number(in), Encoding.number(in), in.i64());
+        if (key.length < 0 || key.length > Manifest.MAX_LENGTH) throw new Malformed("the files are too long");
+        var _ = Encoding.whole(key.header().toBytes(), Item.Header::read);
+        return key;
+    }
+
+    void write(WireWriter out) {
+        out.bytes(secret.reveal()).u32(day).u32(expires).i64(length);
+    }
+
+    /** Padmé (Nikitin et al. 2019): shows about log log of the length in bits, and adds at most 3.2%. */
+    public long paddedLength() {
+        long least = Math.max(length, MIN_PADDED);
+        int exponent = Long.SIZE - 1 - Long.numberOfLeadingZeros(least);
+        long step = 1L << (exponent - (Integer.SIZE - Integer.numberOfLeadingZeros(exponent)));
+        return Math.ceilDiv(least, step) * step;
+    }
+
+    /** Encrypts all of the files once, and keeps only the hashes. */
+    public Item describe(NewsroomId newsroom, Plaintext files) throws IOException {
+        var hashes = new WireWriter();
+        int chunks = Manifest.chunksIn(paddedLength());
+        for (int i = 0; i < chunks; i++) hashes.bytes(Manifest.hash(seal(i, files)));
+        var manifest = new Manifest(paddedLength(), hashes.toBytes());
+        return new Item(newsroom, header(), manifest.toBytes(), manifest);
+    }
+
+    /**
+     * Encrypts one chunk again. It is empty if the files have changed since {@link #describe}: two texts under one
+     * nonce must never leave the machine.
+     */
+    public Optional<byte[]> chunk(Manifest manifest, int index, Plaintext files) throws IOException {
+        return Optional.of(seal(index, files)).filter(ciphertext -> manifest.matches(index, ciphertext));
+    }
+
+    /** The last chunks end in padding. */
+    public byte[] open(int index, byte[] ciphertext) throws Malformed {
+        return Suite.open(chunkKey(), index, ciphertext);
+    }
+
+    Item.Header header() {
+        var box = new Box(Suite.derive(secret.reveal(), "files box"));
+        return Item.Header.of(Item.Kind.FILES, box, day, expires, deleteToken());
+    }
+
+    Seed deleteToken() {
+        return new Seed(Suite.derive(secret.reveal(), "files delete token"));
+    }
+
+    private byte[] seal(int index, Plaintext files) throws IOException {
+        long offset = (long) index * Manifest.CHUNK;
+        int real = Math.clamp(length - offset, 0, Manifest.CHUNK);
+        int padded = (int) Math.min(Manifest.CHUNK, paddedLength() - offset);
+        byte[] text = real == 0 ? new byte[0] : files.read(offset, real);
+        return Suite.seal(chunkKey(), index, text.length == padded ? text : Arrays.copyOf(text, padded));
+    }
+
+    private byte[] chunkKey() {
+        return Suite.derive(secret.reveal(), "files key");
+    }
+}

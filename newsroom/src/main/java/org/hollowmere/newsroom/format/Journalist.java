@@ -1,0 +1,30 @@
+package org.hollowmere.newsroom.format;
+
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/** A name in a roster. As text it is the card that a journalist gives to the newsroom's administrator. */
+public record Journalist(JournalistId id, String name) {
+    private static final String PREFIX = "hollowmere:journalist:";
+
+    public static Journalist parse(String card) throws Malformed {
+        return Encoding.whole(Encoding.unarmour(PREFIX, card), in -> {
+            Encoding.version(in);
+            return read(in);
+        });
+    }
+
+    public String card() {
+        return Encoding.armour(PREFIX, Encoding.bytesOf(out -> write(out.u8(Encoding.VERSION))));
+    }
+
+    static Journalist read(WireReader in) throws Malformed {
+        return new Journalist(new JournalistId(in.bytes(Id.SIZE)), Encoding.name(Encoding.text(in)));
+    }
+
+    void write(WireWriter out) {
+        Encoding.writeText(out.bytes(id.reveal()), name);
+    }
+}

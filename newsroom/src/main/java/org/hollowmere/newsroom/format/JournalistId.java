@@ -1,0 +1,15 @@
+package org.hollowmere.newsroom.format;
+
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Id;
+
+/** A journalist's public signing key. */
+public final class JournalistId extends Id {
+    public JournalistId(byte[] bytes) {
+        super(bytes);
+    }
+
+    public static JournalistId of(Seed journalist) {
+        return new JournalistId(Suite.publicKey(journalist));
+    }
+}

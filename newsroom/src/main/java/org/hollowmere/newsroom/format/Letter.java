@@ -1,0 +1,105 @@
+package org.hollowmere.newsroom.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tip or a reply, in the clear.
+ *
+ * @param journalist who wrote it; null for the source
+ * @param number its place, from 0, among the thread's tips, or among its replies
+ * @param answers how many letters of the other side its author knew of
+ * @param files where the attachments are, joined in their order; null if there are none
+ */
+public record Letter(
+        ThreadKeys thread,
+        @Nullable JournalistId journalist,
+        int number,
+        int answers,
+        long unixSeconds,
+        String text,
+        List<Attachment> attachments,
+        @Nullable FilesLink files) {
+    public static final int MAX_TEXT_BYTES = 60_000;
+    public static final int MAX_ATTACHMENTS = 100;
+    public static final int MAX_FILE_NAME_BYTES = 255;
+
+    /** The name is whatever the author chose: never use it as a path. */
+    public record Attachment(String name, long length) {
+        static Attachment read(WireReader in) throws Malformed {
+            String name = Encoding.text(in, MAX_FILE_NAME_BYTES);
+            long length = in.i64();
+            if (length < 0 || length > Manifest.MAX_LENGTH) throw new Malformed("an attachment is too long");
+            return new Attachment(name, length);
+        }
+
+        void write(WireWriter out) {
+            out.blob(name.getBytes(UTF_8)).i64(length);
+        }
+
+        @Override
+        public String toString() {
+            return "Attachment[hidden]";
+        }
+    }
+
+    public static Letter read(WireReader in) throws Malformed {
+        ThreadKeys thread = ThreadKeys.read(in);
+        JournalistId journalist = in.flag() ? new JournalistId(in.bytes(Id.SIZE)) : null;
+        int number = Encoding.number(in);
+        int answers = Encoding.number(in);
+        long unixSeconds = in.i64();
+        String text = Encoding.text(in, MAX_TEXT_BYTES);
+        List<Attachment> attachments = Encoding.list(in, MAX_ATTACHMENTS, Attachment::read);
+        FilesLink files = attachments.isEmpty() ? null : FilesLink.read(in);
+
+        if (files != null
+                && files.key().length()
+                        != attachments.stream().mapToLong(Attachment::length).sum()) {
+            throw new Malformed("the attachments do not add up");
+        }
+        return new Letter(thread, journalist, number, answers, unixSeconds, text, attachments, files);
+    }
+
+    public void write(WireWriter out) {
+        thread.write(out);
+        out.flag(journalist != null);
+        if (journalist != null) out.bytes(journalist.reveal());
+        Encoding.writeText(out.u32(number).u32(answers).i64(unixSeconds), text);
+        Encoding.writeList(out, attachments, Attachment::write);
+        if (files != null) files.write(out);
+    }
+
+    /** The number that follows, which stops rising rather than overflow. */
+    public static int after(int number) {
+        return number == Integer.MAX_VALUE ? number : number + 1;
+    }
+
+    public boolean isReply() {
+        return journalist != null;
+    }
+
+    public int day() {
+        return Days.of(TimeUnit.SECONDS.toMillis(unixSeconds));
+    }
+
+    @Override
+    public String toString() {
+        return "Letter[hidden]";
+    }
+
+    Box box() {
+        return isReply() ? thread.replyBox(day()) : thread.sourceBox(day());
+    }
+
+    byte[] authorKey() {
+        return journalist != null ? journalist.reveal() : thread.signingKey();
+    }
+}

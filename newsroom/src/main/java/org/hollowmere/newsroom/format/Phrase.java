@@ -1,0 +1,102 @@
+package org.hollowmere.newsroom.format;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Argon2id;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
+
+/** All that a source keeps: nine words, which hold 90 random bits and a checksum of 9. */
+public final class Phrase {
+    public static final int WORDS = 9;
+
+    private static final int RANDOM_BITS = 90;
+    private static final int CHECK_BITS = WORDS * Words.BITS - RANDOM_BITS;
+    private static final int ENTROPY_BYTES = 12;
+
+    /** What is wrong with a phrase that someone typed. */
+    public static final class Mistyped extends Exception {
+        private static final long serialVersionUID = 1;
+
+        public enum Mistake {
+            WORD_COUNT,
+            UNKNOWN_WORD,
+            CHECKSUM
+        }
+
+        public final Mistake mistake;
+
+        /** How many words there were, or which of them, from 1, is unknown. */
+        public final int number;
+
+        Mistyped(Mistake mistake, int number) {
+            super(mistake.name(), null, false, false);
+            this.mistake = mistake;
+            this.number = number;
+        }
+    }
+
+    private final BigInteger entropy;
+
+    private Phrase(BigInteger entropy) {
+        this.entropy = entropy;
+    }
+
+    public static Phrase generate(RandomGenerator random) {
+        var drawn = new BigInteger(1, Bytes.random(random, ENTROPY_BYTES));
+        return new Phrase(drawn.shiftRight(Byte.SIZE * ENTROPY_BYTES - RANDOM_BITS));
+    }
+
+    /** Case does not matter, and anything but a letter separates words. */
+    public static Phrase parse(String text) throws Mistyped {
+        List<String> words = Pattern.compile("\\P{L}+")
+                .splitAsStream(text.toLowerCase(Locale.ROOT))
+                .filter(word -> !word.isEmpty())
+                .toList();
+        if (words.size() != WORDS) throw new Mistyped(Mistyped.Mistake.WORD_COUNT, words.size());
+        BigInteger bits = BigInteger.ZERO;
+        for (int i = 0; i < WORDS; i++) {
+            int index = Collections.binarySearch(Words.ALL, words.get(i));
+            if (index < 0) throw new Mistyped(Mistyped.Mistake.UNKNOWN_WORD, i + 1);
+            bits = bits.shiftLeft(Words.BITS).or(BigInteger.valueOf(index));
+        }
+        var phrase = new Phrase(bits.shiftRight(CHECK_BITS));
+        if (!phrase.bits().equals(bits)) throw new Mistyped(Mistyped.Mistake.CHECKSUM, 0);
+        return phrase;
+    }
+
+    public String revealText() {
+        BigInteger bits = bits();
+        return IntStream.rangeClosed(1, WORDS)
+                .map(i -> bits.shiftRight((WORDS - i) * Words.BITS).intValue() & (Words.ALL.size() - 1))
+                .mapToObj(Words.ALL::get)
+                .collect(Collectors.joining(" "));
+    }
+
+    /** Takes about a second and 256 MiB. One phrase gives unrelated keys at two newsrooms. */
+    public SourceKeys stretch(NewsroomId newsroom) {
+        byte[] salt = Arrays.copyOf(Suite.hash("phrase salt", newsroom.reveal()), Argon2id.SALT);
+        return new SourceKeys(newsroom, new Seed(Suite.STRETCH.hash(Bytes.ascii(revealText()), salt)));
+    }
+
+    @Override
+    public String toString() {
+        return "Phrase[hidden]";
+    }
+
+    private BigInteger bits() {
+        byte[] bytes = new byte[ENTROPY_BYTES];
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[bytes.length - 1 - i] = entropy.shiftRight(Byte.SIZE * i).byteValue();
+        }
+        int check = Bytes.u16(Suite.hash("phrase checksum", bytes), 0) >>> (Short.SIZE - CHECK_BITS);
+        return entropy.shiftLeft(CHECK_BITS).or(BigInteger.valueOf(check));
+    }
+}

@@ -1,0 +1,44 @@
+package org.hollowmere.newsroom.format;
+
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/**
+ * A journalist's encryption key for the letters of one week, signed and published ahead.
+ *
+ * @param generation rises when a journalist replaces a key whose secret was lost; the highest wins
+ */
+public record Prekey(JournalistId journalist, int week, int generation, EncryptionKey key, byte[] signature) {
+    /** The current week and eight more, so that a journalist can be away for two months. */
+    public static final int WEEKS_AHEAD = 9;
+
+    public static Prekey sign(NewsroomId newsroom, Seed journalist, int week, int generation, EncryptionKey key) {
+        var id = JournalistId.of(journalist);
+        byte[] signed = new Prekey(id, week, generation, key, new byte[0]).signedPart();
+        return new Prekey(id, week, generation, key, Suite.sign(journalist, "prekey", newsroom.reveal(), signed));
+    }
+
+    static Prekey read(WireReader in, NewsroomId newsroom) throws Malformed {
+        var prekey = new Prekey(
+                new JournalistId(in.bytes(Id.SIZE)),
+                Encoding.number(in),
+                Encoding.number(in),
+                EncryptionKey.read(in),
+                in.bytes(Crypto.SIGNATURE));
+        Suite.verify(prekey.journalist.reveal(), prekey.signature, "prekey", newsroom.reveal(), prekey.signedPart());
+        return prekey;
+    }
+
+    void write(WireWriter out) {
+        out.bytes(signedPart()).bytes(signature);
+    }
+
+    private byte[] signedPart() {
+        return Encoding.bytesOf(
+                out -> key.write(out.bytes(journalist.reveal()).u32(week).u32(generation)));
+    }
+}

@@ -1,0 +1,40 @@
+package org.hollowmere.newsroom.format;
+
+import java.util.Arrays;
+import org.hollowmere.core.crypto.Argon2id;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.WireWriter;
+
+/**
+ * What space on a host costs. A proof is a nonce, and its <em>effort</em> is the number of tries that it takes on
+ * average to find one as good. A try is memory-hard, which narrows the lead of a graphics card over a laptop.
+ */
+public final class ProofOfWork {
+    /** A host's price is at most this many times the base effort. */
+    public static final int MAX_PRICE = 256;
+
+    private static final Argon2id TRY = new Argon2id(1, 4);
+    private static final int EFFORT_PER_ITEM = 32;
+    private static final int FILE_BYTES_PER_EFFORT = 128 << 10;
+    private static final int LETTER_BYTES_PER_EFFORT = 256;
+    private static final int PRICE_STEPS = 16;
+
+    private ProofOfWork() {}
+
+    public static long baseEffort(Item item) {
+        boolean files = item.header().kind() == Item.Kind.FILES;
+        return EFFORT_PER_ITEM + item.size() / (files ? FILE_BYTES_PER_EFFORT : LETTER_BYTES_PER_EFFORT);
+    }
+
+    /** 1 until the space is half used, and then doubling with each further sixteenth. */
+    public static int price(long used, long space) {
+        double steps = PRICE_STEPS * ((double) used / Math.max(1, space) - 0.5);
+        return steps < 0 ? 1 : (int) Math.min(MAX_PRICE, Math.scalb(2.0, (int) Math.min(steps, PRICE_STEPS)));
+    }
+
+    public static long effort(ItemId item, long nonce) {
+        byte[] salt = Arrays.copyOf(Suite.hash("work salt"), Argon2id.SALT);
+        byte[] hash = TRY.hash(new WireWriter().bytes(item.reveal()).i64(nonce).toBytes(), salt);
+        return Long.MAX_VALUE / Math.max(1, Bytes.i64(hash, 0) >>> 1);
+    }
+}

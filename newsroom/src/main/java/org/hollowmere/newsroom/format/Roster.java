@@ -1,0 +1,92 @@
+package org.hollowmere.newsroom.format;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/** Who a newsroom's hosts and journalists are, signed by its root key. The highest number wins. */
+public record Roster(NewsroomId newsroom, Terms terms, byte[] signature) {
+    public static final int MAX_HOSTS = 5;
+    public static final int MAX_JOURNALISTS = 32;
+    public static final int MAX_RETENTION_DAYS = 90;
+
+    /** From the day {@code expires}, nothing more may be sealed under the roster. */
+    public record Terms(
+            int number,
+            int expires,
+            int retentionDays,
+            String name,
+            List<Address> hosts,
+            List<Journalist> journalists) {
+        static Terms read(WireReader in) throws Malformed {
+            var terms = new Terms(
+                    Encoding.number(in),
+                    Encoding.number(in),
+                    in.u8(),
+                    Encoding.name(Encoding.text(in)),
+                    readHosts(in),
+                    Encoding.list(in, MAX_JOURNALISTS, Journalist::read));
+            if (terms.retentionDays < 1 || terms.retentionDays > MAX_RETENTION_DAYS) {
+                throw new Malformed("mail is kept for 1 to " + MAX_RETENTION_DAYS + " days");
+            }
+            if (terms.journalists.stream().map(Journalist::id).distinct().count() < terms.journalists.size()) {
+                throw new Malformed("a journalist is named twice");
+            }
+            return terms;
+        }
+
+        byte[] toBytes() {
+            var out = new WireWriter().u32(number).u32(expires).u8(retentionDays);
+            Encoding.writeText(out, name);
+            Encoding.writeIds(out, hosts);
+            Encoding.writeList(out, journalists, Journalist::write);
+            return out.toBytes();
+        }
+    }
+
+    /** Refuses terms that no reader would accept. */
+    public static Roster sign(Seed root, Terms terms) throws Malformed {
+        var newsroom = NewsroomId.of(root);
+        byte[] signature = Suite.sign(root, "roster", newsroom.reveal(), terms.toBytes());
+        return Encoding.whole(Encoding.bytesOf(new Roster(newsroom, terms, signature)::write), Roster::read);
+    }
+
+    /** Checks the signature against the root key that the roster names. Whose key that is, the caller must check. */
+    public static Roster read(WireReader in) throws Malformed {
+        Encoding.version(in);
+        byte[] root = in.bytes(Id.SIZE);
+        byte[] terms = in.blob();
+        byte[] signature = in.bytes(Crypto.SIGNATURE);
+        Suite.verify(root, signature, "roster", root, terms);
+        return new Roster(new NewsroomId(root), Encoding.whole(terms, Terms::read), signature);
+    }
+
+    public void write(WireWriter out) {
+        out.u8(Encoding.VERSION).bytes(newsroom.reveal()).blob(terms.toBytes()).bytes(signature);
+    }
+
+    /** An item made late on {@code day} is still kept for the whole retention. */
+    public int expiryOfItem(int day) {
+        return day + terms.retentionDays + 1;
+    }
+
+    public Optional<Journalist> journalist(JournalistId id) {
+        return terms.journalists.stream().filter(each -> each.id().equals(id)).findFirst();
+    }
+
+    /** One host named twice could give two receipts. */
+    static List<Address> readHosts(WireReader in) throws Malformed {
+        List<Address> hosts = Encoding.list(in, MAX_HOSTS, _ -> new Address(in.bytes(Id.SIZE)));
+        if (hosts.isEmpty() || Set.copyOf(hosts).size() < hosts.size()) {
+            throw new Malformed("there must be 1 to " + MAX_HOSTS + " different hosts");
+        }
+        return hosts;
+    }
+}

@@ -1,0 +1,139 @@
+package org.hollowmere.newsroom.format;
+
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/**
+ * Turns a {@link Letter} into an {@link Item} and back. The letter is signed, padded and encrypted once, under a
+ * content key that is wrapped for each reader. The signature and the encryption both cover every other byte of the
+ * item, so only its author can make a second item that opens as the same letter.
+ */
+public final class SealedLetter {
+    static final int MAX_PAYLOAD = 192 << 10;
+
+    private static final int MAX_SLOTS = Roster.MAX_JOURNALISTS + 1;
+    private static final int MEMO = Integer.BYTES + Crypto.TAG;
+    private static final int MIN_BODY = 4096;
+
+    /** A letter whose signature is its stated author's. Whether a journalist is in the roster is not yet checked. */
+    public record Opened(Letter letter, Tombstone tombstone) {}
+
+    /** What comes before the encrypted letter. */
+    private record Preamble(byte[] memo, byte[] commitment, List<byte[]> slots) {
+        static Preamble read(WireReader in) throws Malformed {
+            return new Preamble(
+                    in.bytes(MEMO),
+                    in.bytes(Crypto.KEY),
+                    Encoding.list(in, MAX_SLOTS, _ -> in.bytes(EncryptionKey.SLOT)));
+        }
+
+        void write(WireWriter out) {
+            Encoding.writeList(out.bytes(memo).bytes(commitment), slots, (slot, _) -> out.bytes(slot));
+        }
+
+        byte[] context(NewsroomId newsroom, Item.Header header) {
+            return Suite.hash("letter context", newsroom.reveal(), header.toBytes(), Encoding.bytesOf(this::write));
+        }
+    }
+
+    private SealedLetter() {}
+
+    /** The source cannot open it again, but can read its {@link #number}. */
+    public static Item tip(Letter letter, SourceKeys source, Directory directory, RandomGenerator random) {
+        byte[] number = new WireWriter().u32(letter.number()).toBytes();
+        return seal(letter, source.signer(), directory, header -> Suite.seal(source.ownKey(header), 0, number), random);
+    }
+
+    /** The journalists can open it too, so that each sees the whole thread. */
+    public static Item reply(Letter letter, Seed journalist, Directory directory, RandomGenerator random) {
+        return seal(letter, journalist, directory, _ -> Bytes.random(random, MEMO), random);
+    }
+
+    /** The number of one of this source's own tips. */
+    public static int number(Item tip, SourceKeys source) throws Malformed {
+        byte[] memo = new WireReader(tip.payload()).bytes(MEMO);
+        return Encoding.whole(Suite.open(source.ownKey(tip.header()), 0, memo), Encoding::number);
+    }
+
+    public static Opened open(Item item, DecryptionKey key) throws Malformed {
+        Item.Header header = item.header();
+        if (header.kind() != Item.Kind.LETTER) throw new Malformed("it is not a letter");
+        var payload = new WireReader(item.payload());
+        Preamble preamble = Preamble.read(payload);
+        byte[] contentKey = key.unwrap(preamble.slots);
+        // Poly1305 does not commit to its key: without this, two readers could be shown different letters.
+        if (!MessageDigest.isEqual(preamble.commitment, commitment(contentKey))) {
+            throw new Malformed("the content key is not the committed one");
+        }
+        byte[] context = preamble.context(item.newsroom(), header);
+        byte[] body = Suite.open(bodyKey(contentKey, context), 0, payload.rest());
+
+        var in = new WireReader(body);
+        byte[] signature = in.bytes(Crypto.SIGNATURE);
+        var deleteToken = new Seed(in.bytes(Seed.SIZE));
+        Letter letter = Letter.read(in);
+        byte[] plain = Encoding.bytesOf(letter::write);
+        if (!Arrays.equals(body, body(signature, deleteToken, plain))) throw new Malformed("it is not canonical");
+        Suite.verify(letter.authorKey(), signature, "letter", context, plain);
+        if (letter.unixSeconds() / TimeUnit.DAYS.toSeconds(1) != header.day()
+                || letter.unixSeconds() < 0
+                || !letter.box().equals(header.box())
+                || !header.unlockedBy(deleteToken)) {
+            throw new Malformed("the letter does not belong to its header");
+        }
+        return new Opened(letter, item.tombstone(deleteToken));
+    }
+
+    private static Item seal(
+            Letter letter,
+            Seed author,
+            Directory directory,
+            Function<Item.Header, byte[]> memo,
+            RandomGenerator random) {
+        Roster roster = directory.roster();
+        Seed deleteToken = Seed.generate(random);
+        byte[] contentKey = Bytes.random(random, Crypto.KEY);
+        int day = letter.day();
+        var header = Item.Header.of(Item.Kind.LETTER, letter.box(), day, roster.expiryOfItem(day), deleteToken);
+
+        var readers = new ArrayList<>(directory.recipients(day).values());
+        if (letter.isReply()) readers.add(letter.thread().replyKey());
+        var slots = new ArrayList<byte[]>();
+        for (EncryptionKey reader : readers) slots.add(reader.wrap(contentKey, random));
+        var preamble = new Preamble(memo.apply(header), commitment(contentKey), slots);
+
+        byte[] context = preamble.context(roster.newsroom(), header);
+        byte[] plain = Encoding.bytesOf(letter::write);
+        byte[] body = body(Suite.sign(author, "letter", context, plain), deleteToken, plain);
+        var payload = new WireWriter();
+        preamble.write(payload);
+        payload.bytes(Suite.seal(bodyKey(contentKey, context), 0, body));
+        return new Item(roster.newsroom(), header, payload.toBytes(), Manifest.EMPTY);
+    }
+
+    /** Padded with zeros to a power of two. */
+    private static byte[] body(byte[] signature, Seed deleteToken, byte[] letter) {
+        var out = new WireWriter().bytes(signature).bytes(deleteToken.reveal()).bytes(letter);
+        int padded = Math.max(MIN_BODY, Integer.highestOneBit(2 * out.length() - 1));
+        return out.zeros(padded - out.length()).toBytes();
+    }
+
+    private static byte[] commitment(byte[] contentKey) {
+        return Suite.derive(contentKey, "letter commitment");
+    }
+
+    private static byte[] bodyKey(byte[] contentKey, byte[] context) {
+        return Suite.derive(contentKey, "letter key", context);
+    }
+}

@@ -1,0 +1,24 @@
+package org.hollowmere.newsroom.format;
+
+import org.hollowmere.core.crypto.Seed;
+
+/** Everything that follows from a source's {@link Phrase} at one newsroom. */
+public record SourceKeys(NewsroomId newsroom, Seed secret) {
+    public Seed signer() {
+        return new Seed(Suite.derive(secret.reveal(), "source signing key"));
+    }
+
+    public DecryptionKey replyKey() {
+        return new DecryptionKey(new Seed(Suite.derive(secret.reveal(), "source reply key")));
+    }
+
+    public ThreadKeys thread() {
+        var boxKey = new Seed(Suite.derive(secret.reveal(), "source box key"));
+        return new ThreadKeys(Suite.publicKey(signer()), boxKey, replyKey().publicKey());
+    }
+
+    /** Encrypts what a source writes for their own later use. The header is unique, so the key is used once. */
+    byte[] ownKey(Item.Header header) {
+        return Suite.derive(secret.reveal(), "source own key", header.toBytes());
+    }
+}

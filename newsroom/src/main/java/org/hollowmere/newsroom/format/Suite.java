@@ -1,0 +1,63 @@
+package org.hollowmere.newsroom.format;
+
+import java.util.Arrays;
+import org.hollowmere.core.crypto.Argon2id;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireWriter;
+
+/** The cipher suite under this format's labels. A {@link Crypto} belongs to one thread, so each call makes its own. */
+final class Suite {
+    /** What it costs to try one guess at a phrase. */
+    static final Argon2id STRETCH = new Argon2id(3, 256);
+
+    private Suite() {}
+
+    static Crypto crypto() {
+        return new SodiumCrypto();
+    }
+
+    static byte[] hash(String label, byte[]... parts) {
+        return crypto().hash(labelled(label, parts));
+    }
+
+    static byte[] derive(byte[] key, String label, byte[]... parts) {
+        return crypto().hmac(key, labelled(label, parts));
+    }
+
+    static byte[] publicKey(Seed signer) {
+        return crypto().signer(signer.reveal()).publicKey();
+    }
+
+    static byte[] sign(Seed signer, String label, byte[]... parts) {
+        return crypto().signer(signer.reveal()).sign(labelled(label, parts));
+    }
+
+    static void verify(byte[] signer, byte[] signature, String label, byte[]... parts) throws Malformed {
+        if (!crypto().verify(signer, labelled(label, parts), signature)) throw new Malformed("a signature is wrong");
+    }
+
+    static byte[] seal(byte[] key, long nonce, byte[] text) {
+        byte[] sealed = Arrays.copyOf(text, text.length + Crypto.TAG);
+        crypto().seal(key, nonce, sealed, 0, 0, text.length);
+        return sealed;
+    }
+
+    static byte[] open(byte[] key, long nonce, byte[] sealed) throws Malformed {
+        byte[] text = sealed.clone();
+        int length = sealed.length - Crypto.TAG;
+        if (!crypto().open(key, nonce, text, 0, 0, length)) throw new Malformed("it does not decrypt");
+        return Arrays.copyOf(text, length);
+    }
+
+    private static byte[] labelled(String label, byte[]... parts) {
+        var out = new WireWriter()
+                .bytes(Bytes.ascii("hollowmere newsroom 1 " + label))
+                .u8(0);
+        for (byte[] part : parts) out.bytes(part);
+        return out.toBytes();
+    }
+}

@@ -1,0 +1,36 @@
+package org.hollowmere.newsroom.format;
+
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/** What journalists need to know of a source: how to check their signature, where to reply, and under which key. */
+public record ThreadKeys(byte[] signingKey, Seed boxKey, EncryptionKey replyKey) {
+    public static ThreadKeys read(WireReader in) throws Malformed {
+        return new ThreadKeys(in.bytes(Crypto.KEY), new Seed(in.bytes(Seed.SIZE)), EncryptionKey.read(in));
+    }
+
+    public void write(WireWriter out) {
+        replyKey.write(out.bytes(signingKey).bytes(boxKey.reveal()));
+    }
+
+    /** A hash of all three keys, so that nobody can attach a reply key of their own to another's thread. */
+    public ThreadId id() {
+        return new ThreadId(Suite.hash("thread", Encoding.bytesOf(this::write)));
+    }
+
+    public Box sourceBox(int day) {
+        return box("source box", day);
+    }
+
+    public Box replyBox(int day) {
+        return box("reply box", day);
+    }
+
+    private Box box(String label, int day) {
+        return new Box(
+                Suite.derive(boxKey.reveal(), label, new WireWriter().u32(day).toBytes()));
+    }
+}

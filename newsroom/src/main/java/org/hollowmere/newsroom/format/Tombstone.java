@@ -1,0 +1,24 @@
+package org.hollowmere.newsroom.format;
+
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/** Proof that an item's author or one of its readers has deleted it. It can be checked without the item. */
+public record Tombstone(Item.Header header, byte[] payloadDigest, Seed deleteToken) {
+    public static Tombstone read(WireReader in) throws Malformed {
+        var tombstone = new Tombstone(Item.Header.read(in), in.bytes(Crypto.KEY), new Seed(in.bytes(Seed.SIZE)));
+        if (!tombstone.header.unlockedBy(tombstone.deleteToken)) throw new Malformed("a delete token is wrong");
+        return tombstone;
+    }
+
+    public void write(WireWriter out) {
+        out.bytes(header.toBytes()).bytes(payloadDigest).bytes(deleteToken.reveal());
+    }
+
+    public ItemId item(NewsroomId newsroom) {
+        return header.id(newsroom, payloadDigest);
+    }
+}

@@ -1,0 +1,122 @@
+package org.hollowmere.newsroom.protocol;
+
+import java.util.List;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.format.Directory;
+import org.hollowmere.newsroom.format.Encoding;
+import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.ProofOfWork;
+import org.hollowmere.newsroom.format.Receipt;
+import org.hollowmere.newsroom.format.Tombstone;
+import org.jspecify.annotations.Nullable;
+
+/** What a host answers. Whatever is signed has been checked when it is read, receipts aside. */
+public sealed interface Response {
+    enum Refusal {
+        BAD_REQUEST,
+        NOT_ALLOWED,
+        NOT_HELD,
+        DELETED,
+        /** The item has expired, or would be kept for longer than the roster allows. */
+        WRONG_DATE,
+        FULL,
+        /** The host has just started, and has not yet asked the others what it missed. */
+        CATCHING_UP,
+        STORAGE_FAILED
+    }
+
+    record Done() implements Response {}
+
+    record Refused(Refusal why) implements Response {}
+
+    record Published(Directory directory) implements Response {}
+
+    /** The item was not stored: its proof of work must be {@code times} the base effort. */
+    record Price(int times) implements Response {}
+
+    /** The host has the item and its first {@code chunks} chunks. With all of them comes a receipt. */
+    record Progress(int chunks, @Nullable Receipt receipt) implements Response {}
+
+    record Found(long proof, Item item) implements Response {}
+
+    record Chunk(byte[] sealed) implements Response {}
+
+    /**
+     * A page of the log of changes.
+     *
+     * @param caughtUp whether the host has copied from every other host since it started
+     * @param percentFull of the space for files, or of that for letters, whichever is fuller
+     * @param directoryDigest changes with the host's directory
+     */
+    record Listing(
+            Cursor next,
+            boolean more,
+            boolean caughtUp,
+            int percentFull,
+            long directoryDigest,
+            List<Entry> entries,
+            List<Tombstone> tombstones)
+            implements Response {
+        public static final int PAGE = 1000;
+
+        public record Entry(ItemId item, int chunks) {}
+    }
+
+    static Response parse(byte[] bytes, NewsroomId newsroom) throws Malformed {
+        var in = new WireReader(bytes);
+        Encoding.version(in);
+        return in.end(
+                switch (in.u8()) {
+                    case 1 -> new Done();
+                    case 2 -> new Refused(in.oneOf(Refusal.values()));
+                    case 3 -> new Published(Directory.read(in, newsroom));
+                    case 4 -> new Price(Math.clamp(in.u16(), 1, ProofOfWork.MAX_PRICE));
+                    case 5 ->
+                        new Progress(Encoding.number(in), in.flag() ? new Receipt(in.bytes(Crypto.SIGNATURE)) : null);
+                    case 6 -> new Found(in.i64(), Item.read(in, newsroom));
+                    case 7 -> new Chunk(in.rest());
+                    case 8 ->
+                        new Listing(
+                                Cursor.read(in),
+                                in.flag(),
+                                in.flag(),
+                                in.u8(),
+                                in.i64(),
+                                Encoding.list(
+                                        in, Listing.PAGE, _ -> new Listing.Entry(ItemId.read(in), Encoding.number(in))),
+                                Encoding.list(in, Listing.PAGE, Tombstone::read));
+                    default -> throw new Malformed("unknown response");
+                });
+    }
+
+    default byte[] toBytes() {
+        var out = new WireWriter().u8(Encoding.VERSION);
+        switch (this) {
+            case Done() -> out.u8(1);
+            case Refused(Refusal why) -> out.u8(2).u8(why.ordinal());
+            case Published(Directory directory) -> directory.write(out.u8(3));
+            case Price(int times) -> out.u8(4).u16(times);
+            case Progress(int chunks, Receipt receipt) -> {
+                out.u8(5).u32(chunks).flag(receipt != null);
+                if (receipt != null) out.bytes(receipt.signature());
+            }
+            case Found(long proof, Item item) -> item.write(out.u8(6).i64(proof));
+            case Chunk(byte[] sealed) -> out.u8(7).bytes(sealed);
+            case Listing page -> {
+                page.next.write(out.u8(8)).flag(page.more).flag(page.caughtUp);
+                out.u8(page.percentFull).i64(page.directoryDigest);
+                Encoding.writeList(
+                        out,
+                        page.entries,
+                        (entry, _) -> out.bytes(entry.item.reveal()).u32(entry.chunks));
+                Encoding.writeList(out, page.tombstones, Tombstone::write);
+            }
+        }
+        return out.toBytes();
+    }
+}

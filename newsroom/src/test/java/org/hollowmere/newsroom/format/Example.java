@@ -1,0 +1,108 @@
+package org.hollowmere.newsroom.format;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireWriter;
+
+/** The newsroom, source and letters of the test vectors. Nothing in it is random. */
+final class Example {
+    static final int DAY = 20_820;
+    static final long SECONDS = DAY * 86_400L + 3600;
+    static final Seed ROOT = seed(1);
+    static final Seed HOST = seed(2);
+    static final Seed ADA = seed(4);
+    static final Seed BEN = seed(5);
+    static final DecryptionKey ADAS_KEY = new DecryptionKey(seed(6));
+    static final DecryptionKey BENS_KEY = new DecryptionKey(seed(7));
+    static final NewsroomId NEWSROOM = NewsroomId.of(ROOT);
+    static final Phrase PHRASE = Phrase.generate(random("phrase"));
+    static final SourceKeys SOURCE = PHRASE.stretch(NEWSROOM);
+    static final FilesKey FILES = new FilesKey(seed(8), DAY, DAY + 31, 300_000);
+
+    private Example() {}
+
+    static Seed seed(int fill) {
+        byte[] bytes = new byte[Seed.SIZE];
+        Arrays.fill(bytes, (byte) fill);
+        return new Seed(bytes);
+    }
+
+    static Address address(Seed seed) {
+        return seed.address(Suite.crypto());
+    }
+
+    /** Draw number i is the start of SHA-256 of the name and i. */
+    static RandomGenerator random(String name) {
+        return new RandomGenerator() {
+            private int draws;
+
+            @Override
+            public void nextBytes(byte[] bytes) {
+                byte[] hash = Suite.crypto()
+                        .hash(Bytes.ascii(name), new WireWriter().u32(draws++).toBytes());
+                System.arraycopy(hash, 0, bytes, 0, bytes.length);
+            }
+
+            @Override
+            public long nextLong() {
+                throw new UnsupportedOperationException("the format draws only bytes");
+            }
+        };
+    }
+
+    static Roster roster(int number, Journalist... journalists) throws Malformed {
+        List<Address> hosts = List.of(address(HOST), address(seed(3)));
+        return Roster.sign(ROOT, new Roster.Terms(number, DAY + 30, 30, "The Courier", hosts, List.of(journalists)));
+    }
+
+    static Journalist ada() {
+        return new Journalist(JournalistId.of(ADA), "Ada");
+    }
+
+    static Journalist ben() {
+        return new Journalist(JournalistId.of(BEN), "Ben");
+    }
+
+    static Directory directory() throws Malformed {
+        return new Directory(
+                roster(1, ada(), ben()),
+                List.of(
+                        Prekey.sign(NEWSROOM, ADA, Days.week(DAY), 0, ADAS_KEY.publicKey()),
+                        Prekey.sign(NEWSROOM, BEN, Days.week(DAY), 0, BENS_KEY.publicKey())));
+    }
+
+    /** Byte i is i mod 251. */
+    static byte[] plaintext(long offset, int length) {
+        byte[] bytes = new byte[length];
+        for (int i = 0; i < length; i++) bytes[i] = (byte) ((offset + i) % 251);
+        return bytes;
+    }
+
+    static Item files() throws IOException {
+        return FILES.describe(NEWSROOM, Example::plaintext);
+    }
+
+    static Letter tipLetter() throws IOException {
+        var attachments = List.of(new Letter.Attachment("ledger.csv", FILES.length()));
+        return new Letter(
+                SOURCE.thread(), null, 0, 0, SECONDS, "The ledger is real.", attachments, FilesLink.of(FILES, files()));
+    }
+
+    static Item tip() throws IOException, Malformed {
+        return SealedLetter.tip(tipLetter(), SOURCE, directory(), random("tip"));
+    }
+
+    static Letter replyLetter() {
+        return new Letter(SOURCE.thread(), ada().id(), 0, 1, SECONDS + 60, "Thank you.", List.of(), null);
+    }
+
+    static Item reply() throws Malformed {
+        return SealedLetter.reply(replyLetter(), ADA, directory(), random("reply"));
+    }
+}

@@ -1,0 +1,103 @@
+package org.hollowmere.newsroom.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collections;
+import java.util.List;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.junit.jupiter.api.Test;
+
+class SealedLetterTest {
+    @Test
+    void everyJournalistOpensATipAndItsSourceKnowsOnlyItsNumber() throws Exception {
+        Item tip = Example.tip();
+        for (DecryptionKey key : List.of(Example.ADAS_KEY, Example.BENS_KEY)) {
+            SealedLetter.Opened opened = SealedLetter.open(tip, key);
+            assertThat(opened.letter().text()).isEqualTo("The ledger is real.");
+            assertThat(opened.tombstone().item(Example.NEWSROOM)).isEqualTo(tip.id());
+        }
+        assertThat(SealedLetter.number(tip, Example.SOURCE)).isZero();
+        assertThatThrownBy(() -> SealedLetter.open(tip, Example.SOURCE.replyKey()))
+                .isInstanceOf(Malformed.class);
+    }
+
+    @Test
+    void theSourceAndColleaguesOpenAReply() throws Exception {
+        for (DecryptionKey key : List.of(Example.SOURCE.replyKey(), Example.BENS_KEY)) {
+            assertThat(SealedLetter.open(Example.reply(), key).letter().journalist())
+                    .isEqualTo(Example.ada().id());
+        }
+    }
+
+    @Test
+    void noByteCanBeAlteredNotEvenInAnotherReadersSlot() throws Exception {
+        byte[] original = Encoding.bytesOf(Example.tip()::write);
+        for (int at = 0; at < original.length; at += at < 200 ? 1 : 7) {
+            byte[] altered = original.clone();
+            altered[at] ^= 1;
+            assertThatThrownBy(() -> open(altered, Example.NEWSROOM), "byte %d", at)
+                    .isInstanceOf(Malformed.class);
+        }
+    }
+
+    @Test
+    void aLetterCannotBeMovedToAnotherNewsroom() throws Exception {
+        byte[] tip = Encoding.bytesOf(Example.tip()::write);
+        assertThatThrownBy(() -> open(tip, NewsroomId.of(Example.seed(99)))).isInstanceOf(Malformed.class);
+    }
+
+    @Test
+    void aJournalistCannotWriteAsTheSourceOrAsAColleague() throws Exception {
+        for (Letter letter : List.of(Example.tipLetter(), Example.replyLetter())) {
+            Item forged = SealedLetter.reply(letter, Example.BEN, Example.directory(), Example.random("forgery"));
+            assertThatThrownBy(() -> SealedLetter.open(forged, Example.ADAS_KEY))
+                    .hasMessageContaining("signature");
+        }
+    }
+
+    @Test
+    void shortTipsAreAllOneSizeAndTheLongestFits() throws Exception {
+        assertThat(tipOf("a", 0).size()).isEqualTo(tipOf("a".repeat(2000), 1).size());
+        Item longest = tipOf("a".repeat(Letter.MAX_TEXT_BYTES), Letter.MAX_ATTACHMENTS);
+        assertThat(open(Encoding.bytesOf(longest::write), Example.NEWSROOM).attachments())
+                .hasSize(Letter.MAX_ATTACHMENTS);
+    }
+
+    @Test
+    void onlyTheTokenMakesATombstone() throws Exception {
+        byte[] guessed = Encoding.bytesOf(Example.tip().tombstone(Example.seed(0))::write);
+        assertThatThrownBy(() -> Encoding.whole(guessed, Tombstone::read)).isInstanceOf(Malformed.class);
+    }
+
+    @Test
+    void aChunkOfFilesThatHaveChangedIsNeverProduced() throws Exception {
+        Manifest manifest = Example.files().manifest();
+        byte[] second = Example.FILES.chunk(manifest, 1, Example::plaintext).orElseThrow();
+        assertThat(Example.FILES.open(1, second)).startsWith(Example.plaintext(Manifest.CHUNK, 1000));
+        assertThat(Example.FILES.chunk(manifest, 1, (_, length) -> new byte[length]))
+                .isEmpty();
+        assertThat(manifest.matches(0, second)).isFalse();
+    }
+
+    @Test
+    void paddingAddsLittleAndStaysWithinTheLimit() {
+        for (long length = 1 << 16; length <= Manifest.MAX_LENGTH; length += length / 7) {
+            assertThat(new FilesKey(Example.seed(1), 1, 2, length).paddedLength())
+                    .isBetween(length, Math.min(Manifest.MAX_LENGTH, length + length / 32));
+        }
+    }
+
+    private static Item tipOf(String text, int files) throws Exception {
+        var attachments = Collections.nCopies(files, new Letter.Attachment("n".repeat(Letter.MAX_FILE_NAME_BYTES), 0));
+        FilesLink link = files == 0 ? null : new FilesLink(new FilesKey(Example.seed(1), 1, 2, 0), new byte[32]);
+        var letter = new Letter(Example.SOURCE.thread(), null, 0, 0, Example.SECONDS, text, attachments, link);
+        return SealedLetter.tip(letter, Example.SOURCE, Example.directory(), Example.random("tip"));
+    }
+
+    private static Letter open(byte[] item, NewsroomId newsroom) throws Malformed {
+        return SealedLetter.open(Item.read(new WireReader(item), newsroom), Example.ADAS_KEY)
+                .letter();
+    }
+}
