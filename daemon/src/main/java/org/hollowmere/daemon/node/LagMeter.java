@@ -6,7 +6,7 @@ package org.hollowmere.daemon.node;
  * leaves them on time while packets wait in the kernel, so a socket that cannot be emptied counts as an appointment
  * too.
  */
-final class LagMeter {
+public final class LagMeter {
     private static final long PERIOD_MILLIS = 1000;
 
     private long periodStart;
@@ -15,16 +15,16 @@ final class LagMeter {
     private boolean packetsLeft;
     private long behindSince = Long.MAX_VALUE;
 
-    LagMeter(long now) {
+    public LagMeter(long now) {
         periodStart = now;
     }
 
-    void onPacketsLeft() {
+    public void onPacketsLeft() {
         packetsLeft = true;
     }
 
     /** Notes a turn that began at {@code now} and had to by {@code due}, and says whether a report is ready. */
-    boolean sample(long due, long now) {
+    public boolean sample(long due, long now) {
         behindSince = packetsLeft ? Math.min(behindSince, now) : Long.MAX_VALUE;
         packetsLeft = false;
         long appointment = Math.min(due, behindSince);
@@ -35,7 +35,7 @@ final class LagMeter {
         return now - periodStart >= PERIOD_MILLIS;
     }
 
-    long take(long now) {
+    public long take(long now) {
         long mean = totalLateness / Math.max(1, appointments);
         periodStart = now;
         totalLateness = 0;

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
             ContactsCommand.class,
             TransferCommand.class,
             TablesCommand.class,
-            KillsCommand.class
+            KillsCommand.class,
+ CostsCommand.class
         })
 public final class BusyCommand {}

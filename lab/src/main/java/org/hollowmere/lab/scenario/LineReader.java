@@ -3,7 +3,9 @@ package org.hollowmere.lab.scenario;
 import static org.hollowmere.lab.scenario.ScenarioReader.MAX_DELAY_MILLIS;
 import static org.hollowmere.lab.scenario.ScenarioReader.MAX_KBIT;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.OptionalDouble;
+import java.util.Set;
 import org.hollowmere.lab.scenario.Line.Nat;
 import org.hollowmere.lab.scenario.Line.Quality;
 
@@ -11,6 +13,8 @@ import org.hollowmere.lab.scenario.Line.Quality;
 final class LineReader {
     /** What every IPv4 host must be able to receive. */
     private static final int MIN_MTU = 576;
+
+    private static final Set<String> BASIC_KEYS = Set.of("name", "share", "up_kbit", "nat");
 
     private LineReader() {}
 
@@ -29,6 +33,10 @@ final class LineReader {
                 in.number("cpu", 0.001, 1000, 1),
                 in.has("churn") ? OptionalDouble.of(in.number("churn", 0, 1000)) : OptionalDouble.empty(),
                 in.number("per_subnet", 1, 10_000, 1));
+    }
+
+    static boolean hasFurtherKeys(JsonNode line) {
+        return line.propertyStream().anyMatch(key -> !BASIC_KEYS.contains(key.getKey()));
     }
 
     private static Nat nat(Fields in) throws BadScenario {

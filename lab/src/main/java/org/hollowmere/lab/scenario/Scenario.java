@@ -32,8 +32,9 @@ public record Scenario(
         double share();
     }
 
+    /** Computing time is simulated only if {@code hasRealLines}: some line has one of the further keys. */
     public record Network(
-            List<Region> regions, double[][] rttMillis, double jitterMillis, double loss, List<Line> lines) {}
+            List<Region> regions, double[][] rttMillis, double jitterMillis, double loss, List<Line> lines, boolean hasRealLines) {}
 
     public record Region(String name, double share) implements Shared {}
 

@@ -104,7 +104,8 @@ public final class ScenarioReader {
                 roundTrips(in, regions.size()),
                 in.number("jitter_ms", 0, MAX_DELAY_MILLIS),
                 in.share("loss"),
-                lines);
+                lines,
+                in.node("lines").valueStream().anyMatch(LineReader::hasFurtherKeys));
     }
 
     private static double[][] roundTrips(Fields in, int regions) throws BadScenario {

@@ -14,6 +14,7 @@ import org.hollowmere.core.router.RouterSetup;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.node.LagMeter;
 import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.history.Recorder;
 import org.hollowmere.lab.hostile.Traitor;
@@ -31,6 +32,8 @@ final class Life {
     private final Desk desk;
     private final PlannedRouter planned;
     private final Clock clock;
+    private final Processor processor;
+    private final LagMeter lag;
     private final Disk disk;
     private final Recorder recorder;
     private final @Nullable Traitor traitor;
@@ -48,6 +51,7 @@ final class Life {
             PlannedRouter planned,
             Clock clock,
             Socket socket,
+            Processor processor,
             Disk disk,
             Sender sender,
             SplittableRandom random) {
@@ -55,6 +59,8 @@ final class Life {
         this.desk = desk;
         this.planned = planned;
         this.clock = clock;
+        this.processor = processor;
+        this.lag = new LagMeter(clock.now());
         this.disk = disk;
         this.chores = new Chores(clock);
         Instruments honest = new Honest();
@@ -62,7 +68,8 @@ final class Life {
                 world.plan().mayBetray(planned.index()) ? new Traitor(honest, random.split(), clock.monotonic()) : null;
         this.recorder = new Recorder(
                 planned.index(), desk.history, world.directory(), clock.timebase(), traitor == null ? honest : traitor);
-        PacketSink network = network(socket, recorder, desk, clock);
+        PacketSink network = network(socket);
+        processor.beginTurn(clock.now());
         var setup = new RouterSetup(
                 config(planned, world.addresses()),
                 disk.identity(),
@@ -70,7 +77,7 @@ final class Life {
                         .map(floodfill -> world.cards().introduce(floodfill, desk.crypto))
                         .toList(),
                 disk.peers(),
-                desk.crypto,
+                processor.isSimulated() ? new MeteredCrypto(desk.crypto, processor) : desk.crypto,
                 random.split(),
                 traitor == null ? network : traitor.tap(network),
                 recorder);
@@ -90,11 +97,12 @@ final class Life {
                 Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * planned.destinations()));
     }
 
-    private static PacketSink network(Socket socket, Recorder recorder, Desk desk, Clock clock) {
+    private PacketSink network(Socket socket) {
         return (to, packet, length) -> {
             recorder.onPacketSent(length);
             desk.tally.packets++;
-            boolean left = socket.send(clock.now(), to, packet, length, desk.postbag);
+            processor.charge(Cost.PACKET);
+            boolean left = socket.send(clock.now(), processor.busyUntil(), to, packet, length, desk.postbag);
             if (!left && clock.forHistory() >= 0) desk.tally.overflowed++;
         };
     }
@@ -121,11 +129,18 @@ final class Life {
     }
 
     void beginTurn() {
+        processor.beginTurn(clock.now());
         router.advance(clock.monotonic(), clock.wall());
+        if (processor.isSimulated() && lag.sample(routerAt, clock.now())) router.reportLag(lag.take(clock.now()));
         chores.doDue();
     }
 
+    void onPacketsLeft() {
+        lag.onPacketsLeft();
+    }
+
     void hear(Packet packet) {
+        processor.charge(Cost.PACKET);
         router.receive(packet.source, packet.bytes, packet.length);
         desk.postbag.recycle(packet);
     }
@@ -135,6 +150,10 @@ final class Life {
             traitorAt = clock.fromMonotonic(traitor.act(router, clock.monotonic()));
         }
         routerAt = Math.max(clock.now() + 1, clock.fromMonotonic(router.finishTurn()));
+        double work = processor.takeWorkMicros();
+        if (clock.now() >= world.plan().trafficStart() && clock.now() < world.plan().trafficEnd()) {
+            desk.tally.workMicros += Math.round(work);
+        }
     }
 
     void betray(Betrayal how) {
@@ -172,7 +191,8 @@ final class Life {
     private final class Honest implements Instruments {
         @Override
         public RouterCard readCard(byte[] bytes, Crypto crypto) throws Malformed {
-            return world.cards().read(bytes, crypto);
+            processor.charge(Cost.VERIFY); // Even if another router has read these very bytes.
+            return world.cards().read(bytes, desk.crypto);
         }
 
         @Override

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The computer on which one router runs, or is dead or frozen. It outlasts the router's lives. */
 final class Machine {
-    /** What a frozen router's socket holds, about the 4 MiB that the daemon asks for; later packets are lost. */
+    /** What a socket holds, about the 4 MiB that the daemon asks for; later packets are lost. */
     private static final int SOCKET_BUFFER_PACKETS = 2048;
+
+    /** As many as the daemon reads. */
+    private static final int PACKETS_PER_TURN = 128;
 
     private static final long MAX_UPTIME_MILLIS = 1L << 36;
 
@@ -29,6 +32,7 @@ final class Machine {
     private final SplittableRandom random;
     private final Clock clock;
     private final Socket socket;
+    private final Processor processor;
     private final Disk disk;
     private final Sender sender;
     private final ArrayDeque<Fault> faults = new ArrayDeque<>(1);
@@ -51,6 +55,7 @@ final class Machine {
                 random.nextLong(MAX_UPTIME_MILLIS));
         this.socket = new Socket(
                 planned.index(), planned.line(), world.addresses(), world.wires(), world.dice(), random.split());
+        this.processor = new Processor(world.plan().scenario().network(), planned.line());
         this.disk = new Disk(world.plan(), planned);
         this.sender = new Sender(world, desk, clock, world.plan().itinerary(planned.index()));
         this.sendAt = sender.nextAt();
@@ -95,9 +100,9 @@ final class Machine {
     }
 
     private long nextAt() {
-        long outside = Math.min(faultAt, socket.nextArrival());
-        if (frozen) return outside;
-        return Math.min(Math.min(outside, sendAt), life == null ? Timers.NEVER : life.wakeAt());
+        long work = socket.nextArrival();
+        if (!frozen) work = Math.min(Math.min(work, sendAt), life == null ? Timers.NEVER : life.wakeAt());
+        return Math.min(faultAt, Math.max(work, processor.freeAt()));
     }
 
     private void step(long now) {
@@ -108,7 +113,7 @@ final class Machine {
             apply(fault);
         }
         if (life != null && !frozen) {
-            turn(life, now);
+            if (now >= processor.freeAt()) turn(life, now);
             return;
         }
         for (Packet packet; (packet = socket.receive(now, desk.postbag)) != null; ) {
@@ -123,7 +128,13 @@ final class Machine {
 
     private void turn(Life running, long now) {
         running.beginTurn();
-        for (Packet packet; (packet = socket.receive(now, desk.postbag)) != null; ) running.hear(packet);
+        int room = Integer.MAX_VALUE;
+        if (processor.isSimulated()) {
+            socket.overflow(now, SOCKET_BUFFER_PACKETS);
+            room = PACKETS_PER_TURN;
+        }
+        for (Packet packet; room > 0 && (packet = socket.receive(now, desk.postbag)) != null; room--) running.hear(packet);
+        if (room == 0) running.onPacketsLeft();
         if (sendAt <= now) {
             sender.sendDue(running.application());
             sendAt = sender.nextAt();
@@ -156,7 +167,7 @@ final class Machine {
     }
 
     private void boot() {
-        life = new Life(world, desk, planned, clock, socket, disk, sender, random.split());
+        life = new Life(world, desk, planned, clock, socket, processor, disk, sender, random.split());
         betrayals.forEach(life::betray);
     }
 

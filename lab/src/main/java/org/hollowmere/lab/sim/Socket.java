@@ -42,10 +42,10 @@ final class Socket {
         this.publicEndpoint = addresses.first(router);
     }
 
-    /** False if the uplink's queue was full. */
-    boolean send(long now, Endpoint to, byte[] bytes, int length, Postbag postbag) {
+    /** The packet is ready at {@code readyAt}, in the turn that began at {@code now}. False if the queue was full. */
+    boolean send(long now, double readyAt, Endpoint to, byte[] bytes, int length, Postbag postbag) {
         if (length > Packet.MAX_LENGTH) throw new IllegalArgumentException("a packet of " + length + " bytes");
-        double leavesAt = uplink.pass((double) now, length, wires.upKbit(router, line.upKbit()));
+        double leavesAt = uplink.pass(readyAt, length, wires.upKbit(router, line.upKbit()));
         if (leavesAt < 0) return leavesAt != Shaper.QUEUE_FULL;
         int receiver = addresses.owner(to);
         if (receiver < 0) return true;
@@ -91,6 +91,16 @@ final class Socket {
     long nextArrival() {
         long admitAt = arrivals == null ? Timers.NEVER : arrivals.arrivesAt;
         return incoming.isEmpty() ? admitAt : Math.min(admitAt, incoming.element().arrivesAt);
+    }
+
+    /** Loses the packets that have arrived behind the first {@code room}, as a full receive buffer does. */
+    void overflow(long now, int room) {
+        if (incoming.size() <= room) return;
+        int arrived = 0;
+        for (int left = incoming.size(); left > 0; left--) {
+            Packet packet = incoming.remove();
+            if (packet.arrivesAt > now || ++arrived <= room) incoming.add(packet);
+        }
     }
 
     /** The next packet that has arrived and that the NAT lets through. */

@@ -5,6 +5,8 @@ final class Tally {
     long packets;
     /** Packets lost to a full uplink, from the start of the traffic. */
     long overflowed;
+    /** The routers' computing during the traffic, on cores of speed 1. */
+    long workMicros;
 
     long readyDestinations;
     long delivered;
@@ -13,6 +15,7 @@ final class Tally {
     void add(Tally other) {
         packets += other.packets;
         overflowed += other.overflowed;
+        workMicros += other.workMicros;
         readyDestinations += other.readyDestinations;
         delivered += other.delivered;
         failed += other.failed;

@@ -182,7 +182,7 @@ class NetworkTest {
         }
 
         void send(long now, int from, Endpoint to) {
-            sockets.get(from).send(now, to, PACKET, PACKET.length, postbag);
+            sockets.get(from).send(now, (double) now, to, PACKET, PACKET.length, postbag);
         }
 
         /** Where a packet from {@link #HOME} seems to come from. */

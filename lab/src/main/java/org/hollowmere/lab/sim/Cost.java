@@ -1,0 +1,35 @@
+package org.hollowmere.lab.sim;
+
+/**
+ * What work costs a router whose {@code cpu} is 1, as measured on real processes. {@code journal/lab-real-lines.md} has
+ * the measurements, and says how to make them again.
+ */
+public enum Cost {
+    /** A turn that begins with the processor idle: the system calls, the timers, and caches that have gone cold. */
+    WAKE(100),
+    /** A packet received or sent, its cryptography aside. */
+    PACKET(3.4),
+    CIPHER_KILOBYTE(2.4),
+    HASH(1.8),
+    /** Of X25519 or Ed25519. */
+    KEY_PAIR(28),
+    AGREE(46),
+    SIGN(30),
+    VERIFY(75),
+    BLIND(137),
+    /** That an Ed25519 key is in the main subgroup, which converting it to X25519 also requires. */
+    CHECK_KEY(66),
+    KEM_KEY_PAIR(50),
+    ENCAPSULATE(47),
+    DECAPSULATE(45);
+
+    private final double micros;
+
+    Cost(double micros) {
+        this.micros = micros;
+    }
+
+    public double micros() {
+        return micros;
+    }
+}

@@ -1,0 +1,53 @@
+package org.hollowmere.lab.sim;
+
+import org.hollowmere.lab.scenario.Line;
+import org.hollowmere.lab.scenario.Scenario;
+
+/** A machine's one core. Work moves its clock on, and the router's next turn waits for that clock. */
+final class Processor {
+    /** Zero where computing time is not simulated. */
+    private final double millisPerMicro;
+
+    private double busyUntil;
+    private double workMicros;
+
+    Processor(Scenario.Network network, Line line) {
+        this.millisPerMicro = network.hasRealLines() ? 0.001 / line.cpu() : 0;
+    }
+
+    boolean isSimulated() {
+        return millisPerMicro > 0;
+    }
+
+    void beginTurn(long now) {
+        if (busyUntil >= (double) now) return;
+        busyUntil = (double) now;
+        charge(Cost.WAKE);
+    }
+
+    void charge(Cost cost) {
+        charge(cost, 1);
+    }
+
+    void charge(Cost cost, double times) {
+        workMicros += cost.micros() * times;
+        busyUntil += cost.micros() * times * millisPerMicro;
+    }
+
+    /** When the work that has been charged so far is done. */
+    double busyUntil() {
+        return busyUntil;
+    }
+
+    /** The millisecond in which the next turn can begin. */
+    long freeAt() {
+        return (long) busyUntil;
+    }
+
+    /** What has been charged since the last call, as it would cost a core of speed 1. */
+    double takeWorkMicros() {
+        double taken = workMicros;
+        workMicros = 0;
+        return taken;
+    }
+}
