@@ -5,13 +5,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.router.Instruments;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.daemon.node.Deadline;
 import org.hollowmere.daemon.node.Harness;
@@ -35,7 +38,9 @@ final class BenchHarness implements Harness {
     private final int router;
     private final Path home;
     private final HistoryWriter history;
-    private final Uplink uplink;
+    private final long startedAt = Deadline.monotonicClock();
+    private final NetworkEmulator emulator;
+    private final NatEmulator nat;
     private final @Nullable Traitor traitor;
     private final Recorder recorder;
 
@@ -45,7 +50,8 @@ final class BenchHarness implements Harness {
         this.home = home;
         this.history = history;
         var random = new SplittableRandom();
-        uplink = new Uplink(board, router, random);
+        emulator = new NetworkEmulator(board, router, random);
+        nat = new NatEmulator(board, router, random);
         var honest = new HotHomes();
         traitor = board.is(router, Column.MAY_BETRAY) ? new Traitor(honest, random, Deadline.monotonicClock()) : null;
         recorder = new Recorder(router, history, board, board.timebase(), traitor == null ? honest : traitor);
@@ -65,23 +71,33 @@ final class BenchHarness implements Harness {
     public PacketSink outgoing(PacketSink socket, RouterLoop loop) {
         PacketSink network = (to, packet, length) -> {
             recorder.onPacketSent(length);
-            if (board.router(to) < 0 && Internet.PUBLIC.mayDial(to)) return; // Guests have private addresses.
-            long delay = uplink.send(loop.now(), board.router(to), length);
-            if (delay == 0) {
-                socket.send(to, packet, length);
-            } else if (delay != Uplink.LOST) {
-                byte[] copy = Arrays.copyOf(packet, length);
-                loop.after(delay, () -> socket.send(to, copy, length));
-            }
+            int receiver = board.router(to);
+            if (receiver < 0 && Internet.PUBLIC.mayDial(to)) return; // Guests have private addresses.
+            long now = loop.now() - startedAt;
+            byte[] copy = nat.wrap(now, to, packet, length);
+            Endpoint real = receiver < 0 ? to : board.endpoint(receiver);
+            long delay = emulator.send(now, receiver, length);
+            if (delay == 0) socket.send(real, copy, copy.length);
+            else if (delay != NetworkEmulator.LOST) loop.after(delay, () -> socket.send(real, copy, copy.length));
         };
         return traitor == null ? network : traitor.tap(network);
     }
 
     @Override
     public PacketSink incoming(PacketSink inside, RouterLoop loop) {
-        if (!board.is(router, Column.NAT)) return inside;
+        PacketSink translated =
+                (from, packet, length) -> nat.unwrap(loop.now() - startedAt, from, packet, length, inside);
+        // Timers that are due together run in any order, and a line keeps its packets in theirs.
+        Queue<Runnable> onDownlink = new ArrayDeque<>();
         return (from, packet, length) -> {
-            if (uplink.hears(loop.now(), board.router(from))) inside.send(from, packet, length);
+            long delay = emulator.receive(loop.now() - startedAt, nat.payloadLength(from, length));
+            if (delay == 0 && onDownlink.isEmpty()) {
+                translated.send(from, packet, length);
+            } else if (delay != NetworkEmulator.LOST) {
+                byte[] copy = Arrays.copyOf(packet, length);
+                onDownlink.add(() -> translated.send(from, copy, length));
+                loop.after(delay, () -> onDownlink.remove().run());
+            }
         };
     }
 

@@ -22,6 +22,7 @@ import org.hollowmere.lab.history.Timebase;
  */
 final class Board implements Names {
     enum Setting {
+        SEED,
         ROUTERS,
         DESTINATIONS,
         REGIONS,
@@ -40,7 +41,11 @@ final class Board implements Names {
         ENDPOINT,
         FLOODFILL,
         NAT,
+        SYMMETRIC,
         UP_KBIT,
+        DOWN_KBIT,
+        TOLD,
+        MTU,
         MAX_TUNNELS,
         HOT_DESTINATION,
         MAY_BETRAY,
@@ -50,8 +55,23 @@ final class Board implements Names {
         TWO_WAY_CUTS,
         DEGRADED_LOSS_PPM,
         DEGRADED_UP_KBIT,
-        EXTRA_DELAY_MICROS
+        EXTRA_DELAY_MICROS,
+        // These hold real numbers.
+        ROAM_EVERY_MILLIS,
+        BUFFER_MILLIS,
+        DELAY_MILLIS,
+        JITTER_MILLIS,
+        LOSS,
+        LOSS_BURST,
+        STALL_MILLIS,
+        STALL_EVERY_MILLIS
     }
+
+    /** What {@link #moveOf} says of a real endpoint. */
+    static final int NO_MOVE = 0xff;
+
+    /** 240.0.0.0/4, which no real machine has. Twenty bits name the router, and eight count its moves. */
+    private static final int MADE_UP = 0xf0000000;
 
     private static final int SETTINGS = Setting.values().length;
     private static final int COLUMNS = Column.values().length;
@@ -113,6 +133,32 @@ final class Board implements Names {
         cells.put(rows + router * COLUMNS + column.ordinal(), value);
     }
 
+    double real(int router, Column column) {
+        return Double.longBitsToDouble(get(router, column));
+    }
+
+    void setReal(int router, Column column, double value) {
+        set(router, column, Double.doubleToLongBits(value));
+    }
+
+    /** Whether its peers see the router somewhere else than at its real socket. */
+    boolean isTranslated(int router) {
+        return is(router, Column.SYMMETRIC) || Double.isFinite(real(router, Column.ROAM_EVERY_MILLIS));
+    }
+
+    /** Where they see it, after it has roamed {@code move} times. */
+    static Endpoint translated(int router, int move, int port) {
+        return Endpoint.ipv4(MADE_UP | router << 8 | move, port);
+    }
+
+    static int moveOf(Endpoint endpoint) {
+        return isMadeUp(endpoint) ? (int) endpoint.low() & 0xff : NO_MOVE;
+    }
+
+    private static boolean isMadeUp(Endpoint endpoint) {
+        return endpoint.isIpv4() && ((int) endpoint.low() & MADE_UP) == MADE_UP;
+    }
+
     long delayMicros(long fromRegion, long toRegion) {
         return cells.get((int) (SETTINGS + fromRegion * get(Setting.REGIONS) + toRegion));
     }
@@ -137,6 +183,8 @@ final class Board implements Names {
 
     @Override
     public int router(Endpoint endpoint) {
+        int named = ((int) endpoint.low() & ~MADE_UP) >> 8;
+        if (isMadeUp(endpoint) && named < get(Setting.ROUTERS)) return named;
         return search(endpointIndex, (int) get(Setting.ROUTERS), key(endpoint));
     }
 

@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.AppSettings;
@@ -40,7 +41,7 @@ public final class RouterProcess {
         System.exit(0);
     }
 
-    private static Settings settings(Board board, int router, Path home) throws IOException {
+    static Settings settings(Board board, int router, Path home) throws IOException {
         Endpoint endpoint = board.endpoint(router);
         return new Settings(
                 home,
@@ -48,7 +49,7 @@ public final class RouterProcess {
                 home.resolve(BOOTSTRAP),
                 true,
                 board.is(router, Column.FLOODFILL),
-                (int) board.get(router, Column.UP_KBIT),
+                board.is(router, Column.TOLD) ? (int) board.get(router, Column.UP_KBIT) : RouterConfig.DEFAULT_UP_KBIT,
                 (int) board.get(router, Column.MAX_TUNNELS),
                 Settings.DEFAULT_MAIL_QUOTA_MIB,
                 AppSettings.NONE);

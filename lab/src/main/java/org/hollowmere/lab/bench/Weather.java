@@ -14,6 +14,7 @@ import org.hollowmere.lab.bench.Board.Setting;
 import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.scenario.Change;
 import org.hollowmere.lab.scenario.Fault;
+import org.hollowmere.lab.scenario.Line;
 import org.hollowmere.lab.scenario.PlannedRouter;
 import org.hollowmere.lab.scenario.Scenario;
 
@@ -31,6 +32,7 @@ final class Weather {
         Scenario.Network network = share.plan().scenario().network();
         int regions = network.regions().size();
         board = Board.create(share.board(), regions, share.hosts().endpoints(), addresses);
+        board.set(Setting.SEED, share.plan().scenario().seed());
         board.set(Setting.UNIX_ZERO, share.trafficAt());
         board.set(Setting.MONOTONIC_ZERO, Deadline.monotonicClock() + share.trafficAt() - System.currentTimeMillis());
         board.set(Setting.JITTER_MICROS, Math.round(1000 * network.jitterMillis()));
@@ -73,12 +75,29 @@ final class Weather {
         board.set(index, Column.HOST, share.hosts().hostOf(index));
         board.set(index, Column.REGION, router.region());
         board.set(index, Column.FLOODFILL, router.floodfill() ? 1 : 0);
-        board.set(index, Column.NAT, router.line().hasNat() ? 1 : 0);
-        board.set(index, Column.UP_KBIT, router.line().upKbit());
+        describe(index, router.line());
         board.set(index, Column.MAX_TUNNELS, tunnels);
         board.set(index, Column.HOT_DESTINATION, router.hot() ? router.firstDestination() : HistoryWriter.NOBODY);
         board.set(index, Column.MAY_BETRAY, share.plan().mayBetray(index) ? 1 : 0);
         post(index, Map.of());
+    }
+
+    private void describe(int router, Line line) {
+        board.set(router, Column.NAT, line.hasNat() ? 1 : 0);
+        board.set(router, Column.SYMMETRIC, line.nat() == Line.Nat.SYMMETRIC ? 1 : 0);
+        board.set(router, Column.UP_KBIT, line.upKbit());
+        board.set(router, Column.DOWN_KBIT, line.downKbit());
+        board.set(router, Column.TOLD, line.told() ? 1 : 0);
+        board.setReal(router, Column.ROAM_EVERY_MILLIS, line.roamEveryMillis());
+        Line.Quality quality = line.quality();
+        board.set(router, Column.MTU, quality.mtu());
+        board.setReal(router, Column.BUFFER_MILLIS, quality.bufferMillis());
+        board.setReal(router, Column.DELAY_MILLIS, quality.delayMillis());
+        board.setReal(router, Column.JITTER_MILLIS, quality.jitterMillis());
+        board.setReal(router, Column.LOSS, quality.loss());
+        board.setReal(router, Column.LOSS_BURST, quality.lossBurst());
+        board.setReal(router, Column.STALL_MILLIS, quality.stallMillis());
+        board.setReal(router, Column.STALL_EVERY_MILLIS, quality.stallEveryMillis());
     }
 
     /** Of several losses or caps, the latest counts. */

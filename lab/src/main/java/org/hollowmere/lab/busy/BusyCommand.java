@@ -11,6 +11,6 @@ import picocli.CommandLine.Command;
             TransferCommand.class,
             TablesCommand.class,
             KillsCommand.class,
- CostsCommand.class
+            CostsCommand.class
         })
 public final class BusyCommand {}

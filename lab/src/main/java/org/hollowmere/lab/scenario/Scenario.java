@@ -34,7 +34,12 @@ public record Scenario(
 
     /** Computing time is simulated only if {@code hasRealLines}: some line has one of the further keys. */
     public record Network(
-            List<Region> regions, double[][] rttMillis, double jitterMillis, double loss, List<Line> lines, boolean hasRealLines) {}
+            List<Region> regions,
+            double[][] rttMillis,
+            double jitterMillis,
+            double loss,
+            List<Line> lines,
+            boolean hasRealLines) {}
 
     public record Region(String name, double share) implements Shared {}
 

@@ -151,7 +151,8 @@ final class Life {
         }
         routerAt = Math.max(clock.now() + 1, clock.fromMonotonic(router.finishTurn()));
         double work = processor.takeWorkMicros();
-        if (clock.now() >= world.plan().trafficStart() && clock.now() < world.plan().trafficEnd()) {
+        if (clock.now() >= world.plan().trafficStart()
+                && clock.now() < world.plan().trafficEnd()) {
             desk.tally.workMicros += Math.round(work);
         }
     }

@@ -133,7 +133,8 @@ final class Machine {
             socket.overflow(now, SOCKET_BUFFER_PACKETS);
             room = PACKETS_PER_TURN;
         }
-        for (Packet packet; room > 0 && (packet = socket.receive(now, desk.postbag)) != null; room--) running.hear(packet);
+        for (Packet packet; room > 0 && (packet = socket.receive(now, desk.postbag)) != null; room--)
+            running.hear(packet);
         if (room == 0) running.onPacketsLeft();
         if (sendAt <= now) {
             sender.sendDue(running.application());

@@ -71,7 +71,10 @@ public final class Simulation {
                 "packets_over_uplink",
                 simulation.tally().overflowed,
                 "cpu_us_per_router_s",
-                1000 * simulation.tally().workMicros / Math.max(1, plan.scenario().routers() * plan.scenario().durationMillis()));
+                1000
+                        * simulation.tally().workMicros
+                        / Math.max(
+                                1, plan.scenario().routers() * plan.scenario().durationMillis()));
         var scenario = new ObjectMapper().readTree(plan.scenario().json());
         return new Run("sim", scenario, destinations, settings.standInCrypto(), replay, notes);
     }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -113,6 +114,25 @@ class SimulationTest {
             assertThat(Life.config(router, addresses).upKbit())
                     .isEqualTo(router.line().name().equals("server") ? 100_000 : RouterConfig.DEFAULT_UP_KBIT);
         }
+    }
+
+    @Test
+    void aSlowProcessorDelaysPacketsAndItsRouterRefusesBuilds(@TempDir Path out) throws Exception {
+        assertThat(buildsRefusedForCpu(1, out)).isZero();
+        assertThat(buildsRefusedForCpu(0.002, out)).isPositive();
+    }
+
+    private static long buildsRefusedForCpu(double speed, Path out) throws Exception {
+        Plan plan =
+                Scenarios.plan("everyday", "routers=40", "warmup_s=30", "duration_s=0", "network.lines.1.cpu=" + speed);
+        var refused = new AtomicLong();
+        Simulation.run(plan, Settings.of(1, true), out, "this test", (simulation, now) -> {
+            if (now < plan.end()) return;
+            refused.set(simulation.statuses().stream()
+                    .mapToLong(status -> status.counters().getOrDefault("builds_refused_cpu", 0L))
+                    .sum());
+        });
+        return refused.get();
     }
 
     @Test

@@ -1,0 +1,93 @@
+package org.hollowmere.lab.bench;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.lab.bench.Board.Column;
+import org.hollowmere.lab.line.NatTable;
+import org.hollowmere.lab.scenario.Dice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One router's NAT, and its view of everyone else's. A process has one real socket, so a router that roams or is
+ * behind a symmetric NAT is shown to its peers at {@linkplain Board#translated made-up endpoints}. The harnesses at both
+ * ends do the rewriting, and tell each other which endpoint is meant in a trailer that no line is charged for.
+ */
+final class NatEmulator {
+    /** The sender's move and port, and then the receiver's. */
+    static final int TRAILER = 6;
+
+    private static final int HALF = TRAILER / 2;
+
+    private final Board board;
+    private final int router;
+    private final RandomGenerator random;
+    private final @Nullable NatTable table;
+    private int moves;
+    private double nextMoveAt;
+
+    NatEmulator(Board board, int router, RandomGenerator random) {
+        this.board = board;
+        this.router = router;
+        this.random = random;
+        this.table = board.is(router, Column.NAT)
+                ? new NatTable(board.endpoint(router).port(), board.is(router, Column.SYMMETRIC))
+                : null;
+        this.nextMoveAt = untilNextMove();
+    }
+
+    /** A copy of an outgoing packet, as it must go to the receiver's real socket. */
+    byte[] wrap(long now, Endpoint to, byte[] packet, int length) {
+        roam(now);
+        int port = table == null ? board.endpoint(router).port() : table.map(now, to);
+        if (!hasTrailer(board.router(to))) return Arrays.copyOf(packet, length);
+        return new WireWriter(length + TRAILER)
+                .bytes(Arrays.copyOf(packet, length))
+                .u8(moves)
+                .u16(port)
+                .u8(Board.moveOf(to))
+                .u16(to.port())
+                .toBytes();
+    }
+
+    /** The length of the router's own part of a packet from a real socket. */
+    int payloadLength(Endpoint from, int length) {
+        return hasTrailer(board.router(from)) ? length - TRAILER : length;
+    }
+
+    /** Hands {@code inside} a packet from a real socket, if the NAT lets it through. */
+    void unwrap(long now, Endpoint from, byte[] packet, int length, PacketSink inside) {
+        roam(now);
+        int peer = board.router(from);
+        int end = payloadLength(from, length);
+        Endpoint own = board.endpoint(router);
+        Endpoint source = end == length ? from : endpointIn(packet, end, peer);
+        Endpoint target = end == length ? own : endpointIn(packet, end + HALF, router);
+        boolean ours = end == length || !board.isTranslated(router) || Board.moveOf(target) == moves;
+        if (ours && (table == null || table.admits(now, source, target.port()))) inside.send(source, packet, end);
+    }
+
+    private Endpoint endpointIn(byte[] packet, int at, int owner) {
+        if (!board.isTranslated(owner)) return board.endpoint(owner);
+        return Board.translated(owner, packet[at] & 0xff, (packet[at + 1] & 0xff) << 8 | (packet[at + 2] & 0xff));
+    }
+
+    /** A guest has no harness, and is sent none. */
+    private boolean hasTrailer(int peer) {
+        return peer >= 0 && (board.isTranslated(router) || board.isTranslated(peer));
+    }
+
+    private void roam(long now) {
+        while (table != null && nextMoveAt <= (double) now) {
+            moves = (moves + 1) % Board.NO_MOVE;
+            table.clear();
+            nextMoveAt += untilNextMove();
+        }
+    }
+
+    private double untilNextMove() {
+        return board.real(router, Column.ROAM_EVERY_MILLIS) * Dice.exponential(random);
+    }
+}

@@ -1,0 +1,81 @@
+package org.hollowmere.lab.bench;
+
+import java.util.random.RandomGenerator;
+import org.hollowmere.lab.bench.Board.Column;
+import org.hollowmere.lab.bench.Board.Setting;
+import org.hollowmere.lab.line.Shaper;
+import org.hollowmere.lab.scenario.Dice;
+import org.hollowmere.lab.scenario.Line;
+
+/**
+ * The scenario's network as one router's socket meets it: its own line, and the distance, loss and cuts beyond. Times
+ * count from the start of the process.
+ */
+final class NetworkEmulator {
+    static final long LOST = -1;
+
+    private final Board board;
+    private final int router;
+    private final RandomGenerator random;
+    private final Shaper uplink;
+    private final Shaper downlink;
+
+    NetworkEmulator(Board board, int router, RandomGenerator random) {
+        this.board = board;
+        this.router = router;
+        this.random = random;
+        var quality = new Line.Quality(
+                board.real(router, Column.BUFFER_MILLIS),
+                board.real(router, Column.DELAY_MILLIS),
+                board.real(router, Column.JITTER_MILLIS),
+                board.real(router, Column.LOSS),
+                board.real(router, Column.LOSS_BURST),
+                board.real(router, Column.STALL_MILLIS),
+                board.real(router, Column.STALL_EVERY_MILLIS),
+                (int) board.get(router, Column.MTU));
+        var dice = new Dice(board.get(Setting.SEED));
+        this.uplink = new Shaper(quality, dice, router, Shaper.Direction.UP);
+        this.downlink = new Shaper(quality, dice, router, Shaper.Direction.DOWN);
+    }
+
+    /** For how many milliseconds to hold an outgoing packet back, or {@link #LOST}. */
+    long send(long now, int to, int length) {
+        long degraded = board.get(router, Column.DEGRADED_UP_KBIT);
+        long upKbit = degraded < 0 ? board.get(router, Column.UP_KBIT) : degraded;
+        double leavesAt = uplink.pass((double) now, length, (int) upKbit);
+        if (leavesAt < 0) return LOST;
+        if (to < 0) return Math.round(leavesAt) - now; // A guest: a router that has joined from outside the scenario.
+        if (isCutFrom(to) || random.nextInt(Weather.MILLION) < lossPpm(to)) return LOST;
+        return Math.round(leavesAt + (double) delayMicros(to) / 1000) - now;
+    }
+
+    /** The same for an incoming one. */
+    long receive(long now, int length) {
+        double leavesAt = downlink.pass((double) now, length, (int) board.get(router, Column.DOWN_KBIT));
+        return leavesAt < 0 ? LOST : Math.round(leavesAt) - now;
+    }
+
+    private boolean isCutFrom(int to) {
+        long own = board.get(router, Column.CUTS);
+        return (own & ~board.get(to, Column.CUTS)) != 0 || (board.get(to, Column.TWO_WAY_CUTS) & ~own) != 0;
+    }
+
+    private long lossPpm(int to) {
+        long degraded = Math.max(board.get(router, Column.DEGRADED_LOSS_PPM), board.get(to, Column.DEGRADED_LOSS_PPM));
+        if (degraded >= 0) return degraded;
+        return isOursToAdd(Setting.LOSS_BETWEEN_HOSTS, to) ? board.get(Setting.LOSS_PPM) : 0;
+    }
+
+    private long delayMicros(int to) {
+        long extra = board.get(router, Column.EXTRA_DELAY_MICROS) + board.get(to, Column.EXTRA_DELAY_MICROS);
+        if (!isOursToAdd(Setting.DELAY_BETWEEN_HOSTS, to)) return extra;
+        return extra
+                + board.delayMicros(board.get(router, Column.REGION), board.get(to, Column.REGION))
+                + random.nextLong(board.get(Setting.JITTER_MICROS) + 1);
+    }
+
+    /** A packet that stays on its machine never meets the network's own delay and loss. */
+    private boolean isOursToAdd(Setting betweenHosts, int to) {
+        return board.get(betweenHosts) != 0 || board.get(router, Column.HOST) == board.get(to, Column.HOST);
+    }
+}
