@@ -6,7 +6,7 @@ package org.hollowmere.lab.sim;
  */
 public enum Cost {
     /** A turn that begins with the processor idle: the system calls, the timers, and caches that have gone cold. */
-    WAKE(100),
+    WAKE(185),
     /** A packet received or sent, its cryptography aside. */
     PACKET(3.4),
     CIPHER_KILOBYTE(2.4),
