@@ -47,6 +47,7 @@ Up to `cc99feb`, real routers' CPU and memory were measured with the JVM options
 
 - [The table](netdb-table.md): knowing the floodfills, the relays and the time.
 - [A cold start](netdb-cold-start.md): a network that started as two.
+- [Promotion](netdb-promotion.md): relays that become floodfills when there are too few.
 - [Junk](netdb-junk.md): publishing at a floodfill that an attacker has filled.
 - [Marking](marking-by-floodfills.md): what a floodfill may tell one router alone.
 

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeoutException;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.router.RouterSetup;
@@ -202,7 +203,7 @@ public final class Daemon implements AutoCloseable {
                     "For a private network, add --testnet.");
         }
         String what = "This router knows no other: the bootstrap list is empty, and no peers are saved.";
-        if (!settings.floodfill()) throw new Problem(what, BootstrapFile.HOW_TO_GET_CARDS);
+        if (settings.floodfill() != FloodfillPolicy.ALWAYS) throw new Problem(what, BootstrapFile.HOW_TO_GET_CARDS);
         LOG.warn("{} It will wait for others to call, as the first floodfill of a new network.", what);
         return cards;
     }

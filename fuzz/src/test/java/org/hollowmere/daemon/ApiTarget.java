@@ -8,6 +8,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.config.Settings;
@@ -23,7 +24,8 @@ public final class ApiTarget implements Target {
 
     public ApiTarget() throws IOException, Problem {
         var listen = new InetSocketAddress(LocalPorts.LOOPBACK, 0);
-        daemon = Daemon.start(new Settings(data, listen, null, true, true, 8_000, 32, 1, AppSettings.NONE));
+        daemon = Daemon.start(
+                new Settings(data, listen, null, true, FloodfillPolicy.ALWAYS, 8_000, 32, 1, AppSettings.NONE));
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.router.Instruments;
@@ -46,7 +47,12 @@ public final class Village {
         for (int i = 0; i < ROUTERS; i++) seeds.add(Seed.generate(random));
         for (int i = 0; i < FLOODFILLS; i++) floodfills.add(RouterCard.introduction(seeds.get(i), endpoint(i), crypto));
         for (int i = 0; i < ROUTERS; i++) {
-            var config = new RouterConfig(endpoint(i), Internet.PUBLIC, i < FLOODFILLS, 100_000, 64);
+            var config = new RouterConfig(
+                    endpoint(i),
+                    Internet.PUBLIC,
+                    i < FLOODFILLS ? FloodfillPolicy.ALWAYS : FloodfillPolicy.NEVER,
+                    100_000,
+                    64);
             var setup = new RouterSetup(
                     config,
                     seeds.get(i),

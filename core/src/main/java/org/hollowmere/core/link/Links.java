@@ -25,6 +25,7 @@ public final class Links {
     private final Doorman doorman;
     private final Responder responder;
     private final Overdrafts overdrafts;
+    private long heardAt = Long.MIN_VALUE;
 
     public Links(
             Crypto crypto,
@@ -103,11 +104,17 @@ public final class Links {
         counters.packetsReceived++;
         counters.bytesReceived += length;
         try {
-            if (!dispatch(from, packet, length)) counters.packetsRejected++;
+            if (dispatch(from, packet, length)) heardAt = station.timers().now();
+            else counters.packetsRejected++;
         } catch (Malformed _) {
             counters.packetsRejected++;
         }
         table.shed(station.pool());
+    }
+
+    /** When any link last accepted a packet. */
+    public long heardAt() {
+        return heardAt;
     }
 
     /** How long a prompt frame that was queued now would wait for the uplink. */

@@ -62,6 +62,11 @@ final class Calls {
                     NetDbFrame.of(NetDbFrame.PING, Bytes.of(essentials.random().nextLong())));
     }
 
+    /** Whether anybody at all has been heard, which shows that a peer's silence is not our own line's fault. */
+    boolean heardSince(long time) {
+        return links.heardAt() > time;
+    }
+
     /** A long answer only borrows the line. */
     static void answer(Link link, long id, byte[] answer) {
         List<byte[]> parts = Parts.split(id, answer);

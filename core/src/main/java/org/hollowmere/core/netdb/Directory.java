@@ -5,11 +5,13 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.tunnel.RelayList;
 import org.hollowmere.core.wire.Endpoint;
@@ -31,10 +33,17 @@ final class Directory {
     /** When a whole network starts at once nobody has caught up, and after this long anyone's answer will do. */
     private static final long COLD_START_MILLIS = 1_500;
 
+    private static final long WAIT_FOR_VISIT_MILLIS = 1_500;
     private static final long SILENCE_COUNTS_MILLIS = 4_000;
 
     private static final int SYNCS_AFTER_ONE_SILENCE = 3;
     private static final int WATCHED_SUCCESSORS = 2;
+
+    /** The dead are replaced by more as they are found, so this many reach the end of a table that is all dead. */
+    private static final int MAX_AUDITED = 256;
+
+    private static final long AUDIT_INTERVAL_MILLIS = 2_000;
+    private static final int RELAYS_ASKED_AT_ONCE = 4;
 
     private static final long YOUTH_MILLIS = 120_000;
     private static final int ROUNDS_PER_STRANGER_WHEN_OLD = 8;
@@ -50,6 +59,8 @@ final class Directory {
     private final List<Contact> introducers;
     private final Runnable onProgress;
     private final Timer next;
+    private final Timer afterChange;
+    private final Timer listRefresh;
     private final BitSet unfilled = new BitSet();
     private final Expiring<Long, Boolean> lostNeighbours;
     private final Expiring<RouterId, Boolean> silent;
@@ -58,6 +69,8 @@ final class Directory {
     private @Nullable Contact lastAnswered;
     private long interval = FIRST_INTERVAL_MILLIS;
     private int unanswered;
+    private long visitDueAt = Timers.NEVER;
+    private long nextAuditAt = Long.MIN_VALUE;
 
     Directory(
             Essentials essentials,
@@ -83,7 +96,10 @@ final class Directory {
         this.lostNeighbours = new Expiring<>(essentials.timers(), 5_000, 3);
         this.silent = new Expiring<>(essentials.timers(), SILENCE_COUNTS_MILLIS, 128);
         this.alarms = new Allowance(essentials.timers(), 1.0 / INTERVAL_MILLIS * 1000, 1);
+        this.afterChange = essentials.timers().timer(onProgress);
+        this.listRefresh = essentials.timers().timer(this::askForRelays);
         unfilled.set(0, SLICES);
+        table.onChanged(this::onTableChanged);
     }
 
     boolean isCaughtUp() {
@@ -110,6 +126,20 @@ final class Directory {
         return peers.values().stream().limit(count).toList();
     }
 
+    /** Up to {@code count} different routers, of both kinds, since the floodfills may all be gone at the next start. */
+    List<Contact> peersToSave(int count) {
+        var peers = new LinkedHashMap<RouterId, Contact>();
+        Stream.of(
+                        table.any(count / 2, essentials),
+                        essentials.sample(relays.listed(), Integer.MAX_VALUE),
+                        table.any(count, essentials))
+                .flatMap(List::stream)
+                .forEach(card -> peers.putIfAbsent(card.id(), card.contact().withoutEarlyKey()));
+        for (Contact introducer : introducers) peers.putIfAbsent(introducer.id(), introducer);
+        peers.remove(presence.id());
+        return peers.values().stream().limit(count).toList();
+    }
+
     /** A router that dialled us. The founder of a network has nobody else to ask. */
     void introduce(Contact peer) {
         if (introducers.size() >= NetworkClock.QUORUM
@@ -122,14 +152,43 @@ final class Directory {
     /** A floodfill's card, from itself. */
     void onAnnounced(RouterCard card) {
         hearsay.onAnnounced(card);
+        // A floodfill calls on a relay when it finds too few others.
+        if (card.isFloodfill() && !presence.isFloodfill() && !isInTable(card.contact())) raiseAlarm();
     }
 
     /** When several neighbours die together, the table and the relays are probably out of date too. */
     void onNeighbourLost(Endpoint neighbour) {
         lostNeighbours.put(table.place(neighbour), true);
-        if (!lostNeighbours.isFull() || !alarms.take()) return;
+        if (lostNeighbours.isFull()) raiseAlarm();
+    }
+
+    private void raiseAlarm() {
+        if (!alarms.take()) return;
+        audit();
         interval = Math.min(interval, FLOODFILL_INTERVAL_MILLIS);
         next.noLaterThan(essentials.now() + essentials.jitter(interval));
+    }
+
+    /**
+     * Pings the table, since there may be no floodfill left to report the others dead. Relays are asked as well: they
+     * may know of new floodfills, and their answers show that our own line works.
+     */
+    private void audit() {
+        if (!isCaughtUp() || essentials.now() < nextAuditAt) return;
+        nextAuditAt = essentials.now() + AUDIT_INTERVAL_MILLIS;
+        obituaries.audit(table.any(MAX_AUDITED, essentials).stream()
+                .filter(card -> !card.id().equals(presence.id()))
+                .toList());
+        askOutsideTable(RELAYS_ASKED_AT_ONCE);
+    }
+
+    /** In a small network one floodfill more or less changes who lists whom, so all lists are fetched again. */
+    private void onTableChanged() {
+        if (!table.isSmall()) return;
+        relays.reconsider();
+        if (!isCaughtUp()) return;
+        afterChange.noLaterThan(essentials.now());
+        listRefresh.noLaterThan(essentials.now() + essentials.jitter(FLOODFILL_INTERVAL_MILLIS));
     }
 
     private void round() {
@@ -143,7 +202,9 @@ final class Directory {
             if (presence.isFloodfill()) watchOthers();
         }
         boolean settled = isCaughtUp() && !relays.candidates().isEmpty();
-        long longest = presence.isFloodfill() ? FLOODFILL_INTERVAL_MILLIS : INTERVAL_MILLIS;
+        long longest = presence.isFloodfill() || (presence.mayBePromoted() && isShortOfFloodfills())
+                ? FLOODFILL_INTERVAL_MILLIS
+                : INTERVAL_MILLIS;
         if (!settled) {
             longest = Math.clamp((essentials.now() - startedAt) / 10, FIRST_INTERVAL_MILLIS, FLOODFILL_INTERVAL_MILLIS);
         }
@@ -201,24 +262,39 @@ final class Directory {
     private void watchOthers() {
         RouterCard own = presence.card();
         if (own == null) return;
-        obituaries.check(table.successors(table.place(own), WATCHED_SUCCESSORS).stream()
+        obituaries.audit(table.successors(table.place(own), WATCHED_SUCCESSORS).stream()
                 .filter(card -> !card.equals(own))
                 .toList());
         for (RouterCard dead : essentials.sample(obituaries.longDead(), 1)) {
             ask(dead.contact(), essentials.random().nextInt(FloodfillTable.BUCKETS), FloodfillTable.BUCKETS, false);
         }
-        if (essentials.now() - startedAt < YOUTH_MILLIS
+        if (isShortOfFloodfills()) {
+            askOutsideTable(RELAYS_ASKED_AT_ONCE);
+        } else if (essentials.now() - startedAt < YOUTH_MILLIS
                 || essentials.random().nextInt(ROUNDS_PER_STRANGER_WHEN_OLD) == 0) {
-            askStranger();
+            askOutsideTable(introducers.stream(), 1);
         }
     }
 
-    /** An introducer that never got into the table may have caught up with others, and be part of a second network. */
-    private void askStranger() {
-        List<Contact> strangers = introducers.stream()
-                .filter(peer -> presence.canUse(peer) && table.at(table.place(peer.endpoint())) == null)
+    private boolean isShortOfFloodfills() {
+        return table.size() < FloodfillPromotion.WANTED;
+    }
+
+    private void askOutsideTable(int count) {
+        askOutsideTable(
+                Stream.concat(
+                        introducers.stream(),
+                        relays.listed().stream().map(relay -> relay.contact().withoutEarlyKey())),
+                count);
+    }
+
+    /** A router that is not in the table may have caught up with others, and be part of a second network. */
+    private void askOutsideTable(Stream<Contact> peers, int count) {
+        List<Contact> strangers = peers.filter(
+                        peer -> presence.canUse(peer) && table.at(table.place(peer.endpoint())) == null)
+                .distinct()
                 .toList();
-        for (Contact stranger : essentials.sample(strangers, 1)) {
+        for (Contact stranger : essentials.sample(strangers, count)) {
             ask(stranger, essentials.random().nextInt(FloodfillTable.BUCKETS), FloodfillTable.BUCKETS, false);
         }
     }
@@ -229,25 +305,47 @@ final class Directory {
         boolean probe = mayProbe && presence.wantsProbe();
         // A floodfill asks too often to need relays every time.
         boolean wantsRelays = !presence.isFloodfill()
+                || buckets == 1
                 || !relays.isWide()
                 || essentials.random().nextInt(4) == 0;
         var question = new Sync.Question(firstBucket, digests, wantsRelays, probe, presence.cardToShow(probe));
         calls.call(peer.withoutEarlyKey(), NetDbFrame.SYNC, question.toBytes(), new Calls.Caller() {
             @Override
             public void onAnswer(WireReader in) throws Malformed {
-                Directory.this.onAnswer(peer, question, Sync.Answer.read(in, cardReader));
+                Sync.Answer answer = Sync.Answer.read(in, cardReader);
+                Runnable use = () -> Directory.this.onAnswer(peer, question, answer);
+                long wait = waitForVisit(answer);
+                if (wait > 0) essentials.timers().after(wait, use);
+                else use.run();
             }
 
             @Override
             public void onFailure() {
                 relays.forget(peer.withoutEarlyKey());
-                if (!isCaughtUp()) silent.put(peer.id(), true);
+                if (!isCaughtUp()) {
+                    // Its slice goes to another peer at once, with those of any others that fail in the same moment.
+                    if (!silent.has(peer.id())) next.noLaterThan(essentials.now() + FIRST_INTERVAL_MILLIS / 4);
+                    silent.put(peer.id(), true);
+                }
+                if (isInTable(peer) && (table.isSmall() || unanswered > 1)) audit();
                 if (isCaughtUp() && mayProbe && (unanswered > 0 || isInTable(peer))) {
                     interval = Math.min(interval, FLOODFILL_INTERVAL_MILLIS);
                     next.noLaterThan(essentials.now() + essentials.jitter(FLOODFILL_INTERVAL_MILLIS / 2));
                 }
             }
         });
+    }
+
+    /**
+     * Only a visit from a stranger shows that a new router is reachable. In a small network it would dial everyone that
+     * the first answers name, and leave no strangers. Says for how long to put this answer aside.
+     */
+    private long waitForVisit(Sync.Answer slice) {
+        int cards = slice.buckets().values().stream().mapToInt(List::size).sum();
+        if (isCaughtUp() || !slice.caughtUp() || !presence.wasNeverTested() || cards * SLICES >= FloodfillTable.SMALL)
+            return 0;
+        visitDueAt = Math.min(visitDueAt, essentials.now() + WAIT_FOR_VISIT_MILLIS);
+        return visitDueAt - essentials.now();
     }
 
     private boolean isInTable(Contact peer) {
@@ -271,13 +369,14 @@ final class Directory {
         if (answer.caughtUp() || essentials.now() - startedAt > COLD_START_MILLIS) {
             unfilled.clear(question.firstBucket() * SLICES / FloodfillTable.BUCKETS);
         }
-        if (isCaughtUp() && !relays.isWide()) askForRelays();
+        if (isCaughtUp() && (table.isSmall() || !relays.isWide())) askForRelays();
         onProgress.run();
     }
 
     /** Saved peers may be plain relays, which list no others; a round for each list would double a restart's time. */
     private void askForRelays() {
-        for (RouterCard card : table.any(RelaySample.ENOUGH_LISTS, essentials)) {
+        for (RouterCard card :
+                table.any(table.isSmall() ? RelaySample.MOST_LISTS : RelaySample.ENOUGH_LISTS, essentials)) {
             if (!card.id().equals(presence.id())) {
                 ask(card.contact(), essentials.random().nextInt(FloodfillTable.BUCKETS), 1, false);
             }

@@ -70,7 +70,7 @@ final class DirectoryDesk {
             directory.onAnnounced(asker);
             if (question.wantsProbe()) arrangeVisits(asker);
         }
-        if (asker == null || !asker.isFloodfill()) recentAskers.put(link.endpoint(), link);
+        if (asker == null || !asker.isFloodfill() || table.isSmall()) recentAskers.put(link.endpoint(), link);
         var buckets = new LinkedHashMap<Integer, List<RouterCard>>();
         int cards = 0;
         for (int i = 0; i < question.digests().length && cards < Sync.MOST_FLOODFILLS; i++) {

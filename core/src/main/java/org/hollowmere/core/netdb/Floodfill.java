@@ -83,8 +83,8 @@ final class Floodfill {
         workForUnproven = new Allowance(essentials.timers(), 2_000, 2_000);
     }
 
-    void onServing() {
-        adultAt = Math.min(adultAt, essentials.now() + YOUTH_MILLIS);
+    void setServing(boolean serving) {
+        adultAt = serving ? Math.min(adultAt, essentials.now() + YOUTH_MILLIS) : Timers.NEVER;
     }
 
     void onPost(Link link, WireReader in) throws Malformed {

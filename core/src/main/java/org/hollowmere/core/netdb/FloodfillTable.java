@@ -21,12 +21,14 @@ public final class FloodfillTable {
     static final int BUCKETS = 256;
 
     static final int MOST_PER_BUCKET = 128;
+    static final int SMALL = 2 * FloodfillPromotion.WANTED;
 
     private final Internet internet;
     private final short[] digests = new short[BUCKETS];
     private long[] places = new long[16];
     private RouterCard[] cards = new RouterCard[16];
     private int size;
+    private Runnable onChanged = () -> {};
 
     FloodfillTable(Internet internet) {
         this.internet = internet;
@@ -46,6 +48,20 @@ public final class FloodfillTable {
 
     int size() {
         return size;
+    }
+
+    /** Whether a router can afford to talk to every floodfill when something changes. */
+    boolean isSmall() {
+        return size < SMALL;
+    }
+
+    /** The listener is called in the middle of a change, so it should only take note. */
+    void onChanged(Runnable listener) {
+        onChanged = listener;
+    }
+
+    List<RouterCard> all() {
+        return List.of(Arrays.copyOf(cards, size));
     }
 
     int digest(int bucket) {
@@ -173,5 +189,6 @@ public final class FloodfillTable {
 
     private void toggle(long place, RouterCard card) {
         digests[bucket(place)] ^= (short) Bytes.scatter(card.id().revealPrefix() + card.issuedAt());
+        onChanged.run();
     }
 }

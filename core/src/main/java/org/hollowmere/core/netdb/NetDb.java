@@ -5,6 +5,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
@@ -22,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The router's own part in the network database: what it knows of the network, and what it does for others. */
 public final class NetDb {
-    private static final int SAVED_PEERS = 64;
+    private static final int SAVED_PEERS = 255;
 
     /** What the operator has chosen to offer the network. */
-    public record Offer(Endpoint endpoint, Internet internet, boolean floodfill, int upKbit) {}
+    public record Offer(Endpoint endpoint, Internet internet, FloodfillPolicy floodfill, int upKbit) {}
 
     private final Essentials essentials;
     private final NetworkClock clock;
@@ -37,7 +38,10 @@ public final class NetDb {
     private final Directory directory;
     private final TimeKeeper timeKeeper;
     private final DirectoryDesk desk;
-    private final @Nullable Floodfill floodfill;
+    private final FloodfillPromotion promotion;
+    private final Supplier<Floodfill> newFloodfill;
+    /** Kept after stepping down, for those who have not heard of that yet. */
+    private @Nullable Floodfill floodfill;
 
     public NetDb(
             Essentials essentials,
@@ -67,9 +71,9 @@ public final class NetDb {
             onTimeSure.run();
         });
         desk = new DirectoryDesk(essentials, table, directory, presence, calls, cardReader, offer.upKbit());
-        floodfill = offer.floodfill()
-                ? new Floodfill(essentials, identity, links, ferry, table, desk::listed, instruments)
-                : null;
+        promotion = new FloodfillPromotion(essentials, table, relays, presence, desk);
+        newFloodfill = () -> new Floodfill(essentials, identity, links, ferry, table, desk::listed, instruments);
+        if (presence.isFloodfill()) floodfill = newFloodfill.get();
     }
 
     /** Takes a frame of type {@link TunnelFrame#POST} or above. */
@@ -111,6 +115,10 @@ public final class NetDb {
         return clock.isSure() && !relays.candidates().isEmpty() && table.size() > 0;
     }
 
+    public boolean isFloodfill() {
+        return presence.isFloodfill();
+    }
+
     public RelayList relays() {
         return relays;
     }
@@ -136,9 +144,7 @@ public final class NetDb {
     }
 
     public List<Contact> peersToSave() {
-        return directory.peers(SAVED_PEERS).stream()
-                .map(Contact::withoutEarlyKey)
-                .toList();
+        return directory.peersToSave(SAVED_PEERS);
     }
 
     public void addCounters(Map<String, Long> into) {
@@ -183,7 +189,9 @@ public final class NetDb {
     private void onProgress() {
         presence.refresh();
         if (table.size() > 0) reachability.onProbeArranged(table.size() + knownRelays());
-        if (floodfill != null && presence.card() != null) floodfill.onServing();
+        if (directory.isCaughtUp()) promotion.reconsider();
+        if (floodfill == null && presence.isFloodfill()) floodfill = newFloodfill.get();
+        if (floodfill != null) floodfill.setServing(presence.isFloodfill() && presence.card() != null);
         if (directory.isCaughtUp()) timeKeeper.askSoon();
     }
 }

@@ -18,6 +18,7 @@ final class Obituaries {
     /** So that an informant who lies costs us a few pings, not thousands. */
     private static final int MOST_FALSE_ALARMS = 4;
 
+    private final Timers timers;
     private final Calls calls;
     private final FloodfillTable table;
     private final Set<RouterId> checking = new HashSet<>();
@@ -28,6 +29,7 @@ final class Obituaries {
     private final Expiring<RouterId, RouterCard> longDead;
 
     Obituaries(Timers timers, Calls calls, FloodfillTable table) {
+        this.timers = timers;
         this.calls = calls;
         this.table = table;
         alive = new Expiring<>(timers, 4_000, 256);
@@ -65,18 +67,29 @@ final class Obituaries {
         longDead.put(card.id(), card);
     }
 
+    /** For floodfills that a peer has just reported missing. */
     void check(List<RouterCard> suspects) {
-        var inquest = new Inquest(suspects.iterator());
-        for (int i = 0; i < FIRST_AT_ONCE; i++) inquest.next();
+        new Inquest(suspects.iterator(), true).start();
+    }
+
+    /** For floodfills that nobody has reported. Their silence counts only if someone else is heard meanwhile. */
+    void audit(List<RouterCard> suspects) {
+        new Inquest(suspects.iterator(), false).start();
     }
 
     /** The more of one informant's suspects turn out dead, the faster the rest are checked. */
     private final class Inquest {
         private final Iterator<RouterCard> suspects;
+        private final boolean reported;
         private int falseAlarms;
 
-        Inquest(Iterator<RouterCard> suspects) {
+        Inquest(Iterator<RouterCard> suspects, boolean reported) {
             this.suspects = suspects;
+            this.reported = reported;
+        }
+
+        void start() {
+            for (int i = table.isSmall() ? table.size() : FIRST_AT_ONCE; i > 0; i--) next();
         }
 
         void next() {
@@ -85,13 +98,17 @@ final class Obituaries {
                 if (alive.has(card.id()) || !card.equals(table.at(table.place(card))) || !checking.add(card.id())) {
                     continue;
                 }
-                Pong.ask(calls, card.contact(), pong -> onVerdict(card, pong != null && pong.floodfill()));
+                long askedAt = timers.now();
+                Pong.ask(calls, card.contact(), pong -> {
+                    checking.remove(card.id());
+                    if (pong != null || reported || calls.heardSince(askedAt))
+                        onVerdict(card, pong != null && pong.floodfill());
+                });
                 return;
             }
         }
 
         private void onVerdict(RouterCard card, boolean isAlive) {
-            checking.remove(card.id());
             if (isAlive) {
                 alive.put(card.id(), true);
                 falseAlarms++;

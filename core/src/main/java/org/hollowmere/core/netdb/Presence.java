@@ -29,6 +29,7 @@ final class Presence {
     private @Nullable Endpoint address;
     private @Nullable Endpoint lastSeenAs;
     private @Nullable RouterCard card;
+    private boolean promoted;
     private boolean withdrawn;
 
     Presence(
@@ -56,7 +57,19 @@ final class Presence {
 
     /** A floodfill serves before its test is over, or a new network could never start. */
     boolean isFloodfill() {
-        return offer.floodfill() && !withdrawn && reachability.verdict() != Reachability.BEHIND_NAT;
+        return policy() != FloodfillPolicy.NEVER && !withdrawn && reachability.verdict() != Reachability.BEHIND_NAT;
+    }
+
+    /** The last run's verdict will do: in a small network, a router that restarts has no strangers left to visit it. */
+    boolean mayBePromoted() {
+        return offer.floodfill() == FloodfillPolicy.IF_NEEDED
+                && !withdrawn
+                && reachability.lastVerdict() == Reachability.REACHABLE;
+    }
+
+    void setPromoted(boolean promoted) {
+        this.promoted = promoted;
+        refresh();
     }
 
     /** Not ourselves, and only if we can dial it: a socket that is bound to one address speaks only that family. */
@@ -78,12 +91,17 @@ final class Presence {
         return reachability.wantsProbe() && address != null;
     }
 
+    boolean wasNeverTested() {
+        return reachability.lastVerdict() == Reachability.UNKNOWN;
+    }
+
     /** A router that is neither a floodfill nor asking for a probe does not say who it is. */
     byte[] cardToShow(boolean forProbe) {
         if (card != null && isFloodfill()) return card.toBytes();
-        boolean founding = offer.floodfill() && card == null;
+        boolean founding = offer.floodfill() == FloodfillPolicy.ALWAYS && card == null;
         if (address == null || !(forProbe || founding)) return new byte[0];
-        return RouterCard.issue(signer, new Contact(id(), address, null), false, 0, 0, essentials.crypto())
+        return RouterCard.issue(
+                        signer, new Contact(id(), address, null), FloodfillPolicy.NEVER, 0, 0, essentials.crypto())
                 .toBytes();
     }
 
@@ -99,12 +117,13 @@ final class Presence {
     void refresh() {
         if (address == null || !essentials.time().isSure()) return;
         var contact = new Contact(id(), address, links.earlyKey());
-        if (card == null || !card.contact().equals(contact)) {
+        if (card == null || !card.contact().equals(contact) || card.policy() != policy()) {
             if (card != null) table.remove(card);
             // In whole seconds, so that it shows nothing of how our clock differs from others.
             long issuedAt = Math.max(essentials.time().now() / 1000 * 1000, card == null ? 0 : card.issuedAt() + 1);
-            card = RouterCard.issue(signer, contact, offer.floodfill(), offer.upKbit(), issuedAt, essentials.crypto());
+            card = RouterCard.issue(signer, contact, policy(), offer.upKbit(), issuedAt, essentials.crypto());
             if (isFloodfill()) table.put(card);
+            registrars = List.of();
         }
         if (!table.closest(table.place(card), RelaySample.REGISTRARS).equals(registrars)) {
             registration.noLaterThan(essentials.now());
@@ -113,6 +132,10 @@ final class Presence {
 
     void withdraw() {
         withdrawn = true;
+    }
+
+    private FloodfillPolicy policy() {
+        return offer.floodfill() == FloodfillPolicy.IF_NEEDED && !promoted ? FloodfillPolicy.NEVER : offer.floodfill();
     }
 
     private void register() {

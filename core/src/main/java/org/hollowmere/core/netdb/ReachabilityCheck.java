@@ -78,8 +78,15 @@ public final class ReachabilityCheck {
         if (testing) {
             // In a small network there may be no stranger left to visit, and then silence overturns nothing.
             boolean fewStrangers = 2 * contacted.size() >= knownRouters;
-            conclude(fewStrangers && lastVerdict == Reachability.REACHABLE ? lastVerdict : Reachability.BEHIND_NAT);
-            phase.after(RETEST_EVERY_MILLIS);
+            if (fewStrangers && lastVerdict != Reachability.REACHABLE) {
+                // The test goes on, since peers become strangers again.
+                verdict = Reachability.BEHIND_NAT;
+                lastVerdict = verdict;
+                phase.after(VERDICT_AFTER_MILLIS);
+            } else {
+                conclude(fewStrangers ? Reachability.REACHABLE : Reachability.BEHIND_NAT);
+                phase.after(RETEST_EVERY_MILLIS);
+            }
         } else if (!tracking) {
             tracking = true;
             phase.after(CONTACT_MILLIS);

@@ -16,7 +16,7 @@ final class RelaySample implements RelayList {
     /** A relay registers with this many floodfills nearest its own place, and is believed from twice as many. */
     static final int REGISTRARS = 3;
 
-    private static final int MOST_LISTS = 14;
+    static final int MOST_LISTS = 14;
     private static final int LEAST_RELAYS = 4;
     /**
      * With this many others, floodfills are not used as guards: a hot record is pushed to floodfills that its owner
@@ -60,13 +60,14 @@ final class RelaySample implements RelayList {
     }
 
     void put(Contact floodfill, List<RouterCard> relays) {
+        if (relays.isEmpty() && !floodfills.isSmall()) return;
+        settleAt = Math.min(settleAt, timers.now() + PATIENCE_MILLIS);
         if (relays.isEmpty()) return;
         lists.remove(floodfill);
         if (lists.size() == MOST_LISTS) lists.pollFirstEntry();
         lists.put(
                 floodfill,
                 relays.stream().filter(relay -> usable.test(relay.contact())).toList());
-        settleAt = Math.min(settleAt, timers.now() + PATIENCE_MILLIS);
         changed = true;
     }
 
@@ -113,6 +114,14 @@ final class RelaySample implements RelayList {
                 if (mayList(floodfills, floodfill, place)) byPlace.put(place, relay);
             }
         });
+        if (floodfills.isSmall()) {
+            // Floodfills may be all the relays that there are, and the table learns of a death long before the lists
+            // do.
+            byPlace.values().removeIf(RouterCard::isFloodfill);
+            for (RouterCard floodfill : floodfills.all()) {
+                if (usable.test(floodfill.contact())) byPlace.put(floodfills.place(floodfill), floodfill);
+            }
+        }
         boolean enough =
                 byPlace.values().stream().filter(relay -> !relay.isFloodfill()).count() >= ENOUGH;
         wide = enough && lists.size() >= Math.min(ENOUGH_LISTS, floodfills.size());

@@ -21,15 +21,15 @@ public final class RouterCard {
     private static final byte[] LABEL = Bytes.ascii("hollowmere 1 card");
 
     private final Contact contact;
-    private final boolean floodfill;
+    private final FloodfillPolicy policy;
     private final RelayList.Entry asRelay;
     private final long issuedAt;
     private final byte[] bytes;
 
-    private RouterCard(Contact contact, boolean floodfill, int upKbit, long issuedAt, byte[] bytes) {
+    private RouterCard(Contact contact, FloodfillPolicy policy, int upKbit, long issuedAt, byte[] bytes) {
         this.contact = contact;
-        this.floodfill = floodfill;
-        this.asRelay = new RelayList.Entry(contact, floodfill ? upKbit / 2 : upKbit); // It has other work too.
+        this.policy = policy;
+        this.asRelay = new RelayList.Entry(contact, isFloodfill() ? upKbit / 2 : upKbit); // It has other work too.
         this.issuedAt = issuedAt;
         this.bytes = bytes;
     }
@@ -39,24 +39,34 @@ public final class RouterCard {
      */
     public static RouterCard introduction(Seed identity, Endpoint endpoint, Crypto crypto) {
         Crypto.Signer signer = crypto.signer(identity.reveal());
-        return issue(signer, new Contact(new RouterId(signer.publicKey()), endpoint, null), false, 0, 0, crypto);
+        return issue(
+                signer,
+                new Contact(new RouterId(signer.publicKey()), endpoint, null),
+                FloodfillPolicy.NEVER,
+                0,
+                0,
+                crypto);
     }
 
     static RouterCard issue(
-            Crypto.Signer signer, Contact contact, boolean floodfill, int upKbit, long now, Crypto crypto) {
+            Crypto.Signer signer, Contact contact, FloodfillPolicy policy, int upKbit, long now, Crypto crypto) {
         WireWriter out = contact.write(new WireWriter().u8(VERSION))
-                .flag(floodfill)
+                .u8(policy.ordinal())
                 .u32(upKbit)
                 .i64(now);
         out.bytes(signer.sign(crypto.hash(LABEL, out.toBytes())));
-        return new RouterCard(contact, floodfill, upKbit, now, out.toBytes());
+        return new RouterCard(contact, policy, upKbit, now, out.toBytes());
     }
 
     public static RouterCard read(byte[] bytes, Crypto crypto) throws Malformed {
         var in = new WireReader(bytes);
         if (in.u8() != VERSION) throw new Malformed("it is of a version that this router does not know");
         var card = new RouterCard(
-                Contact.read(in), in.flag(), (int) Math.min(in.u32(), Integer.MAX_VALUE), in.i64(), bytes);
+                Contact.read(in),
+                in.oneOf(FloodfillPolicy.values()),
+                (int) Math.min(in.u32(), Integer.MAX_VALUE),
+                in.i64(),
+                bytes);
         byte[] signature = in.end(in.bytes(Crypto.SIGNATURE));
         byte[] signed = Arrays.copyOf(bytes, bytes.length - Crypto.SIGNATURE);
         if (!crypto.verify(card.id().reveal(), crypto.hash(LABEL, signed), signature)) {
@@ -85,7 +95,12 @@ public final class RouterCard {
     }
 
     boolean isFloodfill() {
-        return floodfill;
+        return policy != FloodfillPolicy.NEVER;
+    }
+
+    /** The policy under which it serves as a floodfill, or NEVER if it does not serve now. */
+    FloodfillPolicy policy() {
+        return policy;
     }
 
     long issuedAt() {

@@ -168,7 +168,7 @@ final class AssembledRouter implements Router, LinkListener {
         return new RouterStatus(
                 netDb.isReady(),
                 reachability.verdict(),
-                setup.config().floodfill(),
+                netDb.isFloodfill(),
                 clock.isSure(),
                 clock.wallClockErrorMillis(),
                 netDb.knownRelays(),

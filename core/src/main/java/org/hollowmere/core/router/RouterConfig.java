@@ -1,5 +1,6 @@
 package org.hollowmere.core.router;
 
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 
@@ -10,7 +11,8 @@ import org.hollowmere.core.wire.Internet;
  * @param upKbit the most that it may send
  * @param maxTunnels the ceiling on its own destinations' tunnels; each needs four
  */
-public record RouterConfig(Endpoint endpoint, Internet internet, boolean floodfill, int upKbit, int maxTunnels) {
+public record RouterConfig(
+        Endpoint endpoint, Internet internet, FloodfillPolicy floodfill, int upKbit, int maxTunnels) {
     public static final int DEFAULT_UP_KBIT = 8_000;
     public static final int DEFAULT_MAX_TUNNELS = 256;
 }

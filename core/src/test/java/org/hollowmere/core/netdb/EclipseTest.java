@@ -99,6 +99,6 @@ class EclipseTest {
 
     private RouterCard card(Endpoint at) {
         var contact = new Contact(new RouterId(Bytes.random(random, Crypto.KEY)), at, null);
-        return RouterCard.issue(signer, contact, true, 100_000, 1, crypto);
+        return RouterCard.issue(signer, contact, FloodfillPolicy.ALWAYS, 100_000, 1, crypto);
     }
 }

@@ -70,7 +70,8 @@ class FalseWitnessTest {
         Witness(Endpoint at) {
             super(FalseWitnessTest.this.town, at);
             var contact = new Contact(links.id(), endpoint, null);
-            card = RouterCard.issue(town.crypto.signer(seed.reveal()), contact, true, 100_000, now(), town.crypto);
+            card = RouterCard.issue(
+                    town.crypto.signer(seed.reveal()), contact, FloodfillPolicy.ALWAYS, 100_000, now(), town.crypto);
         }
 
         void askForMuch() {

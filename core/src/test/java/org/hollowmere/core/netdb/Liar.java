@@ -37,7 +37,7 @@ public final class Liar extends Intruder {
         card = RouterCard.issue(
                 town.crypto.signer(seed.reveal()),
                 new Contact(links.id(), endpoint, null),
-                true,
+                FloodfillPolicy.ALWAYS,
                 100_000,
                 now(),
                 town.crypto);
@@ -47,7 +47,13 @@ public final class Liar extends Intruder {
     RouterCard invent(Endpoint at, boolean floodfill) {
         Crypto.Signer signer = town.crypto.signer(essentials.randomKey());
         var contact = new Contact(new RouterId(signer.publicKey()), at, null);
-        return RouterCard.issue(signer, contact, floodfill, 100_000, now(), town.crypto);
+        return RouterCard.issue(
+                signer,
+                contact,
+                floodfill ? FloodfillPolicy.ALWAYS : FloodfillPolicy.NEVER,
+                100_000,
+                now(),
+                town.crypto);
     }
 
     /** As a floodfill, and as a relay. */

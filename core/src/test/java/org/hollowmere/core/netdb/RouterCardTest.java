@@ -26,8 +26,8 @@ class RouterCardTest {
             assertThat(crypto.verify(key.publicKey(), new byte[1], key.sign(new byte[1])))
                     .isTrue();
             var contact = new Contact(new RouterId(key.publicKey()), Endpoint.ipv4(0x0b000001, 7117), null);
-            byte[] card =
-                    RouterCard.issue(key, contact, false, 8_000, 0, crypto).toBytes();
+            byte[] card = RouterCard.issue(key, contact, FloodfillPolicy.NEVER, 8_000, 0, crypto)
+                    .toBytes();
             assertThatThrownBy(() -> RouterCard.read(card, crypto)).isInstanceOf(Malformed.class);
         }
     }

@@ -5,6 +5,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.BlindedKey;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.netdb.LeaseRecord;
 import org.hollowmere.core.netdb.Reachability;
 import org.hollowmere.core.netdb.RouterCard;
@@ -129,7 +130,12 @@ public final class Machine implements Town.Resident, Instruments {
 
     private Router start(byte[] savedPeers) {
         var setup = new RouterSetup(
-                new RouterConfig(endpoint, Internet.PUBLIC, floodfill, upKbit, RouterConfig.DEFAULT_MAX_TUNNELS),
+                new RouterConfig(
+                        endpoint,
+                        Internet.PUBLIC,
+                        floodfill ? FloodfillPolicy.ALWAYS : town.policyOfRelays,
+                        upKbit,
+                        RouterConfig.DEFAULT_MAX_TUNNELS),
                 seed,
                 bootstrap,
                 savedPeers,

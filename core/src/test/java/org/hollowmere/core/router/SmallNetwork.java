@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
@@ -42,7 +43,7 @@ final class SmallNetwork {
             var config = new RouterConfig(
                     self,
                     Internet.TESTNET,
-                    i < floodfills,
+                    i < floodfills ? FloodfillPolicy.ALWAYS : FloodfillPolicy.NEVER,
                     RouterConfig.DEFAULT_UP_KBIT,
                     RouterConfig.DEFAULT_MAX_TUNNELS);
             PacketSink out = (to, packet, length) -> post(self, to, Arrays.copyOf(packet, length));

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.wire.Endpoint;
 
@@ -29,6 +30,7 @@ public final class Town {
     public final List<Machine> relays = new ArrayList<>();
 
     final int upKbit;
+    final FloodfillPolicy policyOfRelays;
     /** Nothing that these send arrives, and they hear nothing. */
     final Set<Endpoint> cutOff = new HashSet<>();
 
@@ -47,12 +49,17 @@ public final class Town {
         void turn();
     }
 
-    /** A network that has had time to form. */
+    /** A network that has had time to form. Its relays never become floodfills. */
     public Town(int floodfillCount, int relayCount) {
         this(floodfillCount, relayCount, 100_000);
     }
 
     Town(int floodfillCount, int relayCount, int upKbit) {
+        this(floodfillCount, relayCount, upKbit, FloodfillPolicy.NEVER);
+    }
+
+    public Town(int floodfillCount, int relayCount, int upKbit, FloodfillPolicy policyOfRelays) {
+        this.policyOfRelays = policyOfRelays;
         this.upKbit = upKbit;
         List<Seed> seeds = new ArrayList<>();
         List<RouterCard> cards = new ArrayList<>();

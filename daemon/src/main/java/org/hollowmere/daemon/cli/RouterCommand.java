@@ -3,6 +3,7 @@ package org.hollowmere.daemon.cli;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.Settings;
@@ -41,8 +42,17 @@ final class RouterCommand implements Callable<Integer> {
             description = "Cards of routers to join through, one to a line. Needed only until peers are saved.")
     private @Nullable Path bootstrap;
 
-    @Option(names = "--floodfill", description = "Also keep a share of the network's database.")
+    @Option(
+            names = "--floodfill",
+            description =
+                    "Always keep a share of the network's database. Otherwise it does so only while the network has too few floodfills.")
     private boolean floodfill;
+
+    @Option(
+            names = "--never-floodfill",
+            description =
+                    "Keep no share of the network's database, even if it has too few floodfills. Overrides --floodfill.")
+    private boolean neverFloodfill;
 
     @Option(
             names = "--up-kbit",
@@ -93,7 +103,7 @@ final class RouterCommand implements Callable<Integer> {
                 listen,
                 bootstrap,
                 testnet,
-                floodfill,
+                neverFloodfill ? FloodfillPolicy.NEVER : FloodfillPolicy.of(floodfill),
                 upKbit,
                 maxTunnels,
                 mailQuotaMib,

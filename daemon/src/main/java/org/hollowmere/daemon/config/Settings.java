@@ -2,6 +2,7 @@ package org.hollowmere.daemon.config;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.router.RouterConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ public record Settings(
         InetSocketAddress listen,
         @Nullable Path bootstrap,
         boolean testnet,
-        boolean floodfill,
+        FloodfillPolicy floodfill,
         int upKbit,
         int maxTunnels,
         int mailQuotaMib,
@@ -30,7 +31,7 @@ public record Settings(
                 listen,
                 bootstrap,
                 true,
-                floodfill,
+                FloodfillPolicy.of(floodfill),
                 upKbit,
                 RouterConfig.DEFAULT_MAX_TUNNELS,
                 DEFAULT_MAIL_QUOTA_MIB,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.daemon.config.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,7 +30,7 @@ class OptionsTest {
 
         assertThat(settings.data()).isEqualTo(root.resolve("state"));
         assertThat(settings.listen().getPort()).isEqualTo(9000);
-        assertThat(settings.floodfill()).isTrue();
+        assertThat(settings.floodfill()).isEqualTo(FloodfillPolicy.ALWAYS);
         assertThat(settings.testnet()).isFalse();
         assertThat(settings.upKbit()).isEqualTo(700);
         assertThat(settings.maxTunnels()).isEqualTo(40);

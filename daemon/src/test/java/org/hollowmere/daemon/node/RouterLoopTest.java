@@ -15,6 +15,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.router.Instruments;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.router.RouterSetup;
@@ -72,7 +73,7 @@ class RouterLoopTest {
     }
 
     private static RouterLoop newLoop(UdpSocket socket, InetSocketAddress address) throws IOException {
-        var config = new RouterConfig(UdpSocket.endpointOf(address), Internet.TESTNET, false, 8_000, 4);
+        var config = new RouterConfig(UdpSocket.endpointOf(address), Internet.TESTNET, FloodfillPolicy.NEVER, 8_000, 4);
         var random = new SecureRandom();
         Harness failsOnPackets = new Harness() {
             @Override

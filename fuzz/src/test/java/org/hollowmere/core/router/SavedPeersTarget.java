@@ -3,6 +3,7 @@ package org.hollowmere.core.router;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.fuzz.ClearCrypto;
@@ -19,7 +20,7 @@ public final class SavedPeersTarget implements Target {
         byte[] saved = in.rest();
         if (SavedPeers.read(saved).equals(SavedPeers.read(new byte[0]))) return;
         var random = new SplittableRandom(1);
-        var config = new RouterConfig(Village.endpoint(0), Internet.PUBLIC, false, 8_000, 64);
+        var config = new RouterConfig(Village.endpoint(0), Internet.PUBLIC, FloodfillPolicy.NEVER, 8_000, 64);
         var setup = new RouterSetup(
                 config,
                 Seed.generate(random),

@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.daemon.Daemon;
@@ -48,7 +49,7 @@ public final class RouterProcess {
                 new InetSocketAddress(InetAddress.getByAddress(endpoint.revealAddress()), endpoint.port()),
                 home.resolve(BOOTSTRAP),
                 true,
-                board.is(router, Column.FLOODFILL),
+                FloodfillPolicy.of(board.is(router, Column.FLOODFILL)),
                 board.is(router, Column.TOLD) ? (int) board.get(router, Column.UP_KBIT) : RouterConfig.DEFAULT_UP_KBIT,
                 (int) board.get(router, Column.MAX_TUNNELS),
                 Settings.DEFAULT_MAIL_QUOTA_MIB,

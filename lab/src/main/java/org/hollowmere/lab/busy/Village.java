@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.router.Instruments;
 import org.hollowmere.core.router.Router;
@@ -75,8 +76,12 @@ final class Village implements AutoCloseable, Instruments {
         Resident(Crypto crypto, Endpoint endpoint, PacketSink network, boolean floodfill) {
             var random = new KeystreamRandom(crypto);
             Seed identity = Seed.generate(random);
-            var config =
-                    new RouterConfig(endpoint, Internet.TESTNET, floodfill, UP_KBIT, RouterConfig.DEFAULT_MAX_TUNNELS);
+            var config = new RouterConfig(
+                    endpoint,
+                    Internet.TESTNET,
+                    floodfill ? FloodfillPolicy.ALWAYS : FloodfillPolicy.NEVER,
+                    UP_KBIT,
+                    RouterConfig.DEFAULT_MAX_TUNNELS);
             if (introducers.size() < INTRODUCERS) introducers.add(RouterCard.introduction(identity, endpoint, crypto));
             setup = new RouterSetup(config, identity, introducers, new byte[0], crypto, random, network, Village.this);
         }

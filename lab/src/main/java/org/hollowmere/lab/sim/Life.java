@@ -6,6 +6,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.router.Instruments;
 import org.hollowmere.core.router.Router;
@@ -92,7 +93,7 @@ final class Life {
         return new RouterConfig(
                 addresses.listensOn(planned),
                 Internet.PUBLIC,
-                planned.floodfill(),
+                FloodfillPolicy.of(planned.floodfill()),
                 planned.line().told() ? planned.line().upKbit() : RouterConfig.DEFAULT_UP_KBIT,
                 Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * planned.destinations()));
     }
