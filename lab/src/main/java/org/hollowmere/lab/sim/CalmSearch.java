@@ -1,7 +1,7 @@
 package org.hollowmere.lab.sim;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -22,21 +22,24 @@ import org.hollowmere.lab.scenario.Scenario;
 
 /** The calm search: many random networks with no faults, each of which must be nearly as fast as its lines allow. */
 record CalmSearch(int maxRouters, boolean standInCrypto) {
+    private record Outcome(CalmResult result, String summary) {}
+
     /** Prints each seed's result in order, and then their distribution. Says whether all passed. */
     boolean search(long firstSeed, int seeds, int threads, PrintStream console)
             throws IOException, InterruptedException {
         List<CalmResult> results = new ArrayList<>();
         var pool = Executors.newFixedThreadPool(threads);
         try {
-            List<Future<CalmResult>> runs = LongStream.range(firstSeed, firstSeed + seeds)
+            List<Future<Outcome>> runs = LongStream.range(firstSeed, firstSeed + seeds)
                     .mapToObj(seed -> pool.submit(() -> run(seed)))
                     .toList();
-            for (Future<CalmResult> run : runs) {
-                CalmResult result = run.get();
+            for (Future<Outcome> run : runs) {
+                CalmResult result = run.get().result();
                 results.add(result);
                 console.println(result.describe());
                 if (result.passed()) continue;
                 console.print(CalmSummary.keys(result.scenario()).indent(4));
+                console.print(run.get().summary().indent(2));
                 console.print(replay(result.scenario().seed()).indent(4));
             }
         } catch (ExecutionException e) {
@@ -48,15 +51,18 @@ record CalmSearch(int maxRouters, boolean standInCrypto) {
         return results.stream().allMatch(CalmResult::passed);
     }
 
-    CalmResult run(long seed) throws IOException, InterruptedException {
+    private Outcome run(long seed) throws IOException, InterruptedException {
         Scenario scenario = CalmScenario.draw(seed, maxRouters);
         try (var scratch = new Scratch()) {
             Path out = scratch.resolve("run");
             Run run = Simulation.run(new Plan(scenario), Settings.of(1, standInCrypto), out, replay(seed));
-            Reports.finish(out, run, new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
-            return CalmResult.read(scenario, out);
+            var summary = new ByteArrayOutputStream();
+            Reports.finish(out, run, new PrintStream(summary, true, StandardCharsets.UTF_8));
+            // Its figures only: the other lines name files that are about to be deleted.
+            String figures = summary.toString(StandardCharsets.UTF_8).replaceAll("(?m)^\\S.*\n", "");
+            return new Outcome(CalmResult.read(scenario, out), figures);
         } catch (RouterCrash crash) {
-            return CalmResult.crashed(scenario, crash.toString());
+            return new Outcome(CalmResult.crashed(scenario, crash.toString()), "");
         }
     }
 
