@@ -77,6 +77,7 @@ Up to `cc99feb`, real routers' CPU and memory were measured with the JVM options
 - [Stand-in cryptography](sim-stand-in-crypto.md) for large simulations.
 - [A line that narrows](narrow-lines.md), and relays that step aside.
 - [The fault search](sim-fault-search.md): what it has found.
+- [Real lines](lab-real-lines.md): their model, computing time, and the calm search.
 - [The history](lab-history.md): small enough to keep, carry and check.
 - [The checker](lab-checker.md): showing that it can fail.
 - [Real against simulated](lab-bench-against-sim.md): the first figures from real processes.
