@@ -167,9 +167,7 @@ final class Life {
     /** Searches what the router holds for others' addresses. */
     void inspect(long historyTime) {
         world.inspector().inspectRecords(historyTime, planned.index(), router.relayRecords(), desk.history);
-        if (disk.isWorthWriting()) {
-            world.inspector().inspect(historyTime, planned.index(), Kind.Place.DISK, disk.peers(), desk.history);
-        }
+        world.inspector().inspect(historyTime, planned.index(), Kind.Place.DISK, router.savedPeers(), desk.history);
     }
 
     void kill() {
