@@ -99,6 +99,11 @@ public final class Links {
         return link;
     }
 
+    /** For the lab's account of costs. */
+    public static boolean isHandshake(byte[] packet) {
+        return !Packets.isTransport(packet[0]);
+    }
+
     /** Takes any UDP packet, and may change its bytes. */
     public void receive(Endpoint from, byte[] packet, int length) {
         counters.packetsReceived++;

@@ -239,7 +239,10 @@ final class Floodfill {
     }
 
     private void reply(@Nullable ReturnAddress to, Reply reply) {
-        if (to != null) ferry.send(to.lease(), to.seal(essentials, reply));
+        if (to == null) return;
+        List<byte[]> parcels = to.seal(essentials, reply);
+        for (byte[] parcel : parcels) instruments.onReply(reply.purpose(), parcel.length);
+        ferry.send(to.lease(), parcels);
     }
 
     private static void bounce(Link link, long name, Bounce why) {

@@ -1,6 +1,7 @@
 package org.hollowmere.core.netdb;
 
 import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public interface FloodfillInstruments {
     /** A lookup request arrived, from anyone. */
     default void onLookupRequest() {}
+
+    /** A parcel of a reply went to a gateway. */
+    default void onReply(Label.Purpose purpose, int length) {}
 
     /** A record was stored or renewed. */
     default void onStored(BlindedKey key, LeaseRecord record) {}

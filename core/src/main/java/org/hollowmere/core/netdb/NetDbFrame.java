@@ -1,10 +1,11 @@
 package org.hollowmere.core.netdb;
 
+import org.hollowmere.core.tunnel.FrameKind;
 import org.hollowmere.core.tunnel.TunnelFrame;
 import org.hollowmere.core.wire.WireWriter;
 
 /** The first byte of the link frames that the network database uses. */
-final class NetDbFrame {
+public final class NetDbFrame {
     /** Part of a sealed request that came through a tunnel. */
     static final int POST = TunnelFrame.POST;
     /** A lookup that one floodfill passes to another. */
@@ -26,6 +27,14 @@ final class NetDbFrame {
     static final int WATCH = 20;
 
     private NetDbFrame() {}
+
+    public static FrameKind kindOf(int type) {
+        return switch (type) {
+            case POST -> FrameKind.PARCEL;
+            case FETCH, PUSH, QUIET, WATCH -> FrameKind.LOOKUP;
+            default -> FrameKind.DIRECTORY;
+        };
+    }
 
     static byte[] of(int type, byte[] body) {
         return new WireWriter(body.length + 1).u8(type).bytes(body).toBytes();

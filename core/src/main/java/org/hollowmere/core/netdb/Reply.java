@@ -3,6 +3,7 @@ package org.hollowmere.core.netdb;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.RelayList;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
@@ -71,6 +72,12 @@ sealed interface Reply {
                     case 3 -> new Relays(in.rest());
                     default -> throw new Malformed("unknown reply");
                 });
+    }
+
+    /** The kind of request that it most likely answers. */
+    default Label.Purpose purpose() {
+        if (this == Word.STORED || this == Word.SUPERSEDED) return Label.Purpose.PUBLICATION;
+        return this instanceof Found || this instanceof Word ? Label.Purpose.LOOKUP : Label.Purpose.DIRECTORY;
     }
 
     default WireWriter write(WireWriter out) {

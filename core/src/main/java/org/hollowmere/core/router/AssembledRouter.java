@@ -113,6 +113,7 @@ final class AssembledRouter implements Router, LinkListener {
     @Override
     public void onFrame(Link link, byte[] buffer, int offset, int length) throws Malformed {
         if (length == 0) throw new Malformed("empty frame");
+        setup.instruments().onFrame(buffer[offset], length);
         if (buffer[offset] >= TunnelFrame.POST) netDb.onFrame(link, new WireReader(buffer, offset, length));
         else if (!circuits.onFrame(link, buffer, offset, length)) relay.onFrame(link, buffer, offset, length);
     }

@@ -15,5 +15,8 @@ public interface Instruments extends RelayInstruments, FloodfillInstruments {
         return new OfDestination() {};
     }
 
+    /** A frame came out of a link; {@code type} is its first byte. */
+    default void onFrame(int type, int length) {}
+
     interface OfDestination extends TunnelObserver, LookupObserver {}
 }

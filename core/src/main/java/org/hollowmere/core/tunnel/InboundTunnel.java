@@ -62,6 +62,7 @@ final class InboundTunnel extends OwnTunnel implements Tunnel.Inbound {
 
     @Override
     void askForEcho() {
+        pool.onEmptyCell();
         circuit.link.send(TunnelFrame.bare(TunnelFrame.ECHO, circuit.id));
     }
 }

@@ -97,6 +97,7 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
 
     @Override
     void askForEcho() {
+        pool.onEmptyCell();
         emit(new byte[CellFormat.OUTWARD.payloadFor(0)]);
     }
 

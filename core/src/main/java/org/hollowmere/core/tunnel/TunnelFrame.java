@@ -31,6 +31,18 @@ public final class TunnelFrame {
 
     private TunnelFrame() {}
 
+    /** For a type below {@link #POST}. */
+    public static FrameKind kindOf(int type) {
+        return switch (type) {
+            case CELL -> FrameKind.CELL;
+            case PARCEL -> FrameKind.PARCEL;
+            case CREDIT -> FrameKind.CREDIT;
+            case ECHO -> FrameKind.PROBE;
+            case NOTICE, BOUNCE -> FrameKind.NOTICE;
+            default -> FrameKind.BUILD;
+        };
+    }
+
     static WireWriter start(int type, long id) {
         return new WireWriter().u8(type).i64(id);
     }

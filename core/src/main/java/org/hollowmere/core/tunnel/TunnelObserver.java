@@ -34,5 +34,8 @@ public interface TunnelObserver {
     default void onOutOfService(int tunnel, Ending ending) {}
 
     /** A parcel went out through {@code tunnel}, to a gateway or else a floodfill. */
-    default void onSent(int tunnel, Contact to, boolean toGateway, Label label) {}
+    default void onSent(int tunnel, Contact to, boolean toGateway, int length, Label label) {}
+
+    /** An empty cell was sent or asked for, to see whether a tunnel works. */
+    default void onEmptyCell() {}
 }

@@ -252,7 +252,16 @@ public final class TunnelPool implements Tunnels {
     }
 
     void onSent(OwnTunnel tunnel, Delivery delivery, Label label) {
-        observer.onSent(tunnel.number, delivery.to(), delivery.leaseId() != Delivery.TO_FLOODFILL, label);
+        observer.onSent(
+                tunnel.number,
+                delivery.to(),
+                delivery.leaseId() != Delivery.TO_FLOODFILL,
+                delivery.bytes().length,
+                label);
+    }
+
+    void onEmptyCell() {
+        observer.onEmptyCell();
     }
 
     void onRoom() {

@@ -54,7 +54,13 @@ final class BenchHarness implements Harness {
         nat = new NatEmulator(board, router, random);
         var honest = new HotHomes();
         traitor = board.is(router, Column.MAY_BETRAY) ? new Traitor(honest, random, Deadline.monotonicClock()) : null;
-        recorder = new Recorder(router, history, board, board.timebase(), traitor == null ? honest : traitor);
+        recorder = new Recorder(
+                router,
+                history,
+                board,
+                board.timebase(),
+                board.get(Board.Setting.TRAFFIC_MILLIS),
+                traitor == null ? honest : traitor);
     }
 
     @Override
@@ -85,8 +91,9 @@ final class BenchHarness implements Harness {
 
     @Override
     public PacketSink incoming(PacketSink inside, RouterLoop loop) {
+        PacketSink measured = (from, packet, length) -> recorder.meter().receive(inside, from, packet, length);
         PacketSink translated =
-                (from, packet, length) -> nat.unwrap(loop.now() - startedAt, from, packet, length, inside);
+                (from, packet, length) -> nat.unwrap(loop.now() - startedAt, from, packet, length, measured);
         // Timers that are due together run in any order, and a line keeps its packets in theirs.
         Queue<Runnable> onDownlink = new ArrayDeque<>();
         return (from, packet, length) -> {
@@ -104,6 +111,7 @@ final class BenchHarness implements Harness {
     /** Runs on the router's thread, and then keeps itself going. */
     void tick(RouterLoop loop) {
         history.flush();
+        recorder.meter().readCountersOf(loop.router());
         long next = loop.now() + FLUSH_EVERY_MILLIS;
         if (traitor != null) {
             long betrayals = board.get(router, Column.BETRAYALS);

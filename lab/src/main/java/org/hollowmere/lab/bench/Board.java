@@ -28,6 +28,7 @@ final class Board implements Names {
         REGIONS,
         MONOTONIC_ZERO,
         UNIX_ZERO,
+        TRAFFIC_MILLIS,
         JITTER_MICROS,
         LOSS_PPM,
         DELAY_BETWEEN_HOSTS,

@@ -35,6 +35,7 @@ final class Weather {
         board.set(Setting.SEED, share.plan().scenario().seed());
         board.set(Setting.UNIX_ZERO, share.trafficAt());
         board.set(Setting.MONOTONIC_ZERO, Deadline.monotonicClock() + share.trafficAt() - System.currentTimeMillis());
+        board.set(Setting.TRAFFIC_MILLIS, share.plan().scenario().durationMillis());
         board.set(Setting.JITTER_MICROS, Math.round(1000 * network.jitterMillis()));
         board.set(Setting.LOSS_PPM, Math.round(MILLION * network.loss()));
         board.set(Setting.DELAY_BETWEEN_HOSTS, share.delayBetweenHosts() ? 1 : 0);

@@ -28,6 +28,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
     private final Names names;
     private final Timebase time;
     private final Runnable countParcel;
+    private final TrafficMeter meter;
     private final LookupObserver driver;
     private final List<Path> paths = new ArrayList<>(6);
     private final Exposures exposures = new Exposures();
@@ -50,6 +51,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
             Names names,
             Timebase time,
             Runnable countParcel,
+            TrafficMeter meter,
             LookupObserver driver) {
         this.driver = driver;
         this.destination = destination;
@@ -57,6 +59,7 @@ final class DestinationRecorder implements Instruments.OfDestination {
         this.names = names;
         this.time = time;
         this.countParcel = countParcel;
+        this.meter = meter;
     }
 
     @Override
@@ -98,8 +101,9 @@ final class DestinationRecorder implements Instruments.OfDestination {
 
     /** An endpoint sees the lease that it delivers to, but a request to a floodfill is sealed. */
     @Override
-    public void onSent(int tunnel, Contact to, boolean toGateway, Label label) {
+    public void onSent(int tunnel, Contact to, boolean toGateway, int length, Label label) {
         countParcel.run();
+        meter.onParcel(label.purpose(), length, toGateway ? 2 : 1);
         int[] hops = Objects.requireNonNull(path(tunnel), "a parcel in a tunnel that is long out of service").hops;
         var parts = new ArrayList<Part>(3);
         parts.add(new Part(hops[0], Role.FIRST_HOP, tunnel));
@@ -120,6 +124,11 @@ final class DestinationRecorder implements Instruments.OfDestination {
                     shown.role().ordinal(),
                     shown.tunnel());
         }
+    }
+
+    @Override
+    public void onEmptyCell() {
+        meter.onEmptyCell();
     }
 
     @Override

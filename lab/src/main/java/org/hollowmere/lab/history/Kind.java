@@ -33,6 +33,13 @@ public enum Kind {
             number("forwarded"),
             number("dropped_over_reservation"),
             number("parcels")),
+    TRAFFIC(
+            Subject.ROUTER,
+            word("use", Use.class),
+            number("bytes"),
+            number("packet_thousandths"),
+            number("carried_bytes"),
+            number("carried_parcels")),
     DROPPED_IN_RESERVATION(Subject.ROUTER),
     UNANSWERED(Subject.ROUTER),
     INSPECTED(Subject.ROUTER, word("place", Place.class), number("items")),

@@ -6,8 +6,11 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.netdb.BlindedKey;
 import org.hollowmere.core.netdb.LeaseRecord;
+import org.hollowmere.core.netdb.NetDbFrame;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.router.Instruments;
+import org.hollowmere.core.tunnel.Label;
+import org.hollowmere.core.tunnel.TunnelFrame;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ public final class Recorder implements Instruments {
     private final Names names;
     private final Timebase time;
     private final Instruments conduct;
+    private final TrafficMeter meter;
     private final Map<Long, Long> askedAt = new LinkedHashMap<>();
 
     private long intervalStart;
@@ -39,13 +43,20 @@ public final class Recorder implements Instruments {
     private long droppedOverReservation;
     private long parcels;
 
-    public Recorder(int router, HistoryWriter history, Names names, Timebase time, Instruments conduct) {
+    public Recorder(
+            int router, HistoryWriter history, Names names, Timebase time, long trafficMillis, Instruments conduct) {
         this.router = router;
         this.history = history;
         this.names = names;
         this.time = time;
         this.conduct = conduct;
+        meter = new TrafficMeter(router, history, time, trafficMillis);
         intervalStart = startOfInterval(now());
+    }
+
+    /** The driver passes every packet that the router receives through this. */
+    public TrafficMeter meter() {
+        return meter;
     }
 
     /** The driver calls this for every UDP packet that the router sends, with the length of its payload. */
@@ -57,6 +68,11 @@ public final class Recorder implements Instruments {
 
     /** Writes what has only been counted. The driver calls this when the router dies and when the run ends. */
     public void finish() {
+        meter.write();
+        writeInterval();
+    }
+
+    private void writeInterval() {
         if ((packets | lookupRequests | buildRequests | forwarded | droppedOverReservation | parcels) != 0) {
             history.add(
                     Kind.WORK,
@@ -83,7 +99,17 @@ public final class Recorder implements Instruments {
         int destination = names.destination(address);
         if (destination == HistoryWriter.NOBODY) return new OfDestination() {};
         return new DestinationRecorder(
-                destination, history, names, time, () -> parcels++, conduct.destination(address));
+                destination, history, names, time, () -> parcels++, meter, conduct.destination(address));
+    }
+
+    @Override
+    public void onFrame(int type, int length) {
+        meter.onFrame(type < TunnelFrame.POST ? TunnelFrame.kindOf(type) : NetDbFrame.kindOf(type), length);
+    }
+
+    @Override
+    public void onReply(Label.Purpose purpose, int length) {
+        meter.onParcel(purpose, length, 1);
     }
 
     @Override
@@ -133,7 +159,7 @@ public final class Recorder implements Instruments {
     private void roll() {
         long now = now();
         if (now - intervalStart < INTERVAL_MS) return;
-        finish();
+        writeInterval();
         intervalStart = startOfInterval(now);
     }
 

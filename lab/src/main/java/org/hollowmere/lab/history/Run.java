@@ -20,6 +20,13 @@ public record Run(
         boolean standInCrypto,
         String replay,
         Map<String, Number> notes) {
+    public static final String CPU_NOTES = "cpu_ms_for_";
+
+    /** The note with the milliseconds that simulated routers computed for. It varies from run to run, unlike events. */
+    public static String cpuNote(Use use) {
+        return CPU_NOTES + Kind.code(use);
+    }
+
     public Run noting(Map<String, Number> more) {
         var all = new TreeMap<>(notes);
         all.putAll(more);

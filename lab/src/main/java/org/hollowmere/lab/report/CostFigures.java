@@ -3,6 +3,7 @@ package org.hollowmere.lab.report;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.hollowmere.lab.check.Checker;
@@ -25,7 +26,7 @@ final class CostFigures {
         this.duration = duration;
     }
 
-    void write(ObjectNode report, long confirmedBytes) {
+    void write(ObjectNode report, long confirmedBytes, Map<String, Number> notes) {
         Table work = checker.network().of(Kind.WORK);
         Series packets = Series.summing(work, duration, "packets");
         long wireBytes = Series.summing(work, duration, "bytes").total() + IP_AND_UDP_HEADERS * packets.total();
@@ -37,6 +38,8 @@ final class CostFigures {
                 .put("wire_bytes_per_router_s", Ratio.of(wireBytes, routerSeconds.total()))
                 .put("cells_dropped_over_reservation", work.sum("dropped_over_reservation"));
         writeFloodfills(cost, work);
+        new UseFigures(checker.network().of(Kind.TRAFFIC), notes, wireBytes, packets.total())
+                .write(cost.putObject("by_purpose"), routerSeconds.total());
         packets.writePerSecond(report, "packets_per_s");
         routerSeconds.writePerSecond(report, "routers_up");
         if (checker.network().of(Kind.USAGE).size() > 0) writeUsage(report, cost);

@@ -132,6 +132,11 @@ final class Page {
         comparison("share that had this trait", "slowest_percent.traits", "%");
         comparison("mean time, ms", "slowest_percent.mean_ms", "");
         html.append("</div>");
+        tag("h2", "What it costs");
+        html.append("<table>");
+        List<List<String>> costs = Summary.costByPurpose(report);
+        for (int i = 0; i < costs.size(); i++) row(i == 0 ? "th" : "td", costs.get(i));
+        html.append("</table>");
         tag("h2", "All figures");
         html.append("<table class=prose>");
         for (Summary.Line line : Summary.lines(report)) row("td", List.of(line.label(), line.text()));

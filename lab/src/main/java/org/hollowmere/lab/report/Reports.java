@@ -52,8 +52,11 @@ public final class Reports {
         new TunnelFigures(checker, scenario).write(report);
         new LookupFigures(checker, scenario.durationMillis()).write(report);
         writeStarts(report, checker, verdict);
-        new CostFigures(checker, scenario.durationMillis()).write(report, waits.confirmedBytes());
-        new TreeMap<>(history.run().notes()).forEach(report.putObject("lab")::putPOJO);
+        new CostFigures(checker, scenario.durationMillis())
+                .write(report, waits.confirmedBytes(), history.run().notes());
+        var notes = new TreeMap<>(history.run().notes());
+        notes.keySet().removeIf(name -> name.startsWith(Run.CPU_NOTES));
+        notes.forEach(report.putObject("lab")::putPOJO);
         report.set("events", history.run().scenario().withArray("events"));
         report.set("series", ((ObjectNode) report.remove("series")).put("interval_s", Series.INTERVAL_MS / 1000));
 

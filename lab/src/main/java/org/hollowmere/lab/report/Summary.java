@@ -37,7 +37,8 @@ final class Summary {
                     "tunnels",
                     "routers",
                     "{tunnels.lost} lost ({tunnels.lost_with_no_hop_killed} with no hop killed), repair p99"
-                            + " {tunnels.repair_s_p99} s, delay {tunnels.delay_over_random} x random"),
+                            + " {tunnels.repair_s_p99} s, delay {tunnels.delay_over_random} x random,"
+                            + " largest share of hops {tunnels.largest_hop_share%}"),
             new Template(
                     "lookups",
                     "lookups.count",
@@ -77,6 +78,22 @@ final class Summary {
                 .toList();
     }
 
+    /** A heading, and a row for each purpose. */
+    static List<List<String>> costByPurpose(Report report) {
+        var rows = new ArrayList<List<String>>();
+        rows.add(List.of("by purpose", "bytes/router/s", "of bytes", "packets/router/s", "of CPU"));
+        for (var purpose : report.at("cost.by_purpose").properties()) {
+            var figures = new Report(purpose.getValue());
+            rows.add(List.of(
+                    purpose.getKey().replace('_', ' '),
+                    figures.fill("{wire_bytes_per_router_s}"),
+                    figures.fill("{bytes_share%}"),
+                    figures.fill("{packets_per_router_s}"),
+                    figures.fill("{cpu_share%}")));
+        }
+        return rows;
+    }
+
     static String of(Report report, Path out) {
         var lines = new ArrayList<>(lines(report));
         lines.add(new Line("slowest 1%", suspects(report)));
@@ -85,6 +102,8 @@ final class Summary {
         lines.add(new Line("violations", report.violations() == 0 ? "none" : report.fill("{violations}")));
 
         var text = new StringBuilder(report.title() + report.fill(", {duration_s} s, seed {seed}\n"));
+        for (List<String> row : costByPurpose(report))
+            text.append("  %-18s %14s %9s %17s %8s\n".formatted(row.toArray()));
         for (Line line : lines) text.append("  %-14s %s\n".formatted(line.label, line.text));
         for (JsonNode story : report.at("stories")) {
             text.append(new Report(story).fill("BROKEN {promise}: {story}\n"));

@@ -4,6 +4,7 @@ import static org.hollowmere.lab.check.Timeline.NEVER;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.hollowmere.core.tunnel.TunnelObserver.BuildResult;
@@ -62,7 +63,8 @@ final class TunnelFigures {
                 .put("retired", retired.total())
                 .put("repair_s_p99", repairs.count() == 0 ? Double.valueOf(0) : repairs.seconds(99))
                 .put("peak_attempts_over_need", peak(attempts, List.of(lost, retired, needed)))
-                .put("delay_over_random", delayOverRandom());
+                .put("delay_over_random", delayOverRandom())
+                .put("largest_hop_share", largestHopShare());
         repairs.writeSeconds(out.putObject("repair_s"));
     }
 
@@ -111,6 +113,21 @@ final class TunnelFigures {
                     : NEVER;
         }
         return NEVER;
+    }
+
+    /** Of all the tunnels that were built, warm-up included, for destinations that are not hot. */
+    private @Nullable Double largestHopShare() {
+        Table destinations = checker.network().of(Kind.DESTINATION);
+        long[] hops = new long[timeline.routers()];
+        for (int row = 0; row < destinations.size(); row++) {
+            if (destinations.is(row, Kind.DESTINATION.column("hot"))) continue;
+            for (Life life : checker.tunnels().of(destinations.who(row))) {
+                if (life.result() != BuildResult.BUILT) continue;
+                for (int hop : life.hops()) if (hop != HistoryWriter.NOBODY) hops[hop]++;
+            }
+        }
+        var shares = Arrays.stream(hops).summaryStatistics();
+        return Ratio.of(shares.getMax(), shares.getSum());
     }
 
     /** Against hops drawn uniformly from the routers that can relay, for the same owners. */

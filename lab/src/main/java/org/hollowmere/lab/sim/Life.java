@@ -43,6 +43,7 @@ final class Life {
     private final Chores chores;
     private List<Contact> hotHomes = List.of();
     private long savePause = FIRST_SAVE_PAUSE_MILLIS;
+    private long turnBeganNanos;
     private long routerAt;
     private long traitorAt = Timers.NEVER;
 
@@ -68,7 +69,12 @@ final class Life {
         this.traitor =
                 world.plan().mayBetray(planned.index()) ? new Traitor(honest, random.split(), clock.monotonic()) : null;
         this.recorder = new Recorder(
-                planned.index(), desk.history, world.directory(), clock.timebase(), traitor == null ? honest : traitor);
+                planned.index(),
+                desk.history,
+                world.directory(),
+                clock.timebase(),
+                world.plan().scenario().durationMillis(),
+                traitor == null ? honest : traitor);
         PacketSink network = network(socket);
         processor.beginTurn(clock.now());
         var setup = new RouterSetup(
@@ -83,6 +89,7 @@ final class Life {
                 traitor == null ? network : traitor.tap(network),
                 recorder);
         this.router = Router.start(setup, clock.monotonic(), clock.wall());
+        recorder.meter().readCountersOf(router);
         this.application = new Application(world, desk, planned, clock, router, sender, chores, random);
         this.routerAt = clock.now();
         chores.after(0, application::openDestinations);
@@ -130,6 +137,7 @@ final class Life {
     }
 
     void beginTurn() {
+        turnBeganNanos = System.nanoTime();
         processor.beginTurn(clock.now());
         router.advance(clock.monotonic(), clock.wall());
         if (processor.isSimulated() && lag.sample(routerAt, clock.now())) router.reportLag(lag.take(clock.now()));
@@ -142,7 +150,7 @@ final class Life {
 
     void hear(Packet packet) {
         processor.charge(Cost.PACKET);
-        router.receive(packet.source, packet.bytes, packet.length);
+        recorder.meter().receive(router::receive, packet.source, packet.bytes, packet.length);
         desk.postbag.recycle(packet);
     }
 
@@ -156,6 +164,7 @@ final class Life {
                 && clock.now() < world.plan().trafficEnd()) {
             desk.tally.workMicros += Math.round(work);
         }
+        recorder.meter().onTurnEnded(System.nanoTime() - turnBeganNanos, desk.tally.nanosByUse);
     }
 
     void betray(Betrayal how) {

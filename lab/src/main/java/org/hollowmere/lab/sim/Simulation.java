@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hollowmere.core.router.Router;
 import org.hollowmere.core.router.RouterStatus;
@@ -13,6 +14,7 @@ import org.hollowmere.lab.drive.Director;
 import org.hollowmere.lab.history.History;
 import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.history.Run;
+import org.hollowmere.lab.history.Use;
 import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
 
@@ -76,7 +78,13 @@ public final class Simulation {
                         / Math.max(
                                 1, plan.scenario().routers() * plan.scenario().durationMillis()));
         var scenario = new ObjectMapper().readTree(plan.scenario().json());
-        return new Run("sim", scenario, destinations, settings.standInCrypto(), replay, notes);
+        return new Run("sim", scenario, destinations, settings.standInCrypto(), replay, notes)
+                .noting(simulation.cpuNotes());
+    }
+
+    private Map<String, Number> cpuNotes() {
+        long[] nanos = tally().nanosByUse;
+        return Stream.of(Use.values()).collect(Collectors.toMap(Run::cpuNote, use -> nanos[use.ordinal()] / 1_000_000));
     }
 
     Tally tally() {

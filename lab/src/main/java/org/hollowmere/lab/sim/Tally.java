@@ -1,7 +1,11 @@
 package org.hollowmere.lab.sim;
 
+import org.hollowmere.lab.history.Use;
+
 /** Running totals, for showing progress and for notes on the lab itself. Other figures come from the history. */
 final class Tally {
+    final long[] nanosByUse = new long[Use.values().length];
+
     long packets;
     /** Packets lost to a full uplink, from the start of the traffic. */
     long overflowed;
@@ -13,6 +17,7 @@ final class Tally {
     long failed;
 
     void add(Tally other) {
+        for (int use = 0; use < nanosByUse.length; use++) nanosByUse[use] += other.nanosByUse[use];
         packets += other.packets;
         overflowed += other.overflowed;
         workMicros += other.workMicros;

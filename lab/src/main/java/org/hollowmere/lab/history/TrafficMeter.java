@@ -1,0 +1,163 @@
+package org.hollowmere.lab.history;
+
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.Set;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.router.Router;
+import org.hollowmere.core.tunnel.FrameKind;
+import org.hollowmere.core.tunnel.Label.Purpose;
+import org.hollowmere.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts one router's traffic by {@link Use}. Packets are measured where they are received, since the frames that come out
+ * of one show what it was for. A relay cannot see into a cell, so parcels are measured where they are made.
+ */
+public final class TrafficMeter {
+    /** Packets are shared among their frames, so they are counted in parts. */
+    public static final int PARTS_PER_PACKET = 1000;
+
+    private static final int IP_AND_UDP_HEADERS = 28;
+    private static final int HOPS = 3;
+    /** A longer packet that yields no frame is a second copy of one that did. */
+    private static final int MAX_BARE_PACKET = 120;
+
+    private static final long WRITE_EVERY_MS = 60_000;
+    private static final Use[] USES = Use.values();
+
+    private final int router;
+    private final HistoryWriter history;
+    private final Timebase time;
+    private final long until;
+    private final long[] bytes = new long[USES.length];
+    private final long[] packetParts = new long[USES.length];
+    private final long[] carriedBytes = new long[USES.length];
+    private final long[] carriedParcels = new long[USES.length];
+    private final int[] inPacket = new int[USES.length];
+    private final Set<Use> inTurn = EnumSet.noneOf(Use.class);
+    private @Nullable Router source;
+    private long keepalivesWritten;
+    private int smallestCell;
+    private long since;
+    private long writeAt;
+
+    TrafficMeter(int router, HistoryWriter history, Timebase time, long trafficMillis) {
+        this.router = router;
+        this.history = history;
+        this.time = time;
+        this.until = Math.ceilDiv(trafficMillis, Recorder.INTERVAL_MS) * Recorder.INTERVAL_MS;
+        startPeriod();
+    }
+
+    /** Only their sender can tell keepalives from acknowledgements, so they are read from its counters. */
+    public void readCountersOf(Router running) {
+        source = running;
+    }
+
+    /** Gives a packet to {@code receiver}, which is the router, and measures it. */
+    public void receive(PacketSink receiver, Endpoint from, byte[] packet, int length) {
+        if (time.now().getAsLong() >= writeAt) write();
+        boolean handshake = Links.isHandshake(packet);
+        receiver.send(from, packet, length);
+        int framed = 0;
+        for (int size : inPacket) framed += size;
+        Use bare = length > MAX_BARE_PACKET ? Use.LOST_OR_REPEATED : Use.LINK_ACKS;
+        Use rest = handshake ? Use.HANDSHAKES : framed > 0 ? Use.LINK_HEADERS : bare;
+        bytes[rest.ordinal()] += length + IP_AND_UDP_HEADERS - framed;
+        if (rest != Use.LINK_HEADERS) inTurn.add(rest);
+        if (framed == 0) {
+            packetParts[rest.ordinal()] += PARTS_PER_PACKET;
+            return;
+        }
+        for (int use = 0; use < USES.length; use++) {
+            if (inPacket[use] == 0) continue;
+            bytes[use] += inPacket[use];
+            packetParts[use] += Math.round((double) PARTS_PER_PACKET * inPacket[use] / framed);
+            inPacket[use] = 0;
+        }
+    }
+
+    /** Shares a turn's time equally among all that the router received or made in it. */
+    public void onTurnEnded(long nanos, long[] nanosByUse) {
+        if (inTurn.isEmpty()) inTurn.add(Use.TIMERS);
+        if (isMeasured(time.now().getAsLong())) {
+            for (Use use : inTurn) nanosByUse[use.ordinal()] += nanos / inTurn.size();
+        }
+        inTurn.clear();
+    }
+
+    void onFrame(FrameKind kind, int length) {
+        if (kind == FrameKind.CELL && (smallestCell == 0 || length < smallestCell)) smallestCell = length;
+        Use use = switch (kind) {
+            case CELL, PARCEL -> Use.CELL_PADDING;
+            case BUILD -> Use.BUILDS;
+            case CREDIT -> Use.CREDIT;
+            case NOTICE -> Use.NOTICES;
+            case PROBE -> Use.PROBES;
+            case LOOKUP -> Use.LOOKUPS;
+            case DIRECTORY -> Use.DIRECTORY;
+        };
+        inPacket[use.ordinal()] += length;
+        inTurn.add(use);
+    }
+
+    /** A parcel crosses the links of its tunnels, and one more to its gateway or floodfill. */
+    void onParcel(Purpose purpose, int length, int tunnels) {
+        Use use = switch (purpose) {
+            case MESSAGE -> Use.MESSAGE_DATA;
+            case OPENING -> Use.STREAM_OPENINGS;
+            case ACK -> Use.ACKS_AND_RECEIPTS;
+            case LOOKUP -> Use.LOOKUPS;
+            case PUBLICATION -> Use.PUBLICATIONS;
+            case ALIAS, DIRECTORY -> Use.DIRECTORY;
+            case PROBE -> Use.PROBES;
+        };
+        carry(use, length, HOPS * tunnels + 1);
+    }
+
+    void onEmptyCell() {
+        carry(Use.PROBES, smallestCell, HOPS);
+    }
+
+    void write() {
+        long keepalives = source == null ? 0 : counter(source, "link_keepalives");
+        packetParts[Use.KEEPALIVES.ordinal()] = PARTS_PER_PACKET * (keepalives - keepalivesWritten);
+        keepalivesWritten = keepalives;
+        for (int use = 0; use < USES.length && isMeasured(since); use++) {
+            if ((bytes[use] | packetParts[use] | carriedParcels[use]) == 0) continue;
+            history.add(
+                    Kind.TRAFFIC,
+                    router,
+                    since,
+                    use,
+                    bytes[use],
+                    packetParts[use],
+                    carriedBytes[use],
+                    carriedParcels[use]);
+        }
+        for (long[] counts : new long[][] {bytes, packetParts, carriedBytes, carriedParcels}) Arrays.fill(counts, 0);
+        startPeriod();
+    }
+
+    private void carry(Use use, int length, int links) {
+        carriedBytes[use.ordinal()] += (long) length * links;
+        carriedParcels[use.ordinal()] += links;
+        inTurn.add(use);
+    }
+
+    private void startPeriod() {
+        since = time.now().getAsLong();
+        writeAt = since < 0 ? 0 : since < until ? Math.min(until, since + WRITE_EVERY_MS) : Long.MAX_VALUE;
+    }
+
+    private boolean isMeasured(long t) {
+        return t >= 0 && t < until;
+    }
+
+    private static long counter(Router router, String name) {
+        return Objects.requireNonNull(router.status().counters().get(name), name);
+    }
+}
