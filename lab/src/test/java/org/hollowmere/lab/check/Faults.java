@@ -1,5 +1,7 @@
 package org.hollowmere.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +22,7 @@ import org.hollowmere.core.wire.WireWriter;
 public final class Faults {
     private record Held(Stream stream, long seq, Message message, long deadline) {}
 
-    private static final Map<Stream, Held> overtaken = new HashMap<>();
+    private static final Map<Stream, Message> overtaken = new HashMap<>();
     private static final Map<StreamListener, ArrayDeque<Held>> delayed = new HashMap<>();
     private static final Set<Stream> failed = new HashSet<>();
     private static byte[] lastSender = new byte[0];
@@ -38,9 +40,9 @@ public final class Faults {
     }
 
     public static void swapFirstTwo(StreamListener to, Stream stream, long seq, Message message, long deadline) {
-        if (seq == 0) overtaken.put(stream, new Held(stream, seq, message, deadline));
+        if (seq == 0) overtaken.put(stream, message);
         else to.onMessage(stream, seq, message, deadline);
-        if (seq == 1) to.onMessage(stream, 0, overtaken.get(stream).message, deadline);
+        if (seq == 1) to.onMessage(stream, 0, requireNonNull(overtaken.get(stream)), deadline);
     }
 
     public static void acknowledgeUnseen(StreamListener to, Stream stream, long seq, Message message, long deadline) {
@@ -80,7 +82,8 @@ public final class Faults {
     }
 
     public static long refuseAfterAccepting(long seq) throws Refused {
-        throw new Refused(Reason.NO_CAPACITY);
+        if (seq == 0) throw new Refused(Reason.NO_CAPACITY);
+        return seq;
     }
 
     public static void confirmSilently(StreamListener to, Stream stream, long seq) {}

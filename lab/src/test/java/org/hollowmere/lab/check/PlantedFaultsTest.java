@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.lang.classfile.CodeBuilder;
@@ -18,17 +19,24 @@ import java.lang.constant.ClassDesc;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.hollowmere.core.stream.StreamListener;
+import org.hollowmere.core.tunnel.Label.Purpose;
+import org.hollowmere.lab.history.History;
+import org.hollowmere.lab.history.Kind;
+import org.hollowmere.lab.history.Table;
 import org.hollowmere.lab.report.Reports;
 import org.hollowmere.lab.scenario.Scenarios;
 import org.hollowmere.lab.sim.Settings;
 import org.hollowmere.lab.sim.Simulation;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,17 +54,30 @@ class PlantedFaultsTest {
 
     /** Many short conversations among few destinations, so that most open from the cache. */
     private static final List<String> FEW_PEERS = List.of(
-            "routers=16",
-            "destinations_per_router=0.2",
+            "routers=20",
+            "destinations_per_router=0.25",
             "warmup_s=20",
-            "duration_s=15",
-            "traffic.messages_per_conversation=1");
+            "duration_s=55",
+            "traffic.messages_per_conversation=1",
+            "events=[{\"at_s\": 3, \"kind\": \"kill\", \"share\": 0.2}]");
 
     private static final List<String> ROUGH =
             List.of("routers=40", "destinations_per_router=1.5", "warmup_s=20", "duration_s=100", """
             events=[{"at_s": 0, "kind": "betray", "who": "floodfills", "share": 0.5, "how": "stale"},
                     {"at_s": 10, "kind": "kill", "share": 0.15},
                     {"at_s": 30, "kind": "kill", "share": 0.1, "back_after_s": 5}]""");
+
+    /** Enough for lookups to go through one floodfill to another. */
+    private static final List<String> MANY_FLOODFILLS = List.of(
+            "routers=52",
+            "floodfill_share=1",
+            "destinations_per_router=1",
+            "warmup_s=30",
+            "duration_s=15",
+            "traffic.messages_per_conversation=1");
+
+    private static final Rewrite NO_ROLES = alwaysSays("tunnel.RelayRoles#allow", true);
+    private static final Rewrite ANY_PATH_STAYS = alwaysSays("tunnel.RelayRoles#tolerate", true);
 
     @AutoClose
     private final ExecutorService runs =
@@ -137,7 +158,24 @@ class PlantedFaultsTest {
                         CALM,
                         noteSender,
                         result("router.AssembledRouter#savedPeers", "withSenderOnDisk")),
-                caught("linkage", "was the first hop", ROUGH, alwaysSays("tunnel.OwnTunnel#hasHop", false)));
+                caught(
+                        "linkage",
+                        "ends at its first hop",
+                        CALM,
+                        NO_ROLES,
+                        ANY_PATH_STAYS,
+                        alwaysSays("tunnel.PathChooser#isNear", false)));
+    }
+
+    @Test
+    void linkageAcrossCopiesOfAMessage() throws Exception {
+        assertThat(linksAcrossCopies(LONG)).contains("MESSAGE GATEWAY", "MESSAGE ENDPOINT");
+    }
+
+    @Test
+    void linkageAcrossCopiesOfALookupOrPublication() throws Exception {
+        assertThat(linksAcrossCopies(MANY_FLOODFILLS))
+                .contains("LOOKUP FLOODFILL", "LOOKUP REPLICA", "PUBLICATION FLOODFILL");
     }
 
     @TestFactory
@@ -148,7 +186,7 @@ class PlantedFaultsTest {
         Rewrite cacheNeverForgets = constant("netdb.Lookups#<init>", 24_000, 600_000);
         return List.of(
                 caught("freshness", "by a floodfill, but version", ROUGH, anyProofIsFresh),
-                caught("freshness", "by its cache, but version", ROUGH, anyProofIsFresh, cacheNeverForgets),
+                caught("freshness", "by its cache, but version", FEW_PEERS, anyProofIsFresh, cacheNeverForgets),
                 caught(
                         "freshness",
                         "by a floodfill, but one of them had expired",
@@ -184,6 +222,29 @@ class PlantedFaultsTest {
                         body("tunnel.MiddleHop#release", CodeBuilder::return_)));
     }
 
+    /** Each copy still keeps clear of its own tunnel's hops, so only a check across copies can object. */
+    private Set<String> linksAcrossCopies(List<String> scenario) throws Exception {
+        Path out = run(
+                scenario,
+                NO_ROLES,
+                ANY_PATH_STAYS,
+                alwaysSays("tunnel.TunnelPool#mayBeGateway", true),
+                alwaysSays("netdb.Errands#mayBeGuard", false),
+                alwaysSays("tunnel.Exposure#isShown", false));
+        Table linked = History.open(out).network().of(Kind.LINKED);
+        assertThat(report(out).at("/violations/linkage").asInt()).isEqualTo(linked.size());
+        var found = new HashSet<String>();
+        for (int row = 0; row < linked.size(); row++) {
+            assertThat(linked.get(row, Kind.LINKED.column("first_hop_of")))
+                    .isNotEqualTo(linked.get(row, Kind.LINKED.column("shown_through")));
+            Purpose purpose = Purpose.values()[linked.getInt(row, Kind.LINKED.column("purpose"))];
+            Kind.Role role = Kind.Role.values()[linked.getInt(row, Kind.LINKED.column("shown_as"))];
+            // An opening goes ahead of the first message's pieces, and is part of that message.
+            found.add((purpose == Purpose.OPENING ? Purpose.MESSAGE : purpose) + " " + role);
+        }
+        return found;
+    }
+
     private static Rewrite event(String method, String hook) {
         return Rewrite.calls(StreamListener.class, method, hook);
     }
@@ -198,18 +259,24 @@ class PlantedFaultsTest {
     }
 
     private Future<JsonNode> start(List<String> scenario, Rewrite... faults) {
-        return runs.submit(() -> {
-            Path out = Files.createTempDirectory(scratch, "run");
-            var loader = new RewritingLoader(List.of(faults));
-            loader.loadClass(Trial.class.getName())
-                    .getMethod("run", List.class, Path.class)
-                    .invoke(null, scenario, out);
-            assertThat(loader.unused())
-                    .map(Rewrite::target)
-                    .as("faults that found no target")
-                    .isEmpty();
-            return new ObjectMapper().readTree(out.resolve("report.json").toFile());
-        });
+        return runs.submit(() -> report(run(scenario, faults)));
+    }
+
+    private Path run(List<String> scenario, Rewrite... faults) throws Exception {
+        Path out = Files.createTempDirectory(scratch, "run");
+        var loader = new RewritingLoader(List.of(faults));
+        loader.loadClass(Trial.class.getName())
+                .getMethod("run", List.class, Path.class)
+                .invoke(null, scenario, out);
+        assertThat(loader.unused())
+                .map(Rewrite::target)
+                .as("faults that found no target")
+                .isEmpty();
+        return out;
+    }
+
+    private static JsonNode report(Path out) throws IOException {
+        return new ObjectMapper().readTree(out.resolve("report.json").toFile());
     }
 
     /** The entry point into the rewritten classes. */
