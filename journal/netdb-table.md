@@ -29,6 +29,9 @@ published at once, and is only *reported* once the clock has passed it.
 
 ## What went wrong
 
+- **The lower id won a contested place**, so that all tables would agree. 167 keys and eight machines then took all of an address's homes in a minute.
+  Now a live incumbent stays. Tables that met two rivals in different orders agree again by a majority of three, which also stops a
+  rival from spreading through the tables that newcomers copy.
 - **Floodfills could take 74 s to get their first tunnel** (4,000 simulated routers, `58f2ac2`; the median was 8 s). To save traffic a
   floodfill was sent relays in one answer of four, and 0.75^18 is not small among 240 of them. The asker now says when it wants them.
 - **"Not found" from any four floodfills was believed.** In a storm the asks to the true homes were lost in a dead tunnel, and the next

@@ -33,7 +33,7 @@ final class DirectoryDesk {
     private final Presence presence;
     private final Calls calls;
     private final Sync.CardReader cardReader;
-    /** By place, so a subnet has one entry however many identities it makes. */
+    /** By place, so a subnet has one entry however many identities it makes. Whoever has it keeps it by registering. */
     private final Expiring<Long, RouterCard> relays;
 
     private final Expiring<Endpoint, Link> recentAskers;
@@ -91,7 +91,9 @@ final class DirectoryDesk {
         if (!table.isAmongClosest(presence.id(), place, RelaySample.REGISTRARS + 1)) return;
         RouterCard card = readOwnCard(link, bytes);
         firstRegistrationAt = Math.min(firstRegistrationAt, essentials.now());
-        if (card != null && (relays.has(place) || !relays.isFull())) relays.put(place, card);
+        RouterCard incumbent = relays.get(place);
+        if (card != null && (incumbent == null ? !relays.isFull() : card.maySucceed(incumbent)))
+            relays.put(place, card);
     }
 
     void onProbe(Link link, Contact subject) {

@@ -78,6 +78,12 @@ public final class FloodfillTable {
         return List.of(Arrays.copyOfRange(cards, bucketStart(bucket), bucketStart(bucket + 1)));
     }
 
+    /** Whether another router holds this card's place. At one endpoint only one can answer, so that is no contest. */
+    boolean isContested(RouterCard card) {
+        RouterCard incumbent = at(place(card));
+        return incumbent != null && !card.maySucceed(incumbent);
+    }
+
     /** Takes the place from whoever had it. A full bucket takes no more. */
     void put(RouterCard card) {
         long place = place(card);

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.tunnel.Essentials;
@@ -83,7 +84,10 @@ final class Hearsay {
         Difference difference = compare(question, answer);
         if (presence.isFloodfill() || difference.size() == 0) {
             apply(difference, essentials.now() - startedAt < FLOODFILL_TRUSTS_FOR_MILLIS);
-            whenDone.accept(difference.added.size());
+            Difference contested = contestedPart(difference);
+            // Floodfills that met two rivals in different orders come round to the majority's choice.
+            if (contested.size() > 0) new Hearing(informant, question, contested, _ -> {}).callWitnesses();
+            whenDone.accept(difference.added.size() - contested.added.size());
         } else {
             new Hearing(informant, question, difference, whenDone).callWitnesses();
         }
@@ -110,6 +114,17 @@ final class Hearsay {
         return difference;
     }
 
+    private Difference contestedPart(Difference difference) {
+        List<RouterCard> rivals =
+                difference.added.stream().filter(table::isContested).toList();
+        Set<Long> places = rivals.stream().map(table::place).collect(Collectors.toSet());
+        return new Difference(
+                rivals,
+                difference.missing.stream()
+                        .filter(card -> places.contains(table.place(card)))
+                        .toList());
+    }
+
     private boolean isWanted(RouterCard card) {
         return card.isFloodfill() && presence.canUse(card.contact()) && !obituaries.justDied(card);
     }
@@ -133,11 +148,8 @@ final class Hearsay {
         } else if (incumbent.id().equals(card.id())) {
             if (card.issuedAt() > incumbent.issuedAt()) table.put(card);
         } else {
-            // Two in one subnet. So that all tables agree, the place is the lower identity's while that one lives.
-            // At one endpoint, only one of them can answer.
-            boolean sameEndpoint =
-                    card.contact().endpoint().equals(incumbent.contact().endpoint());
-            if (sameEndpoint || card.id().compareTo(incumbent.id()) < 0) obituaries.admitIfAlive(card);
+            // Two in one subnet. A live incumbent keeps its place: any order of cards could be won by grinding keys.
+            if (card.maySucceed(incumbent)) obituaries.admitIfAlive(card);
             if (!incumbent.id().equals(presence.id())) obituaries.check(List.of(incumbent));
         }
     }

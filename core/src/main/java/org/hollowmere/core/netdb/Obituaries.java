@@ -56,8 +56,8 @@ final class Obituaries {
         if (justDied(card) || checking.size() >= MOST_AT_ONCE || !checking.add(card.id())) return;
         Pong.ask(calls, card.contact(), pong -> {
             checking.remove(card.id());
-            if (pong != null && pong.floodfill()) table.put(card);
-            else justDead.put(card.id(), card);
+            if (pong == null || !pong.floodfill()) justDead.put(card.id(), card);
+            else if (!table.isContested(card)) table.put(card);
         });
     }
 

@@ -122,9 +122,9 @@ final class Presence {
             // In whole seconds, so that it shows nothing of how our clock differs from others.
             long issuedAt = Math.max(essentials.time().now() / 1000 * 1000, card == null ? 0 : card.issuedAt() + 1);
             card = RouterCard.issue(signer, contact, policy(), offer.upKbit(), issuedAt, essentials.crypto());
-            if (isFloodfill()) table.put(card);
             registrars = List.of();
         }
+        if (isFloodfill() && !card.equals(table.at(table.place(card))) && !table.isContested(card)) table.put(card);
         if (!table.closest(table.place(card), RelaySample.REGISTRARS).equals(registrars)) {
             registration.noLaterThan(essentials.now());
         }
@@ -139,7 +139,9 @@ final class Presence {
     }
 
     private void register() {
-        if (card == null || withdrawn || reachability.verdict() != Reachability.REACHABLE) return;
+        // A small network cannot spare a relay for the 45 s that a test without strangers takes.
+        Reachability verdict = table.isSmall() ? reachability.lastVerdict() : reachability.verdict();
+        if (card == null || withdrawn || verdict != Reachability.REACHABLE) return;
         registrars = table.closest(table.place(card), RelaySample.REGISTRARS);
         for (RouterCard registrar : registrars) {
             Link link = links.dial(registrar.contact().withoutEarlyKey());

@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -107,11 +108,17 @@ final class RelaySample implements RelayList {
     private void merge() {
         changed = false;
         var byPlace = new LinkedHashMap<Long, RouterCard>();
+        var distances = new HashMap<Long, Long>();
         // Judged now and not when it came: the first list arrives before the table that can show it to be false.
         lists.forEach((floodfill, list) -> {
             for (RouterCard relay : list) {
                 long place = floodfills.place(relay);
-                if (mayList(floodfills, floodfill, place)) byPlace.put(place, relay);
+                // The nearest registrar decides, since a rival can register further out, where the incumbent does not.
+                long distance = floodfills.place(floodfill.endpoint()) ^ place;
+                if (Long.compareUnsigned(distance, distances.getOrDefault(place, -1L)) > 0
+                        || !mayList(floodfills, floodfill, place)) continue;
+                distances.put(place, distance);
+                byPlace.put(place, relay);
             }
         });
         if (floodfills.isSmall()) {

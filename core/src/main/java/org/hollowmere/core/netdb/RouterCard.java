@@ -103,6 +103,11 @@ public final class RouterCard {
         return policy;
     }
 
+    /** Whether it is from the same router as {@code older}, or from the one that now answers at its endpoint. */
+    boolean maySucceed(RouterCard older) {
+        return id().equals(older.id()) || contact.endpoint().equals(older.contact.endpoint());
+    }
+
     long issuedAt() {
         return issuedAt;
     }

@@ -197,6 +197,10 @@ final class AssembledRouter implements Router, LinkListener {
         return records;
     }
 
+    NetDb netDb() {
+        return netDb;
+    }
+
     private List<RelayList.Entry> otherRelays() {
         return netDb.relays().candidates();
     }

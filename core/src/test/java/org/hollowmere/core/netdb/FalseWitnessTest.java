@@ -3,7 +3,6 @@ package org.hollowmere.core.netdb;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.router.Intruder;
@@ -31,11 +30,12 @@ class FalseWitnessTest {
         for (int i = 0; i < 20; i++) mob.add(new Witness(new Endpoint(home.high(), home.low(), 8000 + i)));
         for (Witness witness : mob) sync(witness.dial(victim), new byte[0], 1);
         town.run(500);
-        // Each card outranks the last for the subnet's one place, so each is pinged.
-        mob.sort(Comparator.comparing((Witness witness) -> witness.card.id()).reversed());
+        // Each claim gets the holder of the subnet's one place pinged, and that one gives the place up.
         for (Witness witness : mob) {
-            sync(witness.dial(victim), witness.card.toBytes(), 1);
-            town.run(300);
+            for (int claim = 0; claim < 2; claim++) {
+                sync(witness.dial(victim), witness.card.toBytes(), 1);
+                town.run(300);
+            }
         }
         town.run(2_000);
         assertThat(mob).filteredOn(witness -> witness.dialledBack != null).hasSizeGreaterThan(10);
@@ -88,7 +88,7 @@ class FalseWitnessTest {
         protected void onFrame(Link link, int type, WireReader body) throws Malformed {
             if (type != NetDbFrame.PING) return;
             dialledBack = link;
-            Calls.answer(link, body.i64(), new Pong(now(), link.endpoint(), true).toBytes());
+            Calls.answer(link, body.i64(), new Pong(now(), link.endpoint(), false).toBytes());
         }
     }
 }

@@ -7,6 +7,7 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.BlindedKey;
 import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.netdb.LeaseRecord;
+import org.hollowmere.core.netdb.NetDb;
 import org.hollowmere.core.netdb.Reachability;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.stream.Refused;
@@ -54,6 +55,10 @@ public final class Machine implements Town.Resident, Instruments {
 
     public Contact contact() {
         return introduction().contact();
+    }
+
+    public NetDb netDb() {
+        return ((AssembledRouter) router).netDb();
     }
 
     /** Loses everything but its disk. */

@@ -84,7 +84,11 @@ public final class Town {
     }
 
     public void addFloodfill() {
-        floodfills.add(new Machine(this, Seed.generate(random), newSubnet(), true, upKbit, bootstrap()));
+        floodfills.add(startFloodfill(Seed.generate(random), newSubnet()));
+    }
+
+    public Machine startFloodfill(Seed identity, Endpoint at) {
+        return new Machine(this, identity, at, true, upKbit, bootstrap());
     }
 
     public List<RouterCard> bootstrap() {
