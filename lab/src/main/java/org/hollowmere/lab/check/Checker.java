@@ -17,8 +17,7 @@ public final class Checker {
     private final Timeline timeline;
     private final Tunnels tunnels;
 
-    /** With how long each restarted destination took to be reached, or {@link Timeline#NEVER}. */
-    public record Verdict(Findings findings, List<Long> restartMillis) {}
+    public record Verdict(Findings findings, List<RestartCheck.Restart> restarts) {}
 
     public Checker(History history) throws IOException {
         this.history = history;

@@ -10,15 +10,18 @@ import org.hollowmere.lab.history.Kind;
 import org.hollowmere.lab.history.Table;
 
 /** Promise 4: a destination whose router restarts is reachable within 45 s, if half the network is up. */
-final class RestartCheck {
-    private static final long LIMIT_MS = 45_000;
+public final class RestartCheck {
+    public static final long LIMIT_MS = 45_000;
+
+    /** How long a destination on {@code router} took to be reached; {@link Timeline#NEVER} if it was not. */
+    public record Restart(int router, long at, long tookMillis) {}
 
     private RestartCheck() {}
 
-    /** Returns how long each examined destination took to be reached; {@link Timeline#NEVER} if it was not. */
-    static List<Long> check(Events network, Timeline timeline, int networkSize, Findings findings) {
+    /** Returns an entry for each destination that was examined. */
+    static List<Restart> check(Events network, Timeline timeline, int networkSize, Findings findings) {
         Table starts = network.of(Kind.STARTED);
-        var times = new ArrayList<Long>();
+        var times = new ArrayList<Restart>();
         for (int destination = 0; destination < timeline.destinations(); destination++) {
             int router = timeline.hostOf(destination);
             for (int row = starts.start(router), last = starts.start(router + 1); row < last; row++) {
@@ -26,7 +29,7 @@ final class RestartCheck {
                 if (!starts.is(row, Kind.STARTED.column("restart"))) continue;
                 if (!hadItsChance(router, t, timeline, networkSize)) continue;
                 long reachedAt = network.of(Kind.PROBED).next(destination, t);
-                times.add(reachedAt == NEVER ? NEVER : reachedAt - t);
+                times.add(new Restart(router, t, reachedAt == NEVER ? NEVER : reachedAt - t));
                 if (reachedAt <= t + LIMIT_MS) continue;
                 String story = "Router %d restarted at %s, with %d of %d routers up, but a probe %s."
                         .formatted(

@@ -104,7 +104,7 @@ public final class Reports {
 
     private static void writeStarts(ObjectNode report, Checker checker, Checker.Verdict verdict) {
         var restarts = new Distribution(1_200_000);
-        verdict.restartMillis().forEach(restarts::add);
+        verdict.restarts().forEach(restart -> restarts.add(restart.tookMillis()));
         report.put("restart_s_max", restarts.count() == 0 ? Double.valueOf(0) : restarts.seconds(100));
         restarts.writeSeconds(report.putObject("restart_s"));
 

@@ -41,6 +41,10 @@ public final class Plan {
                 dice, routers, hosts, presence, faults, end(), !lateEvents().isEmpty());
     }
 
+    public static int floodfillsAmong(int routers, double share) {
+        return Math.max(MIN_FLOODFILLS, (int) Math.rint(routers * share));
+    }
+
     public Scenario scenario() {
         return scenario;
     }

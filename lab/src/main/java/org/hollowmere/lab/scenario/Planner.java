@@ -90,7 +90,7 @@ final class Planner {
 
     private void addFirstRouters() {
         int count = scenario.routers();
-        int floodfillCount = Math.max(Plan.MIN_FLOODFILLS, (int) Math.rint(count * scenario.floodfillShare()));
+        int floodfillCount = Plan.floodfillsAmong(count, scenario.floodfillShare());
         for (int index = 0; index < count; index++) identities.add(dice.keys("identity", index));
         for (int index = 0; index < floodfillCount; index++) floodfills.add(index);
         long spread = Math.min(Math.max(LEAST_SPREAD_MILLIS, count / STARTS_PER_MILLI), scenario.warmupMillis());

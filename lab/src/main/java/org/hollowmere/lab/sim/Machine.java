@@ -39,6 +39,7 @@ final class Machine {
     private final Set<Integer> pausedBy = new HashSet<>();
     private final Set<Betrayal> betrayals = EnumSet.noneOf(Betrayal.class);
     private final List<Packet> unread = new ArrayList<>();
+    private final List<Boot> boots = new ArrayList<>(1);
     private @Nullable Life life;
     private boolean frozen;
     private long faultAt = Timers.NEVER;
@@ -74,6 +75,10 @@ final class Machine {
     void expect(Conversation probes) {
         sender.add(probes);
         sendAt = sender.nextAt();
+    }
+
+    List<Boot> boots() {
+        return boots;
     }
 
     Optional<Life> life() {
@@ -168,6 +173,7 @@ final class Machine {
     }
 
     private void boot() {
+        boots.add(new Boot(planned.index(), clock.forHistory(), disk.identity(), disk.peers()));
         life = new Life(world, desk, planned, clock, socket, processor, disk, sender, random.split());
         betrayals.forEach(life::betray);
     }

@@ -8,19 +8,21 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.hollowmere.lab.scenario.BadScenario;
 import org.hollowmere.lab.scenario.Dice;
+import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.Scenario;
 import org.hollowmere.lab.scenario.ScenarioReader;
 
-/**
- * A small network and a schedule of faults, drawn from a seed. Regression tests name seeds, so a change to the draws
- * here must be followed by a search for new ones that show the old bugs.
- */
+/** A small network and a schedule of faults, drawn from a seed. */
 final class RandomScenario {
     private static final Instant MIDNIGHT = Instant.parse("2027-01-05T00:00:00Z");
     private static final int WARMUP_SECONDS = 50;
 
+    /** Below this, most floodfills hold hot records, and picking among all lets the plan say in advance who is left. */
+    private static final int SMALL_NETWORK = 24;
+
     private final long seed;
     private final RandomGenerator random;
+    private int routers;
 
     private RandomScenario(long seed) {
         this.seed = seed;
@@ -29,7 +31,11 @@ final class RandomScenario {
 
     static Scenario draw(long seed) {
         try {
-            return ScenarioReader.parse(new RandomScenario(seed).file().toString(), Map.of());
+            var draws = new RandomScenario(seed);
+            while (true) {
+                Scenario scenario = ScenarioReader.parse(draws.file().toString(), Map.of());
+                if (PromiseScope.covers(new Plan(scenario))) return scenario;
+            }
         } catch (BadScenario e) {
             throw new IllegalStateException("seed " + seed + " drew a bad scenario", e);
         }
@@ -44,13 +50,16 @@ final class RandomScenario {
     private ObjectNode file() {
         // A few runs outlast their first tunnels.
         int duration = random.nextInt(25) == 0 ? 640 : random.nextInt(40, 130);
+        routers = random.nextBoolean()
+                ? random.nextInt(PromiseScope.MIN_REACHABLE, SMALL_NETWORK)
+                : random.nextInt(SMALL_NETWORK, 41);
         ObjectNode file = JsonNodeFactory.instance
                 .objectNode()
                 .put("name", "explore-" + seed)
                 .put("why", "A small network and random faults, with some slow, deaf and fickle applications.")
                 .put("seed", seed)
-                .put("routers", random.nextInt(24, 41))
-                .put("floodfill_share", oneOf(0.25, 0.35))
+                .put("routers", routers)
+                .put("floodfill_share", oneOf(0.06, 0.25, 0.35))
                 .put("destinations_per_router", oneOf(0.5, 1.0, 1.5))
                 .put("warmup_s", WARMUP_SECONDS)
                 .put("duration_s", duration)
@@ -58,8 +67,28 @@ final class RandomScenario {
         network(file.putObject("network"));
         traffic(file.putObject("traffic"));
         ArrayNode events = file.putArray("events");
-        for (int left = random.nextInt(1, 7); left > 0; left--) event(events.addObject(), duration);
+        boolean outage = random.nextInt(3) == 0;
+        if (outage) outage(events, file.get("floodfill_share").asDouble(), duration);
+        for (int left = outage ? random.nextInt(3) : random.nextInt(1, 7); left > 0; left--)
+            event(events.addObject(), duration);
         return file;
+    }
+
+    /** Half of the routers die for good, or all floodfills, or both. Then one of the rest restarts. */
+    private void outage(ArrayNode events, double floodfillShare, int duration) {
+        int at = random.nextInt(5, duration - 25);
+        int floodfills = Plan.floodfillsAmong(routers, floodfillShare);
+        int others = oneOf(routers / 2, routers / 2, 0, routers / 2 - floodfills);
+        if (others < routers / 2) kill(events, at).put("who", "floodfills").put("share", 1.0);
+        if (others > 0) kill(events, at + 0.001).put("count", others);
+        kill(events, at + oneOf(0.002, 1.0, 5.0, 20.0))
+                .put("count", 1)
+                .put("back_after_s", oneOf(0.3, 2.0, 10.0))
+                .put("disk", oneOf("kept", "kept", "old", "empty"));
+    }
+
+    private static ObjectNode kill(ArrayNode events, double at) {
+        return events.addObject().put("at_s", at).put("kind", "kill");
     }
 
     private void network(ObjectNode network) {
@@ -128,6 +157,7 @@ final class RandomScenario {
 
     private ObjectNode pick(ObjectNode event, double mostShare) {
         String who = oneOf("any", "any", "any", "floodfills", "hot_hosts", "hot_floodfills", "region:far");
+        if (who.equals("hot_floodfills") && routers < SMALL_NETWORK) who = "floodfills";
         double share =
                 who.equals("hot_hosts") ? oneOf(0.5, 1.0) : random.nextInt(5, (int) (100 * mostShare) + 1) / 100.0;
         return event.put("who", who).put("share", share).put("over_s", oneOf(0, 0, 15));

@@ -62,7 +62,7 @@ public final class SimCommand implements Callable<Integer> {
     @Option(
             names = "--explore",
             description = "Search small random networks and faults for a broken promise, from --seed on."
-                    + " With --out, run only that seed, and report on it.")
+                    + " With --out, run only that seed, or a SCENARIO kept from one, and report on it.")
     private boolean explore;
 
     @Option(
@@ -80,7 +80,8 @@ public final class SimCommand implements Callable<Integer> {
     @Option(
             names = "--seeds",
             paramLabel = "N",
-            description = "How many seeds to explore (default: " + DEFAULT_SEEDS + ").")
+            description = "How many seeds to explore (default: " + DEFAULT_SEEDS
+                    + "), or to run a SCENARIO with, from its own seed on and with stand-in cryptography.")
     private @Nullable Integer seeds;
 
     @Override
@@ -91,7 +92,8 @@ public final class SimCommand implements Callable<Integer> {
             throw usage("--max-routers goes with --calm, and is at least " + CalmScenario.MIN_ROUTERS);
         }
         if (explore) return explore();
-        if (seeds != null || calm) throw usage("--seeds and --calm go with --explore");
+        if (calm) throw usage("--calm goes with --explore");
+        if (file != null && seeds != null) return sweep(options.read(file), seeds);
         if (file == null || out == null) throw usage("Name a SCENARIO and an --out directory, or --explore");
         var plan = new Plan(options.read(file));
         int routers = plan.scenario().routers();
@@ -101,7 +103,17 @@ public final class SimCommand implements Callable<Integer> {
         return simulate(plan, Settings.of(threads(routers / ROUTERS_PER_THREAD), standIn), out, replay);
     }
 
-    private int explore() throws IOException, InterruptedException {
+    private int sweep(Scenario scenario, int count) throws IOException, InterruptedException {
+        if (count < 1 || out != null) throw usage("--seeds is at least 1, and does not go with --out");
+        boolean kept = new SeedSweep(scenario, isStandIn(true)).run(count, threads(count), System.out);
+        return kept ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private int explore() throws BadScenario, IOException, InterruptedException {
+        if (file != null && out != null && seeds == null && !calm) {
+            return replayExplored(
+                    options.read(file), out, "./hollowmere sim --explore " + options.arguments(file) + " --out " + out);
+        }
         if (file != null || options.changesMoreThanSeed()) {
             throw usage("--explore draws its own scenarios; give only --seed");
         }
@@ -112,12 +124,16 @@ public final class SimCommand implements Callable<Integer> {
         int count = seeds == null ? DEFAULT_SEEDS : seeds;
         if (calm) return exploreCalm(seed, count);
         var explorer = new Explorer(isStandIn(true));
-        if (out != null) {
-            var settings = RandomScenario.settings(seed, explorer.standInCrypto());
-            return simulate(new Plan(RandomScenario.draw(seed)), settings, out, explorer.replay(seed));
-        }
+        if (out != null) return replayExplored(RandomScenario.draw(seed), out, explorer.replay(seed));
         int failures = explorer.search(seed, count, threads(count), System.out, System.err);
         return failures == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private int replayExplored(Scenario scenario, Path directory, String replay)
+            throws IOException, InterruptedException {
+        Files.writeString(Files.createDirectories(directory).resolve("scenario.json"), scenario.json());
+        return simulate(
+                new Plan(scenario), RandomScenario.settings(scenario.seed(), isStandIn(true)), directory, replay);
     }
 
     private int exploreCalm(long seed, int count) throws IOException, InterruptedException {

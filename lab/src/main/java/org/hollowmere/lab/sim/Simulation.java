@@ -105,6 +105,13 @@ public final class Simulation {
                 .toList();
     }
 
+    List<Boot> boots() {
+        return shards.stream()
+                .flatMap(shard -> shard.machines.stream())
+                .flatMap(machine -> machine.boots().stream())
+                .toList();
+    }
+
     private Stream<Life> lives() {
         return shards.stream().flatMap(shard -> shard.machines.stream()).flatMap(machine -> machine.life().stream());
     }

@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** The shipped scenarios, for tests. */
 public final class Scenarios {
-    private static final Path FOLDER = Path.of("..", "scenarios");
+    public static final Path FOLDER = Path.of("..", "scenarios");
 
     private Scenarios() {}
 

@@ -1,33 +1,79 @@
 package org.hollowmere.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import org.hollowmere.lab.scenario.Scenario;
+import org.hollowmere.lab.scenario.ScenarioReader;
+import org.hollowmere.lab.scenario.Scenarios;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 
-/** Seeds with which the fault search once broke a promise. Any change to the router can move a seed off its bug. */
 class ExplorerTest {
-    @ParameterizedTest(name = "seed {0}: {1}")
-    @CsvSource(delimiter = '|', textBlock = """
-            144 | a guard was sent a lease, since it had a new identity at its old address
-            2110 | a sender in debt to a crowd that had passed refused every new stream to the restarted peer
-            3088 | the same, from before the restart: no peer ever got a turn
-            638 | lookups asked dead floodfills one at a time, and each lookup began afresh
-            753 | lookups filled a slow tunnel until every answer came too late
-            2651 | both outbound tunnels crawled, and were kept
-            2207 | each of many queued streams had to find out about the restart by itself
-            1839 | a relay that dropped cells went untested for as long as thrift lasted
-            3051 | builds preferred unused relays, which were the hostile ones, and two leases had one gateway
-            2047 | the last slice of the table was asked of one dead peer after another
-            6014 | the only floodfill left was a hop of all the sender's tunnels
-            1007 | relays whose lines had narrowed sent little but resends, and kept their tunnels
-            3231 | the same, and lookups through them never came back
-            1420 | home relays that were swamped kept their tunnels while servers stood idle
-            3217 | a sender had no room for a new stream until a rush's whole queue had gone
-            9485 | thin relays said that the network was crowded, and every probe was refused
-            1291 | the tunnels in use were barred, and each replacement became a spare
-            """)
-    void aMendedBugStaysMended(long seed, String bug) throws Exception {
-        assertThat(new Explorer(true).run(seed).problems()).as(bug).isEmpty();
+    private final Explorer explorer = new Explorer(true);
+
+    @AutoClose
+    private final ExecutorService runs =
+            Executors.newFixedThreadPool(Math.min(6, Runtime.getRuntime().availableProcessors()));
+
+    /** Scenarios with which the search once broke a promise. Any change to the router can move one off its bug. */
+    @TestFactory
+    List<DynamicTest> aMendedBugStaysMended() throws Exception {
+        var tests = new ArrayList<DynamicTest>();
+        try (var files = Files.list(Scenarios.FOLDER.resolve("regressions"))) {
+            for (Path file : files.sorted().toList()) {
+                Scenario scenario = ScenarioReader.read(file, Map.of());
+                Future<Explorer.Result> run = runs.submit(() -> explorer.run(scenario));
+                tests.add(dynamicTest(
+                        scenario.name(),
+                        () -> assertThat(run.get().problems())
+                                .as(scenario.name() + ": " + scenario.why())
+                                .isEmpty()));
+            }
+        }
+        assertThat(tests).isNotEmpty();
+        return tests;
+    }
+
+    @Test
+    void drawsNetworksFromTwelveRoutersUp() {
+        assertThat(LongStream.range(0, 200)
+                        .mapToObj(seed -> RandomScenario.draw(seed).routers()))
+                .contains(12, 40)
+                .allMatch(routers -> routers >= 12);
+    }
+
+    @Test
+    void aWipedRouterWhoseBootstrapListIsDeadIsCountedApart() throws Exception {
+        Explorer.Result result = explorer.run(floodfillsDieAndOneRestarts("empty", 4));
+
+        assertThat(result.knewNoLiveKey()).isTrue();
+        assertThat(result.problems()).isEmpty();
+    }
+
+    @Test
+    void oneLiveKeyOnTheDiskOrInTheBootstrapListIsEnoughToBeJudged() throws Exception {
+        assertThat(explorer.run(floodfillsDieAndOneRestarts("kept", 4)).knewNoLiveKey())
+                .isFalse();
+        assertThat(explorer.run(floodfillsDieAndOneRestarts("empty", 3)).knewNoLiveKey())
+                .isFalse();
+    }
+
+    private static Scenario floodfillsDieAndOneRestarts(String disk, int ofFour) throws Exception {
+        return Scenarios.read(
+                "small", "warmup_s=50", "duration_s=5", "traffic.hot_destinations=1", """
+                events=[{"at_s": 0, "kind": "kill", "who": "floodfills", "count": %d},
+                        {"at_s": 1, "kind": "kill", "who": "hot_hosts", "count": 1, "back_after_s": 1, "disk": "%s"}]""".formatted(ofFour, disk));
     }
 }
