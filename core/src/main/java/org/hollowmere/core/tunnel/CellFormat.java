@@ -1,12 +1,14 @@
 package org.hollowmere.core.tunnel;
 
+import java.util.Arrays;
+
 /**
  * The sizes that a cell may have in each direction. A cell has the smallest that holds its payload, and keeps it from
- * hop to hop.
+ * hop to hop. Every further size saves bytes and tells relays more: journal/cell-sizes.md has both figures.
  */
 enum CellFormat {
-    OUTWARD(HopCipher.OUTWARD_OVERHEAD),
-    INWARD(HopCipher.INWARD_OVERHEAD);
+    OUTWARD(HopCipher.OUTWARD_OVERHEAD, Delivery.MAX_HEADER),
+    INWARD(HopCipher.INWARD_OVERHEAD, Short.BYTES);
 
     /** The largest cell in either direction. */
     static final int MAX_SIZE = OUTWARD.maxSize();
@@ -16,9 +18,13 @@ enum CellFormat {
     @SuppressWarnings("ImmutableEnumChecker") // Never changed, and never handed out.
     private final int[] sizes;
 
-    CellFormat(int overhead) {
+    CellFormat(int overhead, int parcelHeader) {
         this.overhead = overhead;
-        this.sizes = new int[] {1132};
+        // Each size holds one parcel: an acknowledgement, which is the shortest, or the longest.
+        int[] parcels = {Tunnel.Outbound.SMALL_PARCEL, Tunnel.Outbound.MAX_PARCEL};
+        this.sizes = Arrays.stream(parcels)
+                .map(parcel -> overhead + parcelHeader + parcel)
+                .toArray();
     }
 
     int maxSize() {

@@ -60,6 +60,17 @@ class CellCryptoTest {
     }
 
     @Test
+    void anOutwardCellCannotBeGivenAnotherSize() {
+        byte[] small = wrap(new byte[CellFormat.OUTWARD.payloadFor(0)]);
+        byte[] large = wrap(new byte[CellFormat.OUTWARD.maxPayload()]);
+        byte[] grown = new byte[large.length];
+        System.arraycopy(small, 0, grown, grown.length - small.length, small.length);
+        assertThat(peels(hops.getFirst(), grown)).isFalse();
+        assertThat(peels(hops.getFirst(), slice(large, large.length - small.length, small.length)))
+                .isFalse();
+    }
+
+    @Test
     void anErasedKeyOpensNoRecordedCell() {
         byte[] cell = wrap(new byte[CellFormat.OUTWARD.maxPayload()]);
         hops.getFirst().erase();

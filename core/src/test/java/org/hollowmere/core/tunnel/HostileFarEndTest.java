@@ -79,6 +79,23 @@ class HostileFarEndTest {
         assertThat(tunnel.isInService()).isFalse();
     }
 
+    @Test
+    void aGatewayThatSignalsWithTheSizesOfItsCellsLosesItsTunnel() throws Exception {
+        town.run(10_000);
+        Tunnel.Inbound tunnel = victim.tunnels().inbound().getFirst();
+        Hop gateway = gatewayOf(tunnel);
+        int size = CellFormat.INWARD.maxSize();
+        for (int i = 0; i < 5; i++) {
+            byte[] emptyButLarge = TunnelFrame.start(TunnelFrame.CELL, gateway.terms.nearId())
+                    .zeros(size)
+                    .toBytes();
+            gateway.terms.cipher().startInward(emptyButLarge, TunnelFrame.HEADER, size);
+            gateway.terms.near().send(emptyButLarge);
+        }
+        town.run(1_000);
+        assertThat(tunnel.isInService()).isFalse();
+    }
+
     private Hop gatewayOf(Tunnel.Inbound tunnel) throws ReflectiveOperationException {
         return all(GatewayHop.class).stream()
                 .filter(hop -> hop.leaseId == tunnel.lease().id())
