@@ -15,7 +15,7 @@ final class Admission {
     static final double RESERVABLE_SHARE = 0.5;
     /** Of the bandwidth and memory on offer, what one neighbouring subnet may take. */
     static final double NEIGHBOUR_SHARE = 0.25;
-    /** Large tunnels pay no more {@link Rent} than small ones, so a few of them must not be able to fill a relay. */
+    /** Large tunnels have the same {@link IdleTimeout} as small ones, so a few of them must not be able to fill a relay. */
     private static final double LARGE_SHARE = 0.5;
 
     /** The windows of all tunnels together: 75 MB if every one were full at once. */

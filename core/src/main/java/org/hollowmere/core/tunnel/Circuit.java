@@ -8,6 +8,7 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -58,6 +59,7 @@ final class Circuit {
     private final Crypto crypto;
     private final Builder builder;
     private final Timer timeout;
+    private final Allowance keepaliveRequests;
     private final List<byte[]> secrets = new ArrayList<>();
     private final List<byte[]> buildKeys = new ArrayList<>();
     private BuildAnswer.@Nullable Accepted farEnd;
@@ -83,6 +85,7 @@ final class Circuit {
         this.rateClass = rateClass;
         this.builder = builder;
         this.startedAt = essentials.now();
+        keepaliveRequests = IdleTimeout.requestLimit(essentials.timers());
         this.timeout = essentials.timers().timer(this::onSilence);
     }
 
@@ -136,7 +139,9 @@ final class Circuit {
     }
 
     void onFrame(int type, byte[] buffer, int at, int length) throws Malformed {
-        if (timeout.isSet()) {
+        if (type == TunnelFrame.KEEPALIVE) {
+            if (keepaliveRequests.take()) link.send(TunnelFrame.keepalive(id));
+        } else if (timeout.isSet()) {
             if (type == TunnelFrame.ANSWER) onAnswer(new WireReader(buffer, at, length).bytes(BuildAnswer.SIZE));
             else if (type == TunnelFrame.DECLINE) onRefused(0, SHUN_DECLINED_MILLIS);
         } else if (user != null) {

@@ -5,8 +5,7 @@ import org.hollowmere.core.time.Timers;
 
 /**
  * Times a tunnel, and shows that its hops carry cells: the far end answers an empty cell, or is asked for one. Unlike a
- * loop, this needs no other tunnel and blames no other, but a hostile far end can tell it from real traffic. Echoes also pay
- * the {@link Rent} of a tunnel that has nothing else to carry.
+ * loop, this needs no other tunnel and blames no other, but a hostile far end can tell it from real traffic.
  */
 final class Echoes {
     private static final long SLACK_MILLIS = 900;
@@ -20,14 +19,9 @@ final class Echoes {
 
     private static final int MISSES_TO_CONDEMN = 2;
 
-    /** Long enough for an echo to cross a crowded network. */
-    private static final long RENT_AHEAD_MILLIS = 15_000;
-
     private final Timers timers;
     private final OwnTunnel tunnel;
     private final Timer timeout;
-    private final Rent rent;
-    private final Timer rentDue;
     private long roundTrip;
     private long sentAt;
     private long aliveAt;
@@ -39,8 +33,6 @@ final class Echoes {
         this.timers = timers;
         this.tunnel = tunnel;
         this.timeout = timers.timer(this::onMissed);
-        this.rent = new Rent(timers.now() - buildMillis);
-        this.rentDue = timers.timer(this::payRent);
         this.roundTrip = buildMillis;
     }
 
@@ -50,11 +42,6 @@ final class Echoes {
 
     void start() {
         send();
-        rentDue.after(REST_MILLIS);
-    }
-
-    void onCell() {
-        rent.onCell(timers.now());
     }
 
     void check() {
@@ -84,12 +71,6 @@ final class Echoes {
 
     void close() {
         timeout.cancel();
-        rentDue.cancel();
-    }
-
-    private void payRent() {
-        if (rent.paidUntil() - timers.now() <= RENT_AHEAD_MILLIS && !timeout.isSet()) send();
-        rentDue.at(Math.max(rent.paidUntil() - RENT_AHEAD_MILLIS, timers.now() + REST_MILLIS));
     }
 
     private void send() {

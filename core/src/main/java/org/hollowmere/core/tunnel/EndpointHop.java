@@ -39,9 +39,9 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
 
     @Override
     public void send(byte[] payload, int at, int length) {
-        onCarried();
-        if (payload[at] == 0) tell(new Notice(Notice.Kind.ECHO));
         int cellSize = length + HopCipher.OUTWARD_OVERHEAD;
+        onCarried(cellSize);
+        if (payload[at] == 0) tell(new Notice(Notice.Kind.ECHO));
         var cell = new OpenedCell();
         Link.Priority priority = reservation.take() ? Link.Priority.PROMPT : Link.Priority.SPARE;
         try {

@@ -70,7 +70,7 @@ final class GatewayHop extends Hop implements CellSender.Listener {
         Arrays.fill(frame, TunnelFrame.HEADER, TunnelFrame.HEADER + HopCipher.INWARD_PAYLOAD_AT, (byte) 0);
         terms.cipher().startInward(frame, TunnelFrame.HEADER, size);
         sender.send(frame, 0, TunnelFrame.HEADER + size);
-        onCarried();
+        onCarried(size);
         pace.onCell();
         watchPace();
     }

@@ -137,7 +137,7 @@ final class Guard {
         if (!isDown()) return;
         Link probe = link();
         if (probe == null) return;
-        probe.send(TunnelFrame.bare(TunnelFrame.NOTHING, 0));
+        probe.send(TunnelFrame.bare(TunnelFrame.KEEPALIVE, 0));
         retry.after(FIRST_RETRY_MILLIS); // To look at the result, unless the link fails first.
     }
 }

@@ -26,7 +26,7 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     final Terms terms;
     final CellLedger ledger;
     private final Timer expiry;
-    private final Rent rent;
+    private final IdleTimeout idleTimeout = new IdleTimeout();
     private long nextEchoAt;
     private long nextCrowdedNoticeAt = Long.MIN_VALUE;
     private boolean toldLasting;
@@ -36,7 +36,6 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
         this.relay = relay;
         this.terms = terms;
         this.ledger = new CellLedger(relay);
-        this.rent = new Rent(relay.timers().now());
         this.nextEchoAt = relay.timers().now();
         this.expiry = relay.timers().after(LIFETIME_MILLIS, this::close);
     }
@@ -55,6 +54,11 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
                 if (!terms.inbound || relay.timers().now() < nextEchoAt - ECHO_BURST * ECHO_GAP_MILLIS) return;
                 nextEchoAt = Math.max(nextEchoAt, relay.timers().now()) + ECHO_GAP_MILLIS;
                 onEcho();
+            }
+            case TunnelFrame.KEEPALIVE -> {
+                if (length != CellFormat.MAX_SIZE) throw new Malformed("not a keepalive");
+                idleTimeout.onKeepalive(relay.timers().now());
+                onKeepalive();
             }
             case TunnelFrame.CLOSE -> close();
             default -> throw new Malformed("not an outward frame");
@@ -96,12 +100,20 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
         return record;
     }
 
-    final void onCarried() {
-        rent.onCell(relay.timers().now());
+    void onKeepalive() {}
+
+    final void onCarried(int cellSize) {
+        idleTimeout.onTraffic(relay.timers().now(), cellSize);
     }
 
-    final boolean isIdle() {
-        return rent.paidUntil() < relay.timers().now();
+    /** The relay is short of room. Says whether this tunnel has been asked for a keepalive in vain. */
+    final boolean checkAbandoned() {
+        if (idleTimeout.startIfIdle(relay.timers().now())) requestKeepalive();
+        return idleTimeout.hasExpired(relay.timers().now());
+    }
+
+    final void requestKeepalive() {
+        terms.near.send(TunnelFrame.bare(TunnelFrame.KEEPALIVE, terms.nearId));
     }
 
     final boolean mayTell() {

@@ -5,6 +5,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import org.hollowmere.core.link.Link;
+import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Malformed;
@@ -28,13 +29,16 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     final long farId;
     private final CellSender sender;
     private final CreditWindow window;
+    private final Allowance keepaliveRequests;
     private @Nullable Awaiting awaiting;
+    private boolean farWantsKeepalive;
 
     MiddleHop(Relay relay, Terms terms, Link far, long farId) {
         super(relay, terms);
         this.far = far;
         this.farId = farId;
         Timers timers = relay.timers();
+        keepaliveRequests = IdleTimeout.requestLimit(timers);
         boolean inbound = terms.inbound();
         sender = new CellSender(
                 timers, inbound ? terms.near() : far, inbound ? terms.nearId() : farId, terms.rateClass(), this);
@@ -57,6 +61,10 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
             }
             case TunnelFrame.CREDIT -> {
                 if (!terms.inbound()) onCredit(new WireReader(buffer, at, length));
+            }
+            case TunnelFrame.KEEPALIVE -> {
+                farWantsKeepalive = true;
+                if (keepaliveRequests.take()) requestKeepalive();
             }
             case TunnelFrame.NOTICE -> passNotice(buffer, at, length);
             case TunnelFrame.ANSWER -> {
@@ -98,7 +106,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
 
     @Override
     public void send(byte[] frame, int at, int length) {
-        onCarried();
+        onCarried(length - TunnelFrame.HEADER);
         if (!isClosed()) sender.send(frame, at, length);
     }
 
@@ -143,6 +151,13 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     @Override
     int queued() {
         return sender.queued();
+    }
+
+    /** It goes no further than it was asked for, or a far end would see when its accomplice had filled the guard. */
+    @Override
+    void onKeepalive() {
+        if (farWantsKeepalive) far.send(TunnelFrame.keepalive(farId));
+        farWantsKeepalive = false;
     }
 
     @Override

@@ -154,11 +154,12 @@ public final class Relay {
         if (hop instanceof GatewayHop gateway) byLeaseId.put(gateway.leaseId, gateway);
     }
 
-    /** Ends the tunnels that are behind with their {@link Rent}, and tells their owners. */
+    /** Asks idle tunnels for a keepalive, and ends those whose {@link IdleTimeout} has expired. */
     void takeBackIdle() {
         if (essentials.now() < nextTakeBackAt) return;
         nextTakeBackAt = essentials.now() + TAKE_BACK_GAP_MILLIS;
-        for (Hop hop : hops.stream().filter(Hop::isIdle).toList()) {
+        for (Hop hop : List.copyOf(hops)) {
+            if (!hop.checkAbandoned()) continue;
             takenBack++;
             hop.breakOff();
         }

@@ -4,8 +4,8 @@ import org.hollowmere.core.wire.WireWriter;
 
 /** The first byte of the link frames that tunnels use. Eight bytes follow in each, which name a hop or a parcel. */
 public final class TunnelFrame {
-    /** Asks for nothing; it only makes a link prove itself. */
-    static final int NOTHING = 0;
+    /** Inward and empty, a request; outward, the padding that answers it. For no tunnel, it makes a link prove itself. */
+    static final int KEEPALIVE = 0;
 
     static final int BUILD = 1;
     static final int ANSWER = 2;
@@ -49,6 +49,10 @@ public final class TunnelFrame {
 
     static byte[] bare(int type, long id) {
         return start(type, id).toBytes();
+    }
+
+    static byte[] keepalive(long hopId) {
+        return start(KEEPALIVE, hopId).zeros(CellFormat.MAX_SIZE).toBytes();
     }
 
     /** Sends back the parcel or post that began with {@code reference}. */

@@ -238,7 +238,6 @@ public final class TunnelPool implements Tunnels {
     }
 
     void onCell(OwnTunnel tunnel) {
-        tunnel.echoes.onCell();
         laneOf(tunnel).onCell();
         if (!tunnel.circuit.inbound) thrift.onCellSent();
     }

@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.core.router.App;
+import org.hollowmere.core.router.Intruder;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.Town;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
 import org.junit.jupiter.api.Test;
 
 /** An attacker takes all the reservations that a relay will give, from several subnets, and does not use them. */
@@ -47,6 +53,61 @@ class SquatterTest {
             assertThat(counter(hop, "builds_refused")).isPositive();
             assertThat(counter(hop, "tunnels_taken_back")).isZero();
         }
+    }
+
+    @Test
+    void anIdleTunnelOutlivesTheGracePeriodOfEveryHop() throws Malformed {
+        App owner = town.relays.getLast().hostUnpublished();
+        town.run(30_000);
+        Tunnel.Outbound tunnel = owner.tunnels().outbound().getFirst();
+        for (Machine hop : hopsOf(tunnel)) squat(hop, RateClass.CHAT);
+        town.run(10_000);
+        for (Machine hop : hopsOf(tunnel)) {
+            assertThat(build(hop)).isInstanceOf(BuildAnswer.Accepted.class);
+            assertThat(counter(hop, "tunnels_taken_back")).isPositive();
+        }
+        town.run(1_000);
+        assertThat(tunnel.isInService()).isTrue();
+    }
+
+    /** Or a far end could find its tunnel's guard, by having suspects filled. */
+    @Test
+    void aKeepaliveGoesNoFurtherThanItWasAskedFor() throws Malformed {
+        Machine relay = town.relays.getFirst();
+        var received = new ArrayList<Integer>();
+        var beyond = new Intruder(town) {
+            Runnable ask = () -> {};
+
+            @Override
+            protected void onFrame(Link link, int type, WireReader body) throws Malformed {
+                received.add(type);
+                long hopId = body.i64();
+                ask = () -> link.send(TunnelFrame.bare(TunnelFrame.KEEPALIVE, hopId));
+            }
+        };
+        var owner = new HostileOwner(town, relay);
+        owner.request(RouterCard.introduction(beyond.seed, beyond.endpoint, town.crypto)
+                .contact());
+        town.run(1_000);
+        owner.send(TunnelFrame.KEEPALIVE, new byte[CellFormat.MAX_SIZE]);
+        town.run(1_000);
+        assertThat(received).containsExactly(TunnelFrame.BUILD);
+
+        beyond.ask.run();
+        town.run(1_000);
+        for (int i = 0; i < 2; i++) owner.send(TunnelFrame.KEEPALIVE, new byte[CellFormat.MAX_SIZE]);
+        town.run(1_000);
+        assertThat(received).containsExactly(TunnelFrame.BUILD, TunnelFrame.KEEPALIVE);
+    }
+
+    private List<Machine> hopsOf(Tunnel tunnel) {
+        List<Contact> path = ((OwnTunnel) tunnel).circuit.hops;
+        List<Machine> hops = Stream.concat(town.floodfills.stream(), town.relays.stream())
+                .filter(relay -> path.stream()
+                        .anyMatch(hop -> hop.id().equals(relay.contact().id())))
+                .toList();
+        assertThat(hops).hasSize(Onion.HOPS);
+        return hops;
     }
 
     /** Each subnet asks for more than its quota. */
