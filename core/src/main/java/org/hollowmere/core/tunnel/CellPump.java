@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * has only that relay's layer, so a pump costs about as much as the relay, where a whole tunnel would cost four times.
  */
 public final class CellPump implements LinkListener {
+    public static final int CELL_SIZE = CellFormat.MAX_SIZE;
+
     private static final RateClass RATE = RateClass.HOT;
 
     private final Essentials essentials;
@@ -90,7 +92,7 @@ public final class CellPump implements LinkListener {
         void fill() {
             while (sender.hasRoom()) {
                 Onion.Layer layer = cipher.outwardLayer();
-                int sealed = CellFormat.MAX_SIZE - layer.overhead();
+                int sealed = CELL_SIZE - layer.overhead();
                 essentials.crypto().seal(layer.key(), layer.nonce(), frame, TunnelFrame.HEADER, 0, sealed);
                 System.arraycopy(layer.clear(), 0, frame, frame.length - layer.clear().length, layer.clear().length);
                 sender.send(frame, 0, frame.length);

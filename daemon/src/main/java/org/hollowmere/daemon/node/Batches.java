@@ -24,12 +24,12 @@ final class Batches {
     private static final MethodHandle SEND = libc("sendmmsg", JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT);
     private static final MethodHandle NAME_OF = libc("getsockname", JAVA_INT, JAVA_LONG, ADDRESS);
     private static final MethodHandle OPTION_OF = libc("getsockopt", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
-    private static final int IPPROTO_UDP = 17;
     private static final int UDP_CORK = 1;
 
     private final int descriptor;
     private final Messages in;
     private final Messages out;
+    private final SegmentedMessages runs;
     private final Runnable onUnsent;
     private int waiting;
 
@@ -37,6 +37,7 @@ final class Batches {
         this.descriptor = descriptor;
         this.in = new Messages(ipv4);
         this.out = new Messages(ipv4);
+        this.runs = new SegmentedMessages(out, hasUdpOption(descriptor, SegmentedMessages.UDP_SEGMENT));
         this.onUnsent = onUnsent;
     }
 
@@ -59,14 +60,10 @@ final class Batches {
     }
 
     void flush() {
-        try {
-            for (int next = 0; next < waiting; ) {
-                int sent = (int) SEND.invokeExact(descriptor, out.pointer(next), waiting - next, 0);
-                if (sent <= 0) onUnsent.run(); // The first was refused; those behind it still get their chance.
-                next += Math.max(1, sent);
-            }
-        } catch (Throwable cause) {
-            throw broken(cause);
+        for (int next = 0, count = runs.group(waiting); next < count; ) {
+            int sent = sendMessages(runs.pointer(next), count - next);
+            if (sent <= 0) sendSingly(next); // The first was refused; those behind it still get their chance.
+            next += Math.max(1, sent);
         }
         waiting = 0;
     }
@@ -83,11 +80,36 @@ final class Batches {
         return Math.max(0, count);
     }
 
+    /** Some network cards and narrow paths refuse a run, and take its packets one by one. */
+    private void sendSingly(int run) {
+        for (int i = 0; i < runs.size(run); i++) {
+            if (sendMessages(out.pointer(runs.packet(run, i)), 1) <= 0) onUnsent.run();
+        }
+    }
+
+    private int sendMessages(long first, int count) {
+        try {
+            return (int) SEND.invokeExact(descriptor, first, count, 0);
+        } catch (Throwable cause) {
+            throw broken(cause);
+        }
+    }
+
     /** If it is, its address is written to {@code name}. Only a UDP socket has UDP's options. */
     private static boolean isUdp(int descriptor, long name) {
         try {
-            return (int) OPTION_OF.invokeExact(descriptor, IPPROTO_UDP, UDP_CORK, cell(0), cell(Integer.BYTES)) == 0
+            return hasUdpOption(descriptor, UDP_CORK)
                     && (int) NAME_OF.invokeExact(descriptor, name, cell(Messages.ADDRESS_SIZE)) == 0;
+        } catch (Throwable cause) {
+            throw broken(cause);
+        }
+    }
+
+    private static boolean hasUdpOption(int descriptor, int option) {
+        try {
+            return (int) OPTION_OF.invokeExact(
+                            descriptor, SegmentedMessages.IPPROTO_UDP, option, cell(0), cell(Integer.BYTES))
+                    == 0;
         } catch (Throwable cause) {
             throw broken(cause);
         }

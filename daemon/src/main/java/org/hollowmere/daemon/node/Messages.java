@@ -13,17 +13,17 @@ final class Messages {
 
     static final int ADDRESS_SIZE = 28;
 
-    private static final int MAX_PACKET = 1536;
+    static final int MAX_PACKET = 1536;
     private static final int REMEMBERED_SENDERS = 1 << 14;
     private static final short AF_INET = 2;
     private static final short AF_INET6 = 10;
 
     // Within a header.
-    private static final int NAME_LENGTH = 8;
-    private static final int IOV = 16;
-    private static final int IOV_COUNT = 24;
+    static final int NAME_LENGTH = 8;
+    static final int IOV = 16;
+    static final int IOV_COUNT = 24;
     private static final int RECEIVED = 56;
-    private static final int HEADER_SIZE = 64;
+    static final int HEADER_SIZE = 64;
 
     // Within a slot, which starts with the iovec.
     private static final int LENGTH = 8;
@@ -35,6 +35,9 @@ final class Messages {
     private final ByteBuffer network = memory.duplicate().order(ByteOrder.BIG_ENDIAN);
     private final long base = MemorySegment.ofBuffer(memory).address();
     private final boolean ipv4;
+    private final long[] highs = new long[COUNT];
+    private final long[] lows = new long[COUNT];
+    private final int[] ports = new int[COUNT];
     /** So that a packet's sender is not allocated each time. A collision replaces the older entry. */
     private final @Nullable Endpoint[] senders = new Endpoint[REMEMBERED_SENDERS];
 
@@ -55,9 +58,25 @@ final class Messages {
         return base + slot(index) + NAME;
     }
 
+    long packetPointer(int index) {
+        return base + slot(index) + PACKET;
+    }
+
+    /** Of a packet that was {@link #put}. */
+    int length(int index) {
+        return (int) memory.getLong(slot(index) + LENGTH);
+    }
+
+    boolean haveOneRecipient(int index, int other) {
+        return ports[index] == ports[other] && lows[index] == lows[other] && highs[index] == highs[other];
+    }
+
     /** False if this socket's family has no way to say the address. */
     boolean put(int index, Endpoint to, byte[] packet, int length) {
         if (ipv4 && !to.isIpv4()) return false;
+        highs[index] = to.high();
+        lows[index] = to.low();
+        ports[index] = to.port();
         int name = slot(index) + NAME;
         memory.putShort(name, ipv4 ? AF_INET : AF_INET6);
         network.putShort(name + 2, (short) to.port());

@@ -51,6 +51,27 @@ class UdpSocketTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"127.0.0.1, 127.0.0.1", "::1, ::1", "::, 127.0.0.1"})
+    void runsOfEqualPacketsArriveSinglyAndInOrder(String listen, String peer) throws IOException {
+        try (UdpSocket first = bind(peer);
+                UdpSocket second = bind(peer);
+                UdpSocket batching = bind(listen)) {
+            assertThat(batching.startBatching()).isTrue();
+            var sent = new ArrayList<Packet>();
+            for (int i = 0; i < 60; i++) {
+                byte[] bytes = new byte[i == 50 ? 40 : i == 55 ? 1232 : 1200];
+                Arrays.fill(bytes, (byte) i);
+                batching.send(endpoint(first, peer), bytes, bytes.length);
+                batching.send(endpoint(second, peer), bytes, bytes.length);
+                sent.add(packet(endpoint(batching, peer), bytes, bytes.length));
+            }
+            batching.flush();
+            assertThat(receive(first, sent.size())).isEqualTo(sent);
+            assertThat(receive(second, sent.size())).isEqualTo(sent);
+        }
+    }
+
     /** More than one batch, and few enough for the smallest kernel buffer. */
     private static void exchange(UdpSocket sender, Endpoint from, UdpSocket receiver, Endpoint to) throws IOException {
         var sent = new ArrayList<Packet>();

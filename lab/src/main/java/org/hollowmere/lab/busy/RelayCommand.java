@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.RouterCard;
+import org.hollowmere.core.tunnel.CellPump;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.Daemon;
@@ -64,6 +65,7 @@ final class RelayCommand implements Callable<Integer> {
                 crowd.start();
                 double rate = measure(
                         "cells", daemon.loop().submit(Thread::currentThread).join(), cells);
+                System.out.printf("That is %.1f MB a second of cells.%n", rate * CellPump.CELL_SIZE / 1e6);
                 var status =
                         daemon.loop().submit(daemon.loop().router()::status).join();
                 System.out.println(status.relayedTunnels() + " tunnels; " + status.counters());
