@@ -20,8 +20,8 @@ enum CellFormat {
 
     CellFormat(int overhead, int parcelHeader) {
         this.overhead = overhead;
-        // Each size holds one parcel: an acknowledgement, which is the shortest, or the longest.
-        int[] parcels = {Tunnel.Outbound.SMALL_PARCEL, Tunnel.Outbound.MAX_PARCEL};
+        // Each size holds one parcel. The steps say about as much of a message's length as a count of Tor's cells does.
+        int[] parcels = {Tunnel.Outbound.SMALL_PARCEL, 512, Tunnel.Outbound.MAX_PARCEL};
         this.sizes = Arrays.stream(parcels)
                 .map(parcel -> overhead + parcelHeader + parcel)
                 .toArray();

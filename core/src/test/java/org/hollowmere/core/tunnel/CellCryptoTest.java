@@ -33,7 +33,7 @@ class CellCryptoTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, Tunnel.Outbound.MAX_PARCEL})
+    @ValueSource(ints = {0, 512, Tunnel.Outbound.MAX_PARCEL})
     void anOutwardCellArrivesWholeAndLooksUnrelatedOnEachLink(int bytes) {
         byte[] payload = Bytes.random(random, CellFormat.OUTWARD.payloadFor(bytes));
         byte[] cell = wrap(payload);
