@@ -34,6 +34,7 @@ Up to `cc99feb`, real routers' CPU and memory were measured with the JVM options
 ## Tunnels
 
 - [Cells](tunnel-cells.md) that carry no mark, and tunnels that are known to work.
+- [Cell sizes](cell-sizes.md): what a second and third size save, and what they tell a relay.
 - [Path bias](path-bias.md): guards that fail paths, and relays that lie about their lines.
 - [One operator](tunnel-one-operator.md): why a hop is known by its subnet too.
 - [Roles](relay-roles.md): one rule for small networks, in place of making way, withdrawing and redrawing.

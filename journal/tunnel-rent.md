@@ -27,3 +27,14 @@ Large tunnels cannot pay in proportion, since an honest one idles for minutes af
 `SquatterTest` mounts the attack, and checks that an owner with nothing to say loses no tunnel by it.
 
 **What remains.** The attack is some sixty times dearer, and not gone. An attacker who behaves like 512 idle users cannot be told from them.
+
+## Later: pay only a relay that is full
+
+With [small cells](cell-sizes.md) the fixed rent would either have become four times cheaper for an attacker or, counted in bytes, have been most
+of an idle router's traffic. The fourth option above was rejected because the padding would reach the far end. It need not: a hop passes a keepalive
+outward only if its next hop asked for one. So now traffic counts by its bytes, a full relay asks its idle tunnels for a keepalive of a full cell's size, and
+takes back those that have not answered in 10 s (`IdleTimeout`). Owners keep no account.
+
+Simulated, `idle --routers 300 --duration 300`, with two cell sizes: 3,924 bytes and 19.8 packets a second with a small echo every 20 s, and 3,651 and 18.1 now.
+The costs: a relay that has just been filled refuses for 10 s before it takes anything back, and an attacker pays only when an honest build
+makes the relay ask, so a relay that nobody wants is cheaper to hold. An attacker's inbound tunnels are dearer, since a 9-byte echo no longer pays.
