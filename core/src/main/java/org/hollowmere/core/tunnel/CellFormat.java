@@ -1,48 +1,52 @@
 package org.hollowmere.core.tunnel;
 
-import java.util.Arrays;
-
 /**
  * The sizes that a cell may have in each direction. A cell has the smallest that holds its payload, and keeps it from
  * hop to hop. Every further size saves bytes and tells relays more: journal/cell-sizes.md has both figures.
  */
 enum CellFormat {
-    OUTWARD(HopCipher.OUTWARD_OVERHEAD, Delivery.MAX_HEADER),
-    INWARD(HopCipher.INWARD_OVERHEAD, Short.BYTES);
+    /** Each size holds one parcel with its longest instruction. */
+    OUTWARD(
+            HopCipher.OUTWARD_OVERHEAD,
+            Delivery.MAX_HEADER + Tunnel.Outbound.SMALL_PARCEL,
+            Delivery.MAX_HEADER + CellFormat.MEDIUM_PARCEL,
+            Delivery.MAX_HEADER + Tunnel.Outbound.MAX_PARCEL),
+    /** Likewise with its length. The last is for a busy gateway, whose credit is in cells: it holds eight small parcels, or two of medium size. */
+    INWARD(
+            HopCipher.INWARD_OVERHEAD,
+            Short.BYTES + Tunnel.Outbound.SMALL_PARCEL,
+            Short.BYTES + CellFormat.MEDIUM_PARCEL,
+            Short.BYTES + Tunnel.Outbound.MAX_PARCEL,
+            CellFormat.MAX_SIZE - HopCipher.INWARD_OVERHEAD);
 
     /** The largest cell in either direction. */
-    static final int MAX_SIZE = OUTWARD.maxSize();
+    static final int MAX_SIZE = HopCipher.OUTWARD_OVERHEAD + Delivery.MAX_HEADER + Tunnel.Outbound.MAX_PARCEL;
 
-    final int overhead;
+    /** This step says about as much of a message's length as a count of Tor's cells does. */
+    private static final int MEDIUM_PARCEL = 512;
+
+    private final int overhead;
 
     @SuppressWarnings("ImmutableEnumChecker") // Never changed, and never handed out.
-    private final int[] sizes;
+    private final int[] payloads;
 
-    CellFormat(int overhead, int parcelHeader) {
+    CellFormat(int overhead, int... payloads) {
         this.overhead = overhead;
-        // Each size holds one parcel. The steps say about as much of a message's length as a count of Tor's cells does.
-        int[] parcels = {Tunnel.Outbound.SMALL_PARCEL, 512, Tunnel.Outbound.MAX_PARCEL};
-        this.sizes = Arrays.stream(parcels)
-                .map(parcel -> overhead + parcelHeader + parcel)
-                .toArray();
-    }
-
-    int maxSize() {
-        return sizes[sizes.length - 1];
+        this.payloads = payloads;
     }
 
     int maxPayload() {
-        return maxSize() - overhead;
+        return MAX_SIZE - overhead;
     }
 
     /** The length to which so many bytes are padded. */
     int payloadFor(int bytes) {
-        for (int size : sizes) if (overhead + bytes <= size) return size - overhead;
+        for (int payload : payloads) if (bytes <= payload) return payload;
         throw new IllegalArgumentException("too long for a cell");
     }
 
     boolean isSize(int length) {
-        for (int size : sizes) if (size == length) return true;
+        for (int payload : payloads) if (overhead + payload == length) return true;
         return false;
     }
 }

@@ -119,9 +119,9 @@ class CellCryptoTest {
 
     @Test
     void inwardNeitherAChangeNorAReplayNorAPatternShowsPastAnHonestHop() {
-        for (int size : new int[] {
-            CellFormat.INWARD.maxSize(), CellFormat.INWARD.payloadFor(0) + HopCipher.INWARD_OVERHEAD, Notice.SIZE
-        }) {
+        for (int size :
+                new int[] {CellFormat.MAX_SIZE, CellFormat.INWARD.payloadFor(0) + HopCipher.INWARD_OVERHEAD, Notice.SIZE
+                }) {
             byte[] honest = start(2, size);
             var seen = Pieces.of(honest).add(new byte[size]);
             for (byte[] sent : List.of(honest, honest, flipped(honest, size / 2), new byte[size], new byte[size])) {

@@ -66,7 +66,7 @@ class HostileFarEndTest {
             if (kind == TunnelFrame.BOUNCE) {
                 gateway.tell(Notice.of(Bounce.BUSY, 1));
             } else {
-                int size = kind == TunnelFrame.CELL ? CellFormat.INWARD.maxSize() : Notice.SIZE;
+                int size = kind == TunnelFrame.CELL ? CellFormat.MAX_SIZE : Notice.SIZE;
                 gateway.terms
                         .near()
                         .send(TunnelFrame.start(kind, gateway.terms.nearId())
@@ -84,7 +84,7 @@ class HostileFarEndTest {
         town.run(10_000);
         Tunnel.Inbound tunnel = victim.tunnels().inbound().getFirst();
         Hop gateway = gatewayOf(tunnel);
-        int size = CellFormat.INWARD.maxSize();
+        int size = CellFormat.MAX_SIZE;
         for (int i = 0; i < 5; i++) {
             byte[] emptyButLarge = TunnelFrame.start(TunnelFrame.CELL, gateway.terms.nearId())
                     .zeros(size)

@@ -99,7 +99,6 @@ public final class FrameTarget implements Target, LinkListener {
                     BuildAnswer.SIZE,
                     Notice.SIZE,
                     CellFormat.MAX_SIZE,
-                    CellFormat.INWARD.maxSize(),
                     CellFormat.INWARD.payloadFor(0) + HopCipher.INWARD_OVERHEAD
                 })));
             case 3 -> build(in);
