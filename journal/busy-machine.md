@@ -98,3 +98,16 @@ A router now looks every two minutes, and collects if its heap has grown by a qu
 and the median 38.5 to 41.0. So the largest levelled off, but the median was still rising, and a true leak is not ruled out.
 
 That run had no failure and a p99 of 1,492 ms, but its worst minute's was 17 s, which was not explained.
+
+## Later: segmentation offload
+
+A busy Linux router now hands the kernel each run of equally long packets for one neighbour as one message (`UDP_SEGMENT`). No packet waits for a run to
+form. The kernel's share of the relay's thread fell from 48% to 34%. Real, `lab busy relay --seconds 5`, alternately on one 8-core machine:
+
+| | cells a second | MB a second | bare echoes a second, just after |
+| --- | --- | --- | --- |
+| `cc99feb` | 72,404, 73,291, 80,203 | 82, 83, 91 | 144,323, 182,159, 153,611 |
+| with offload, and still the old links | 114,054, 99,526, 109,013 | 129, 113, 123 | 200,490, 178,137, 188,898 |
+
+The echo is the same code in both, so the machine favoured the new runs; in the pair where it did not, the gain is 36%. The warning above stands:
+this helps bursts to one neighbour, as in transfers, and does nothing for a relay whose packets are spread thinly over thousands.

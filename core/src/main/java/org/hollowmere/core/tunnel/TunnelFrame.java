@@ -37,7 +37,7 @@ public final class TunnelFrame {
             case CELL -> FrameKind.CELL;
             case PARCEL -> FrameKind.PARCEL;
             case CREDIT -> FrameKind.CREDIT;
-            case ECHO -> FrameKind.PROBE;
+            case ECHO, KEEPALIVE -> FrameKind.PROBE;
             case NOTICE, BOUNCE -> FrameKind.NOTICE;
             default -> FrameKind.BUILD;
         };
