@@ -19,7 +19,10 @@ among 60 (one run each).
 ## What went wrong
 
 - **59 of 60 routers served after a cold start.** All became reachable together, before any was listed, so each thought itself the only
-  candidate. The first draw now waits 6 s. The peak is then about 22, for one minute.
+  candidate. The first draw now waits 6 s. The peak is then about 22.
+- **Stepping down to 12 made live destinations "not found"** (5 of 65 calm seeds, such as `sim --explore --calm --max-routers 300 --seed 36`). Seven left together,
+  and the floodfills that became nearest denied records that had not yet been sent to them. Now up to 23 stay, the rest leave one by one and tell
+  publishers so, and a promoted floodfill denies nothing for 45 s.
 - **Routers that joined a small network were judged to be behind NAT.** They had dialled everyone for the time before any stranger could
   visit. They now wait 1.5 s for the visit, and a test without strangers goes on instead of resting for 15 minutes.
 - **Auditing only small tables** left 57 dead floodfills in idle routers' tables for over 40 s. An unknown floodfill's call now starts an audit too.

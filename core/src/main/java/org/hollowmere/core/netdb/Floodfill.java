@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Floodfill {
     /** A little over one renewal period: until then, "not found" might only mean "not yet told". */
     private static final long YOUTH_MILLIS = 12_000;
+    /** Many are promoted together, and may be all of a record's homes before its owner has heard of any. */
+    private static final long PROMOTED_YOUTH_MILLIS = 45_000;
     /**
      * A copy whose renewals have stopped coming is still given, since its home may be dead, but a home is asked too.
      */
@@ -55,6 +57,7 @@ final class Floodfill {
     private final Allowance workForUnproven;
 
     private long adultAt = Timers.NEVER;
+    private boolean steppedDown;
     private long lookups;
     private long stores;
 
@@ -83,8 +86,13 @@ final class Floodfill {
         workForUnproven = new Allowance(essentials.timers(), 2_000, 2_000);
     }
 
-    void setServing(boolean serving) {
-        adultAt = serving ? Math.min(adultAt, essentials.now() + YOUTH_MILLIS) : Timers.NEVER;
+    void serveAs(FloodfillPolicy policy) {
+        steppedDown = policy == FloodfillPolicy.NEVER && (steppedDown || adultAt != Timers.NEVER);
+        adultAt = switch (policy) {
+            case NEVER -> Timers.NEVER;
+            case IF_NEEDED -> Math.min(adultAt, essentials.now() + PROMOTED_YOUTH_MILLIS);
+            case ALWAYS -> Math.min(adultAt, essentials.now() + YOUTH_MILLIS);
+        };
     }
 
     void onPost(Link link, WireReader in) throws Malformed {
@@ -101,6 +109,8 @@ final class Floodfill {
             case Request.Renew(Proof proof, ReturnAddress replyTo) -> {
                 LeaseRecord renewed = shelf.renewedBy(proof);
                 if (renewed == null && replyTo == null) bounce(link, name, Bounce.UNKNOWN);
+                // The owner then adds the next floodfill out, without waiting for its table to drop this one.
+                else if (steppedDown) bounce(link, name, Bounce.BUSY);
                 reply(
                         replyTo,
                         renewed == null ? Reply.Word.NOT_FOUND : store(renewed, () -> new Request.Renew(proof, null)));

@@ -6,11 +6,14 @@ import org.hollowmere.core.tunnel.Essentials;
  * Decides when a router with the policy {@link FloodfillPolicy#IF_NEEDED} serves as a floodfill. While fewer than
  * {@link #WANTED} are known, each relay is promoted with the probability that would just fill the gap, so a large
  * network does not promote all of its relays at once. Of a surplus, only the lowest in rank step down, so that it cannot
- * turn into a shortage.
+ * turn into a shortage, and at random times, so that records can move before their next replica goes.
  */
 final class FloodfillPromotion {
     /** Enough for a record's eight replicas with a third of them dead. A network of no more routers is all floodfills. */
     static final int WANTED = 12;
+
+    /** The draws overshoot, and a few too many cost less than moving their records. */
+    private static final int MAX_KEPT = FloodfillTable.SMALL - 1;
 
     /** Time for the relays near a new floodfill to learn of it and register, which shows whether it is needed. */
     private static final long MIN_TERM_MILLIS = 60_000;
@@ -49,7 +52,8 @@ final class FloodfillPromotion {
         }
         if (own == null || !eligible || essentials.now() < nextDecisionAt) return;
         if (own.policy() == FloodfillPolicy.IF_NEEDED) {
-            if (isSurplus(own)) presence.setPromoted(false);
+            nextDecisionAt = essentials.now() + DRAW_INTERVAL_MILLIS;
+            if (essentials.random().nextInt(WANTED) == 0 && isSurplus(own)) presence.setPromoted(false);
         } else if (isCandidate(own)) {
             boolean drawn = essentials.random().nextLong(otherCandidates() + 1) < WANTED - table.size();
             nextDecisionAt = essentials.now() + (drawn ? MIN_TERM_MILLIS : DRAW_INTERVAL_MILLIS);
@@ -72,10 +76,12 @@ final class FloodfillPromotion {
     /** One with more registrations than fit an answer is needed whatever its rank: the network is a large one. */
     private boolean isSurplus(RouterCard own) {
         long place = table.place(own);
-        return desk.registered().size() < Sync.MOST_RELAYS
-                && table.all().stream()
-                                .filter(other -> other.policy() == FloodfillPolicy.ALWAYS || table.place(other) < place)
-                                .count()
-                        >= WANTED;
+        long chosen = table.all().stream()
+                .filter(other -> other.policy() == FloodfillPolicy.ALWAYS)
+                .count();
+        long outranking = table.all().stream()
+                .filter(other -> other.policy() == FloodfillPolicy.ALWAYS || table.place(other) < place)
+                .count();
+        return desk.registered().size() < Sync.MOST_RELAYS && (chosen >= WANTED || outranking >= MAX_KEPT);
     }
 }

@@ -57,6 +57,7 @@ public final class NetDb {
         this.essentials = essentials;
         this.clock = clock;
         this.reachability = reachability;
+        if (offer.floodfill() == FloodfillPolicy.ALWAYS) reachability.presumeReachable();
         Sync.CardReader cardReader = bytes -> instruments.readCard(bytes, essentials.crypto());
         calls = new Calls(essentials, links);
         table = new FloodfillTable(offer.internet());
@@ -112,7 +113,15 @@ public final class NetDb {
     }
 
     public boolean isReady() {
-        return clock.isSure() && !relays.candidates().isEmpty() && table.size() > 0;
+        NetworkSize size = size();
+        return clock.isSure() && !relays.candidates().isEmpty() && size != null && !size.isTooSmall();
+    }
+
+    /** Null until the router has caught up, since it cannot judge before. */
+    public @Nullable NetworkSize size() {
+        if (!directory.isCaughtUp()) return null;
+        int self = reachability.lastVerdict() == Reachability.REACHABLE || presence.isFloodfill() ? 1 : 0;
+        return new NetworkSize(Math.max(knownRelays() + self, table.size()), table.size());
     }
 
     public boolean isFloodfill() {
@@ -188,10 +197,12 @@ public final class NetDb {
 
     private void onProgress() {
         presence.refresh();
-        if (table.size() > 0) reachability.onProbeArranged(table.size() + knownRelays());
+        if (table.size() > 0) reachability.onProbeArranged(Math.max(table.size(), knownRelays()));
         if (directory.isCaughtUp()) promotion.reconsider();
         if (floodfill == null && presence.isFloodfill()) floodfill = newFloodfill.get();
-        if (floodfill != null) floodfill.setServing(presence.isFloodfill() && presence.card() != null);
+        RouterCard own = presence.card();
+        if (floodfill != null)
+            floodfill.serveAs(own != null && presence.isFloodfill() ? own.policy() : FloodfillPolicy.NEVER);
         if (directory.isCaughtUp()) timeKeeper.askSoon();
     }
 }

@@ -29,6 +29,7 @@ public final class ReachabilityCheck {
     private boolean tracking = true;
     private boolean testing = true;
     private int visitorsNeeded;
+    private boolean presumed;
 
     public ReachabilityCheck(Timers timers, Reachability lastRun) {
         contacted = new Expiring<>(timers, CONTACT_MILLIS, MOST_TRACKED);
@@ -55,6 +56,11 @@ public final class ReachabilityCheck {
         if (testing && !contacted.has(from)) strangers.put(from, true);
     }
 
+    /** The operator has said that it is reachable, which stands where there are no strangers to test that. */
+    void presumeReachable() {
+        presumed = true;
+    }
+
     boolean wantsProbe() {
         return testing;
     }
@@ -78,7 +84,7 @@ public final class ReachabilityCheck {
         if (testing) {
             // In a small network there may be no stranger left to visit, and then silence overturns nothing.
             boolean fewStrangers = 2 * contacted.size() >= knownRouters;
-            if (fewStrangers && lastVerdict != Reachability.REACHABLE) {
+            if (fewStrangers && lastVerdict != Reachability.REACHABLE && !presumed) {
                 // The test goes on, since peers become strangers again.
                 verdict = Reachability.BEHIND_NAT;
                 lastVerdict = verdict;

@@ -13,6 +13,7 @@ import org.hollowmere.core.link.LinkListener;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.netdb.NetDb;
 import org.hollowmere.core.netdb.NetworkClock;
+import org.hollowmere.core.netdb.NetworkSize;
 import org.hollowmere.core.netdb.ReachabilityCheck;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.stream.Reason;
@@ -28,6 +29,7 @@ import org.hollowmere.core.tunnel.TunnelPool;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the layers together, and hands each frame to the one that it is for. */
 final class AssembledRouter implements Router, LinkListener {
@@ -174,12 +176,18 @@ final class AssembledRouter implements Router, LinkListener {
                 clock.wallClockErrorMillis(),
                 netDb.knownRelays(),
                 netDb.knownFloodfills(),
+                netDb.size(),
                 links.count(),
                 relay.tunnelCount(),
                 relay.reservedShare(),
                 netDb.storedRecords(),
                 destinations.values().stream().map(HostedDestination::status).toList(),
                 counters);
+    }
+
+    @Override
+    public @Nullable NetworkSize networkSize() {
+        return netDb.size();
     }
 
     @Override

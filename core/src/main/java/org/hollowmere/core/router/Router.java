@@ -3,8 +3,10 @@ package org.hollowmere.core.router;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.netdb.NetworkSize;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One router, with no socket, thread, clock or file of its own. Its driver works in turns, on one thread:
@@ -37,6 +39,10 @@ public interface Router {
     void buildUnneededTunnel();
 
     RouterStatus status();
+
+    /** As in {@link #status()}, but cheap enough to ask at every refusal. */
+    @Nullable
+    NetworkSize networkSize();
 
     /** Guards and known routers, to be saved now and then and handed back at the next start. */
     byte[] savedPeers();

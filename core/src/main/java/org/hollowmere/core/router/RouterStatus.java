@@ -2,13 +2,16 @@ package org.hollowmere.core.router;
 
 import java.util.List;
 import java.util.Map;
+import org.hollowmere.core.netdb.NetworkSize;
 import org.hollowmere.core.netdb.Reachability;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A router's health, with nothing in it that names an address or a path.
  *
  * @param ready whether it knows the time and enough routers to build tunnels
  * @param wallClockErrorMillis how far the machine's clock is ahead of the network's
+ * @param size null until it has heard enough to tell
  * @param counters totals since the start, by their names in the application interface
  */
 public record RouterStatus(
@@ -19,6 +22,7 @@ public record RouterStatus(
         long wallClockErrorMillis,
         int knownRelays,
         int knownFloodfills,
+        @Nullable NetworkSize size,
         int links,
         int relayedTunnels,
         double reservedShare,

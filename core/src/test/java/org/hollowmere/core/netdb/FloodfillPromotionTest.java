@@ -41,13 +41,15 @@ class FloodfillPromotionTest {
     }
 
     @Test
-    void aLargerNetworkSettlesOnTwelveAndKeepsThem() {
+    void aLargerNetworkPromotesAFewAndKeepsThem() {
         var town = network(4, 56);
         assertThat(serving(town)).hasSizeLessThan(2 * FloodfillPromotion.WANTED);
         town.run(70_000);
         List<Machine> settled = serving(town);
 
-        assertThat(settled).hasSize(FloodfillPromotion.WANTED).containsAll(town.floodfills);
+        assertThat(settled)
+                .hasSizeBetween(FloodfillPromotion.WANTED, FloodfillTable.SMALL - 1)
+                .containsAll(town.floodfills);
         for (int i = 0; i < 12; i++) {
             town.run(10_000);
             assertThat(serving(town)).isEqualTo(settled);
@@ -55,10 +57,16 @@ class FloodfillPromotionTest {
     }
 
     @Test
-    void promotedRoutersStepDownWhenOperatorsProvideEnough() {
+    void promotedRoutersStepDownWhenOperatorsProvideEnoughAndNoRecordIsMissed() throws Refused {
         var town = network(4, 8);
         for (int i = 0; i < 8; i++) town.addFloodfill();
-        town.run(70_000);
+        var apps = town.relays.stream().map(Machine::host).toList();
+        for (int round = 0; round < 60; round++) {
+            town.run(5_000);
+            App reader = town.floodfills.get(round % 12).hostUnpublished();
+            reader.tell(apps.get(round % 8), new byte[1]);
+            reader.destination().close();
+        }
 
         assertThat(serving(town)).noneMatch(town.relays::contains);
     }

@@ -2,10 +2,13 @@ package org.hollowmere.daemon.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.hollowmere.core.netdb.NetworkSize;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.daemon.node.Destinations;
+import org.jspecify.annotations.Nullable;
 
 /** What is wrong, in words that say what to do about it. */
 public final class Advice {
@@ -48,14 +51,27 @@ public final class Advice {
     }
 
     public static String whyNotReady(RouterStatus status) {
-        if (status.knownRelays() <= 1 || status.links() == 0) {
+        return onSize(status.links() == 0 ? null : status.size()).orElseGet(() -> whyNotJoined(status));
+    }
+
+    private static String whyNotJoined(RouterStatus status) {
+        if (status.size() == null || status.links() == 0) {
             return "No router from the bootstrap file or the saved peers has answered yet; still trying. Check that they are"
                     + " running and that UDP is not blocked, or get fresh cards.";
         }
-        if (!status.clockSure()) {
-            return "Too few routers have answered to agree on the time. A network needs about ten.";
-        }
-        return "Only %d relays and %d floodfills are known so far. A network needs about ten routers, four of them floodfills."
-                .formatted(status.knownRelays(), status.knownFloodfills());
+        return status.clockSure()
+                ? "The router is still learning about the network."
+                : "Too few routers have answered so far to agree on the time.";
+    }
+
+    /** What the network lacks, if it is known to be too small. */
+    public static Optional<String> onSize(@Nullable NetworkSize size) {
+        if (size == null || !size.isTooSmall()) return Optional.empty();
+        String lack = size.relays() < NetworkSize.MIN_RELAYS
+                ? "it needs %d routers that others can reach, in different subnets, and has %d. Start more, or open their UDP ports."
+                        .formatted(NetworkSize.MIN_RELAYS, size.relays())
+                : "it needs %d floodfills, and has %d. Start more routers without --never-floodfill."
+                        .formatted(NetworkSize.MIN_FLOODFILLS, size.floodfills());
+        return Optional.of("The network is too small: " + lack);
     }
 }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.HashMap;
+import java.util.Map;
 import org.hollowmere.client.Json;
 import org.hollowmere.client.LineBuffer;
 import org.hollowmere.core.stream.Reason;
@@ -92,10 +93,14 @@ final class Connection {
             Json.read(bytes, offset, length, fields);
         } catch (IOException _) {
             var mistake = Rejection.badRequest("A request is one JSON object on one line, with \"id\" and \"op\".");
-            new Reply(fields.get("id"), outbox).reject(whole ? mistake : Rejection.of(Reason.TOO_LARGE));
+            replyTo(fields).reject(whole ? mistake : Rejection.of(Reason.TOO_LARGE));
             return;
         }
-        session.onRequest(new Request(fields, new Reply(fields.get("id"), outbox)));
+        session.onRequest(new Request(fields, replyTo(fields)));
+    }
+
+    private Reply replyTo(Map<String, Object> request) {
+        return new Reply(request.get("id"), outbox, () -> loop.router().networkSize());
     }
 
     private void drop(IOException cause) {

@@ -1,14 +1,20 @@
 package org.hollowmere.daemon.api;
 
+import java.util.Set;
 import org.hollowmere.client.Refusal;
+import org.hollowmere.core.netdb.NetworkSize;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.problem.Problem;
+import org.jspecify.annotations.Nullable;
 
 /** Why a request gets {@code "ok": false}: a stable code, and a hint as the message. */
 final class Rejection extends Exception {
     private static final long serialVersionUID = 1;
+    private static final Set<String> NEED_THE_NETWORK =
+            Set.of(Reason.NOT_READY.code(), Reason.NO_CAPACITY.code(), Reason.NOT_FOUND.code(), Reason.TIMEOUT.code());
+
     private final String code;
 
     private Rejection(String code, String hint) {
@@ -47,6 +53,11 @@ final class Rejection extends Exception {
 
     static Rejection of(Reason reason, String hint) {
         return new Rejection(reason.code(), hint);
+    }
+
+    /** In a network that is too small, that is the cause of whatever needs the network and fails. */
+    String hint(@Nullable NetworkSize size) {
+        return Advice.onSize(NEED_THE_NETWORK.contains(code) ? size : null).orElse(String.valueOf(getMessage()));
     }
 
     String code() {

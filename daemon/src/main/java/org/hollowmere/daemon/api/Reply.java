@@ -2,11 +2,13 @@ package org.hollowmere.daemon.api;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.hollowmere.client.Json;
+import org.hollowmere.core.netdb.NetworkSize;
 import org.jspecify.annotations.Nullable;
 
 /** The one answer that a request is owed. */
-record Reply(@Nullable Object id, Outbox outbox) {
+record Reply(@Nullable Object id, Outbox outbox, Supplier<@Nullable NetworkSize> networkSize) {
     void ok(Object... namesAndValues) {
         ok(Json.object(namesAndValues));
     }
@@ -16,7 +18,7 @@ record Reply(@Nullable Object id, Outbox outbox) {
     }
 
     void reject(Rejection rejection) {
-        send(false, Json.object("error", rejection.code(), "hint", String.valueOf(rejection.getMessage())));
+        send(false, Json.object("error", rejection.code(), "hint", rejection.hint(networkSize.get())));
     }
 
     private void send(boolean ok, Map<String, Object> fields) {

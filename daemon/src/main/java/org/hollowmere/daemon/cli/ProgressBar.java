@@ -39,7 +39,8 @@ final class ProgressBar implements Upload.Watcher, AutoCloseable {
     static String inWords(String reason) {
         return switch (reason) {
             case "no_router" -> "your router is not running";
-            case "not_ready", "no_capacity" -> "your router has no tunnels to spare";
+            case "not_ready" -> "your router has no working tunnels (`hollowmere status` says why)";
+            case "no_capacity" -> "your router has no tunnels to spare";
             case "not_found" -> "the drop is not online";
             case "not_a_drop" -> "that address does not answer as a drop would";
             case "peer_full" -> "the drop has no room";

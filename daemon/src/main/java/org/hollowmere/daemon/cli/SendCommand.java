@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
+import org.hollowmere.client.Fields;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
@@ -79,7 +80,10 @@ final class SendCommand extends ClientCommand {
             String what = certain
                     ? "The message was not delivered"
                     : "No receipt came, so the message may or may not have arrived";
-            String hint = Advice.on(Reason.valueOf(failed.reason().toUpperCase(Locale.ROOT)));
+            Fields status = router.status();
+            String hint = status.flag("ready")
+                    ? Advice.on(Reason.valueOf(failed.reason().toUpperCase(Locale.ROOT)))
+                    : status.texts("warnings").getFirst();
             throw output.failure(
                     Json.object(
                             "ok",

@@ -58,7 +58,7 @@ record Finding(Level level, String title, String advice) {
         }
         return history.spanMillis() < JOINING_MILLIS
                 ? new Finding(Level.NOTE, "Joining the network", "This takes a few seconds.")
-                : new Finding(Level.TROUBLE, "Not connected to the network", Advice.whyNotReady(status));
+                : new Finding(Level.TROUBLE, "It cannot send or receive", Advice.whyNotReady(status));
     }
 
     private static Finding reachability(Reachability verdict) {
@@ -77,7 +77,8 @@ record Finding(Level level, String title, String advice) {
 
     private static Finding clock(RouterStatus status) {
         if (!status.clockSure()) {
-            return new Finding(Level.NOTE, "Asking the network for the time", "It needs nine other routers to agree.");
+            return new Finding(
+                    Level.NOTE, "Asking the network for the time", "Most of the routers that it asks must agree.");
         }
         if (!Advice.isWallClockWrong(status)) {
             return new Finding(Level.GOOD, "The clock is right", "It agrees with the network's.");

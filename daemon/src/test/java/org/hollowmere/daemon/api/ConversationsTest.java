@@ -60,7 +60,7 @@ class ConversationsTest {
         var message = new Message(new byte[1]);
         return catchThrowableOfType(
                         Rejection.class,
-                        () -> conversations.send(label, PEER, message, new Crowded(), new Reply(1, outbox)))
+                        () -> conversations.send(label, PEER, message, new Crowded(), new Reply(1, outbox, () -> null)))
                 .code();
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.hollowmere.core.netdb.NetworkSize;
 import org.hollowmere.core.netdb.Reachability;
 import org.hollowmere.core.router.RouterStatus;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,13 @@ class PageTest {
         assertThat(render(new History(List.of(new Sample(0, lonely, Map.of(), 0))), 0))
                 .contains("is starting");
         assertThat(after(lonely, Map.of())).contains("needs your help", "get fresh cards");
+    }
+
+    @Test
+    void aNetworkThatIsTooSmallIsNamedWithWhatItLacks() {
+        assertThat(after(joining(new NetworkSize(5, 5)), Map.of())).contains("too small", "needs 6 routers", "has 5");
+        assertThat(after(joining(new NetworkSize(70, 1)), Map.of())).contains("too small", "needs 3 floodfills");
+        assertThat(after(joining(new NetworkSize(70, 6)), Map.of())).doesNotContain("too small", "needs 6", "Only");
     }
 
     @Test
@@ -69,9 +77,40 @@ class PageTest {
         return new Page(8000, false, 0).render(history, now);
     }
 
+    private static RouterStatus joining(NetworkSize size) {
+        return new RouterStatus(
+                false,
+                Reachability.REACHABLE,
+                false,
+                true,
+                0,
+                size.relays(),
+                size.floodfills(),
+                size,
+                4,
+                0,
+                0,
+                0,
+                List.of(),
+                Map.of());
+    }
+
     private static RouterStatus status(boolean ready, Reachability reachability, long clockError) {
         int known = ready ? 20 : 0;
         return new RouterStatus(
-                ready, reachability, false, ready, clockError, known, known, known, 0, 0, 0, List.of(), Map.of());
+                ready,
+                reachability,
+                false,
+                ready,
+                clockError,
+                known,
+                known,
+                ready ? new NetworkSize(known, known) : null,
+                known,
+                0,
+                0,
+                0,
+                List.of(),
+                Map.of());
     }
 }
