@@ -37,14 +37,14 @@ public final class History {
 
     /** Removes what an earlier run left in {@code out}. A driver calls this before it opens any writer. */
     public static void clear(Path out) throws IOException {
-        for (Path file : list(spoolDirectory(out), Spool.SUFFIX)) Files.delete(file);
+        for (Path file : list(Spool.directoryIn(out), Spool.SUFFIX)) Files.delete(file);
         for (Path file : list(out.resolve("history"), JsonLines.SUFFIX)) Files.delete(file);
     }
 
     /** Sorts what the run's writers, now closed or dead, have written. The same events always give the same files. */
     public static History seal(Path out, Run run) throws IOException {
         Path directory = Files.createDirectories(out.resolve("history"));
-        List<Path> spools = list(spoolDirectory(out), Spool.SUFFIX);
+        List<Path> spools = list(Spool.directoryIn(out), Spool.SUFFIX);
         var parts = new ConcurrentHashMap<Part, List<Varints>>();
         spools.parallelStream().forEach(spool -> distribute(spool, parts));
         List.copyOf(parts.keySet()).parallelStream().forEach(part -> {
@@ -62,7 +62,7 @@ public final class History {
         JSON.writerWithDefaultPrettyPrinter()
                 .writeValue(directory.resolve("run.json").toFile(), run);
         for (Path spool : spools) Files.delete(spool);
-        Files.deleteIfExists(spoolDirectory(out));
+        Files.deleteIfExists(Spool.directoryIn(out));
         return new History(directory, run);
     }
 
@@ -98,10 +98,6 @@ public final class History {
                     }
                 })
                 .toList();
-    }
-
-    static Path spoolDirectory(Path out) {
-        return out.resolve("spool");
     }
 
     static List<Path> list(Path directory, String suffix) throws IOException {

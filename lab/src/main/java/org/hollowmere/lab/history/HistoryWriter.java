@@ -21,7 +21,7 @@ public final class HistoryWriter implements AutoCloseable {
 
     /** {@code out} is the run's output directory. */
     public HistoryWriter(Path out, String name) throws IOException {
-        spool = new Spool(History.spoolDirectory(out), name);
+        spool = new Spool(Spool.directoryIn(out), name);
     }
 
     /** Once for every router of the run, later arrivals included. */

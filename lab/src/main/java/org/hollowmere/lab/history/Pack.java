@@ -36,7 +36,7 @@ public final class Pack {
     /** Packs what is spooled under {@code out}, and then removes it. */
     public static void write(Path out, String label, Baseline baseline, Path file) throws IOException {
         var events = new Events();
-        List<Path> spools = History.list(History.spoolDirectory(out), Spool.SUFFIX);
+        List<Path> spools = History.list(Spool.directoryIn(out), Spool.SUFFIX);
         for (Path spool : spools) Spool.read(spool, events::add);
         events.sort();
         Path draft = Path.of(file + ".draft");

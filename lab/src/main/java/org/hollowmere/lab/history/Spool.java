@@ -31,6 +31,10 @@ final class Spool implements AutoCloseable {
                 Files.createTempFile(directory, name + "-", SUFFIX).toFile());
     }
 
+    static Path directoryIn(Path out) {
+        return out.resolve("spool");
+    }
+
     void add(Kind kind, long[] row) {
         frame.add(kind.ordinal());
         for (long value : row) frame.add(value);

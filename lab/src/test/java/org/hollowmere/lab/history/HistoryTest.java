@@ -60,7 +60,7 @@ class HistoryTest {
             history.flush();
             history.killed(2, 8);
         }
-        Path spool = History.list(History.spoolDirectory(out), Spool.SUFFIX).getFirst();
+        Path spool = History.list(Spool.directoryIn(out), Spool.SUFFIX).getFirst();
         byte[] bytes = Files.readAllBytes(spool);
         Files.write(spool, Arrays.copyOf(bytes, bytes.length - 1));
 
