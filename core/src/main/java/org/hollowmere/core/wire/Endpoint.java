@@ -1,5 +1,7 @@
 package org.hollowmere.core.wire;
 
+import org.jspecify.annotations.Nullable;
+
 /** An IP address and a UDP port. IPv4 is held in its IPv6-mapped form. It does not print itself. */
 public record Endpoint(long high, long low, int port) {
     private static final long MAPPED = 0xffffL << 32;
@@ -38,6 +40,17 @@ public record Endpoint(long high, long low, int port) {
                         ? new WireWriter(4).u32(low)
                         : new WireWriter(16).i64(high).i64(low))
                 .toBytes();
+    }
+
+    // Written out, since every packet calls them: a record's own go through method handles that only C2 can inline.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Endpoint that && low == that.low && port == that.port && high == that.high;
+    }
+
+    @Override
+    public int hashCode() {
+        return (Long.hashCode(high) * 31 + Long.hashCode(low)) * 31 + port;
     }
 
     @Override
