@@ -15,31 +15,21 @@ import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The router's one UDP socket. On Linux it changes to {@link Batches} once it is busy; a quiet one spares the memory.
- */
+/** The router's one UDP socket. On 64-bit Linux it uses {@link Batches}, and elsewhere the JDK's own calls. */
 public final class UdpSocket implements PacketSink, Closeable {
     /** A few thousand packets, to ride out a collection or a busy core. The kernel may grant less. */
     private static final int KERNEL_BUFFER = 4 << 20;
 
     private static final int MAX_PACKET = 2048;
-    private static final int REMEMBERED_PEERS = 1024;
 
-    private static final int FULL_TURNS_WHEN_BUSY = 100;
     private static final boolean CAN_BATCH =
             System.getProperty("os.name").equals("Linux") && ValueLayout.ADDRESS.byteSize() == Long.BYTES;
-
-    private record Peer(Endpoint endpoint, InetSocketAddress address) {}
 
     private final DatagramChannel channel;
     private final ByteBuffer in = ByteBuffer.allocateDirect(MAX_PACKET);
     private final ByteBuffer out = ByteBuffer.allocateDirect(MAX_PACKET);
     private final byte[] packet = new byte[MAX_PACKET];
-    // Two caches, so that addresses are not converted for each packet. A collision replaces the older entry.
-    private final @Nullable Peer[] senders = new Peer[REMEMBERED_PEERS];
-    private final @Nullable Peer[] receivers = new Peer[REMEMBERED_PEERS];
     private @Nullable Batches batches;
-    private long fullTurns;
     private long unsent;
 
     private UdpSocket(DatagramChannel channel) {
@@ -48,6 +38,12 @@ public final class UdpSocket implements PacketSink, Closeable {
 
     /** The IPv6 wildcard serves IPv4 as well. */
     public static UdpSocket bind(InetSocketAddress address) throws IOException {
+        UdpSocket socket = bindWithoutBatches(address);
+        socket.startBatching();
+        return socket;
+    }
+
+    static UdpSocket bindWithoutBatches(InetSocketAddress address) throws IOException {
         boolean ipv4 = address.getAddress() instanceof Inet4Address;
         DatagramChannel channel;
         try {
@@ -91,9 +87,8 @@ public final class UdpSocket implements PacketSink, Closeable {
         for (int i = 0; i < Messages.COUNT; i++) {
             if (!(channel.receive(in.clear()) instanceof InetSocketAddress from)) return true;
             in.get(0, packet, 0, in.position());
-            router.send(sender(from), packet, in.position());
+            router.send(endpointOf(from), packet, in.position());
         }
-        if (++fullTurns == FULL_TURNS_WHEN_BUSY) startBatching();
         return false;
     }
 
@@ -122,28 +117,7 @@ public final class UdpSocket implements PacketSink, Closeable {
         channel.close();
     }
 
-    private Endpoint sender(InetSocketAddress address) {
-        int slot = slot(31 * address.getAddress().hashCode() + address.getPort());
-        Peer peer = senders[slot];
-        if (peer == null || !peer.address.equals(address)) {
-            peer = new Peer(endpointOf(address), address);
-            senders[slot] = peer;
-        }
-        return peer.endpoint;
-    }
-
-    private InetSocketAddress addressOf(Endpoint endpoint) throws IOException {
-        int slot = slot(endpoint.hashCode());
-        Peer peer = receivers[slot];
-        if (peer == null || !peer.endpoint.equals(endpoint)) {
-            InetAddress host = InetAddress.getByAddress(endpoint.revealAddress());
-            peer = new Peer(endpoint, new InetSocketAddress(host, endpoint.port()));
-            receivers[slot] = peer;
-        }
-        return peer.address;
-    }
-
-    private static int slot(int hash) {
-        return ((hash * 0x9e3779b9) >>> 16) % REMEMBERED_PEERS;
+    private static InetSocketAddress addressOf(Endpoint endpoint) throws IOException {
+        return new InetSocketAddress(InetAddress.getByAddress(endpoint.revealAddress()), endpoint.port());
     }
 }

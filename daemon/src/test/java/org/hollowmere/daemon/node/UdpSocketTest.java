@@ -100,7 +100,7 @@ class UdpSocketTest {
 
     private static UdpSocket bind(String host) throws IOException {
         try {
-            return UdpSocket.bind(new InetSocketAddress(InetAddress.ofLiteral(host), 0));
+            return UdpSocket.bindWithoutBatches(new InetSocketAddress(InetAddress.ofLiteral(host), 0));
         } catch (IOException e) {
             if (host.contains(":")) abort("this machine has no IPv6");
             throw e;
