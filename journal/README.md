@@ -3,8 +3,8 @@
 One entry for each decision that shaped Hollowmere: the problem, the options with their numbers, and what went wrong. An entry
 describes the code as it was when it was written. [The protocol](../docs/protocol.md) says how things stand now.
 
-Up to `cc99feb`, real routers' CPU and memory were measured with the JVM options of `--testnet`, unless an entry says otherwise. Those that ship
-[cost more](router-footprint.md). `bench` now uses those that ship; add `--dense` to an older entry's command to repeat it.
+Up to `cc99feb`, real routers' CPU and memory were measured with the JVM options of `--testnet`, unless an entry says otherwise. Those that shipped
+then cost more. [Now there is one set](router-cpu-and-memory.md).
 
 ## The job, and how well it is done
 

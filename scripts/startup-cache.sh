@@ -23,15 +23,9 @@ cache_is_current() {
 make_cache() {
     cache_is_current && return
     echo "hollowmere: rehearsing once, to make later starts quick" >&2
-    local scratch
-    scratch=$(mktemp -d)
     rm -f "$cache"
-    if "$JAVA_HOME/bin/java" "@$root/daemon/jvm/router.options" "@$root/daemon/jvm/dense.options" "${properties[@]}" \
-        "-XX:AOTCacheOutput=$scratch/router.aot" -cp "$daemon_classpath" \
-        org.hollowmere.daemon.cli.Rehearsal "$scratch/network" >"$cache.log" 2>&1 </dev/null; then
-        mv "$scratch/router.aot" "$cache" || rm -f "$cache"
-    fi
-    rm -rf "$scratch"
+    "$root/daemon/jvm/make-cache" "$cache" "$JAVA_HOME/bin/java" "@$root/daemon/jvm/router.options" \
+        "${properties[@]}" -cp "$daemon_classpath" >"$cache.log" 2>&1 || rm -f "$cache"
     cache_inputs >"$cache.inputs"
 }
 

@@ -84,12 +84,6 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--jvm", paramLabel = "OPTION", description = "A further option for the routers' JVMs.")
     private List<String> jvmOptions = new ArrayList<>();
 
-    @Option(
-            names = "--dense",
-            description =
-                    "Use the JVM options of --testnet, which fit more routers on a machine, and not those that ship.")
-    private boolean dense;
-
     @ArgGroup(exclusive = false, heading = "%nOn several machines; `lab merge` then joins their histories:%n")
     private @Nullable ManyHosts many;
 
@@ -97,7 +91,6 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() throws BadScenario, IOException, InterruptedException, Problem {
         if (Files.notExists(Path.of("/proc/self/smaps_rollup"))) throw usage("bench needs Linux; sim runs anywhere");
         if (rampSeconds != null && rampSeconds < 0) throw usage("--ramp cannot be negative");
-        if (dense) jvmOptions.addFirst(Launcher.denseOptions());
         var plan = new Plan(options.read(file));
         Files.createDirectories(out);
         return many == null ? runAlone(plan) : runShare(plan, many);

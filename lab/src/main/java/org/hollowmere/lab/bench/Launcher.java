@@ -63,6 +63,7 @@ final class Launcher {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + root().resolve("daemon/jvm/router.options"));
+        command.add("@" + root().resolve("daemon/jvm/cache.options"));
         command.add(cacheOption);
         for (String name : System.getProperties().stringPropertyNames()) {
             if (name.startsWith("hollowmere.")) command.add("-D" + name + "=" + System.getProperty(name));
@@ -74,11 +75,6 @@ final class Launcher {
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(home.resolve(Disks.LOG).toFile()))
                 .start();
-    }
-
-    /** The further options of a testnet router. */
-    static String denseOptions() {
-        return "@" + root().resolve("daemon/jvm/dense.options");
     }
 
     private static Path root() {
