@@ -52,7 +52,7 @@ final class KillsCommand implements Callable<Integer> {
         var talkers = new ArrayList<Talker>();
         for (int pair = 0; pair < PAIRS; pair++) {
             addresses.add(Sockets.openSink(Client.connect(host(network, pair))));
-            talkers.add(new Talker(host(network, pair + 1)));
+            talkers.add(new Talker(host(network, pair + 1), Talker.SMALL));
         }
         var waits = new Waits();
         Duration cpu = cpuOfHosts(network);

@@ -11,7 +11,7 @@ import org.hollowmere.daemon.node.Deadline;
 
 /** A throwaway destination that sends small messages on a schedule, and times each from when it was due. */
 final class Talker implements AutoCloseable {
-    private static final int SIZE = 200;
+    static final int SMALL = 200;
     private static final long OUTCOME_WITHIN_MILLIS = 65_000;
 
     private record Name(String stream, long seq) {}
@@ -19,10 +19,12 @@ final class Talker implements AutoCloseable {
     private record Pending(long due, boolean last, Waits waits) {}
 
     private final Client client;
+    private final int size;
     private final Map<Name, Pending> pending = new ConcurrentHashMap<>();
     private int streams;
 
-    Talker(Path data) throws IOException {
+    Talker(Path data, int size) throws IOException {
+        this.size = size;
         client = Client.connect(data);
         client.openThrowaway();
         Sockets.inBackground(() -> {
@@ -40,7 +42,7 @@ final class Talker implements AutoCloseable {
             var name = new Name("s" + streams, i % perStream);
             pending.put(name, new Pending(due, name.seq == perStream - 1, waits));
             waits.onSent();
-            var _ = client.send(name.stream, to, new byte[SIZE]).exceptionally(_ -> {
+            var _ = client.send(name.stream, to, new byte[size]).exceptionally(_ -> {
                 pending.remove(name);
                 return null;
             });

@@ -34,7 +34,7 @@ final class TransferCommand implements Callable<Integer> {
         try (Client listener = Client.connect(receiver);
                 Client store = Client.connect(receiver);
                 Client uploader = Client.connect(sender);
-                var talker = new Talker(sender)) {
+                var talker = new Talker(sender, Talker.SMALL)) {
             String listenerAddress = Sockets.openSink(listener);
             String storeAddress = Sockets.openSink(store);
             uploader.openThrowaway();
