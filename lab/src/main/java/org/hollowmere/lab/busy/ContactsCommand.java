@@ -53,13 +53,14 @@ final class ContactsCommand implements Callable<Integer> {
             for (int rate : rates) {
                 var waits = new Waits();
                 Duration cpuBefore = receiverCpu();
+                long startNanos = System.nanoTime();
                 double each = (double) rate / talkers.size();
                 try (var threads = Executors.newCachedThreadPool()) {
                     for (Talker talker : talkers) {
                         threads.execute(() -> talker.talk(address, each, (int) (each * seconds), perStream, waits));
                     }
                 }
-                double cores = receiverCpu().minus(cpuBefore).toMillis() / 1000.0 / seconds;
+                double cores = (double) receiverCpu().minus(cpuBefore).toNanos() / (System.nanoTime() - startNanos);
                 System.out.printf("%d a second: %s; the receiver used %.2f cores%n", rate, waits.summary(), cores);
             }
             for (Talker talker : talkers) talker.close();

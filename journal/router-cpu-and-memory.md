@@ -1,0 +1,55 @@
+# A router's CPU and memory, with the options that ship
+
+**The problem.** Every figure for CPU and memory came from `--testnet`, whose JVM had two options that a real router's lacked. With the real
+ones, `bench` at `cc99feb` gave a median PSS of **89 MB**. The 49 MB of [the earlier entry](router-footprint.md) was from a minute of pings, before the
+optimising compiler had done much. The targets are 40 MB, flat over time, and 0.45 times that commit's CPU.
+
+All figures are real, from `./hollowmere bench scenarios/everyday.json --routers N`, with variants run side by side through `--jvm`. To give `cc99feb`
+the options that it shipped, add `--jvm=-XX:TieredStopAtLevel=4 --jvm=-XX:ArchiveRelocationMode=1`.
+
+## Where it went
+
+| a router of `cc99feb`, in its second minute | |
+| --- | --- |
+| memory that the optimising compiler (C2) had freed, and glibc kept | about 45 MB |
+| the start-up cache, made private by being moved to a random address | 23 MB |
+| the Java heap, and compiled code | 8 and 5 MB |
+| CPU: the router's thread, C2 and C1 | 12.0, 6.9 and 1.8 ms a second |
+
+The thread's time follows its wake-ups, at about 90 µs each on a quiet machine and 200 µs on a full one, since the caches are cold each time. `perf` put 25% of it in
+going to sleep and waking, 15% in sending, 9% in libsodium, and the rest all over the Java code. Collection was under 1%. So sizes hardly matter, and packets and timers do.
+Nearly half of the wake-ups in `bench` are the harness's, which holds each packet back with a timer. That was left as it is, so that old and new compare.
+
+## The compiler
+
+Thirty routers each, for 360 s, on 8 cores that ran nothing else; one run.
+
+| | CPU, ms a second | for each wake-up, µs | PSS, MB |
+| --- | --- | --- | --- |
+| `cc99feb`: C1, then C2 | 17.8 | 86 | 89.1 |
+| **C1 alone** | 14.3 | 96 | 35.5 |
+| C1 alone, inlining more (`C1MaxInlineSize=70`, `C1InlineStackLimit=20`) | 14.5 | 91 | 40.0 |
+| C1 with counters only, and C2 after a million calls (`-C1Profile…`, `Tier4…Threshold`) | 16.1 | 105 | 37.5 |
+
+The last three were a later router, with more floodfills and a seventh more packets at this size. On a busy machine, with 16 routers, C2 with `TrimNativeHeapInterval`
+kept 51 to 54 MB, and C2 after a million calls with full profiles took 1.4 times the CPU of C1 alone. No cache at all (`-Xshare:off`) took 47 MB, and a
+young generation of 2 MB saved nothing, since the first full collection enlarges it again.
+
+C2's code is only a tenth quicker here, and compiling it costs more than that for a long time. So **C1 alone ships**, for testnets and real networks alike, and there
+is no second set of options to measure by mistake. What that costs a router that fills a core is [below](#a-busy-router).
+
+## The start-up cache
+
+At a fixed address, the cache's read-only part stays clean, and processes share it: 44 MB became 36. It had been kept movable so that an attacker would not know where it is. But
+the JVM moves it to a multiple of 16 MiB below 4 GiB, which is at most 8 bits. The cache is made on each machine, so it is now *made* at one of 16,384 addresses, drawn at random, and
+stays there. The address no longer changes at a restart, but a blind guess needs 8,000 crashes on average, where it needed 256. The packages make a cache too, which they did not.
+
+**PSS is a figure for many routers on one machine.** A packaged router that runs alone shares nothing: just after its start it had 75 MB resident, of which 40 were its own and the rest were files.
+
+## The code
+
+- A record's own `equals` and `hashCode` go through method handles, which C1 cannot inline. Those of `Endpoint` and `Neighbour` took 8% of the thread, and are now written out.
+- Linux routers use `recvmmsg` and `sendmmsg` from the start, and not only once they are busy. That saves the second system call that found the socket empty, and two caches of addresses.
+- The harness loaded Jackson's object mapper into every router, by accident: 3 MB that no real router ever had.
+
+Not built: waiting in `poll` rather than in the JDK's selector, which would save some 6%; and holding packets back to share wake-ups, which spends the main number.
