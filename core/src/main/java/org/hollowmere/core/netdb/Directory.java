@@ -200,6 +200,8 @@ final class Directory {
                 ask(peer, essentials.random().nextInt(FloodfillTable.BUCKETS), FloodfillTable.BUCKETS, true);
             }
             if (presence.isFloodfill()) watchOthers();
+            // Nobody dials a router behind NAT to tell it of the floodfills that have been promoted.
+            else if (table.size() == 0) askOutsideTable(RELAYS_ASKED_AT_ONCE);
         }
         boolean settled = isCaughtUp() && !relays.candidates().isEmpty();
         long longest = presence.isFloodfill() || (presence.mayBePromoted() && isShortOfFloodfills())

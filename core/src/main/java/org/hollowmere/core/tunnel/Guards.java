@@ -114,13 +114,22 @@ final class Guards {
                 && Math.min(longestDown.downForMillis(), essentials.now() - exchangedAt) < EXCHANGE_EVERY_MILLIS) {
             return false;
         }
-        RelayList.Entry relay =
-                chooser.drawGuard(rateClass, sample.stream().map(Guard::contact).toList());
+        // A relay that has come back with a new key must not be kept out by its old self: a small network needs it.
+        List<Contact> apartFrom = sample.stream()
+                .filter(guard -> !guard.isDown() || chooser.isListed(guard.contact()))
+                .map(Guard::contact)
+                .toList();
+        RelayList.Entry relay = chooser.drawGuard(rateClass, apartFrom);
         if (relay == null) return false;
         if (longestDown != null) {
             longestDown.forget();
             sample.remove(longestDown);
             exchangedAt = essentials.now();
+        }
+        for (Guard predecessor : List.copyOf(sample)) {
+            if (!chooser.mayBeOneOperator(predecessor.contact(), relay.contact())) continue;
+            predecessor.forget();
+            sample.remove(predecessor);
         }
         sample.add(new Guard(relay, essentials, links));
         return true;

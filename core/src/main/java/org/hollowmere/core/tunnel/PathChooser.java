@@ -58,6 +58,13 @@ final class PathChooser {
         return draw(roles.guardsAmong(relays), rateClass, apartFrom, Role.GUARD, (_, _) -> 1);
     }
 
+    boolean isListed(Contact relay) {
+        return relays.candidates().stream()
+                .map(RelayList.Entry::contact)
+                .anyMatch(listed ->
+                        listed.id().equals(relay.id()) && listed.endpoint().equals(relay.endpoint()));
+    }
+
     private RelayList.@Nullable Entry draw(
             List<RelayList.Entry> candidates,
             RateClass rateClass,
@@ -91,7 +98,7 @@ final class PathChooser {
         return Math.max(ORDINARY_KBIT, (rateClass == RateClass.CHAT ? 1L : 2L) * claims[(claims.length - 1) / 4]);
     }
 
-    private boolean mayBeOneOperator(Contact one, Contact other) {
+    boolean mayBeOneOperator(Contact one, Contact other) {
         return one.id().equals(other.id()) || internet.subnet(one.endpoint()) == internet.subnet(other.endpoint());
     }
 

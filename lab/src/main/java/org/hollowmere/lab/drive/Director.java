@@ -89,9 +89,12 @@ public final class Director {
         routersOf(picked, fault).set(fault.router());
     }
 
+    /** Not those that were promoted: the plan has counted on such routers to be left in peace, as probers for instance. */
     private List<Integer> hotFloodfills() {
         return stage.hotFloodfills().stream()
-                .filter(router -> router >= 0 && up.get(router))
+                .filter(router -> router >= 0
+                        && up.get(router)
+                        && plan.routers().get(router).floodfill())
                 .toList();
     }
 
