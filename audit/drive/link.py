@@ -1,4 +1,4 @@
-"""The dialler's side of a link, from docs/protocol/links.md. It sends too little to need a window or a new key."""
+"""The dialler's side of a link, from docs/protocol/links.md. It sends too little to need a window, or numbers past 16 bits."""
 
 import asyncio
 import itertools
@@ -8,7 +8,7 @@ import time
 from .sodium import agree, key_pair, mac, seal, sha, unseal, x25519_form
 
 INITIATION, RESPONSE, FROM_RESPONDER, FROM_DIALLER = 0x11, 0x12, 0x14, 0x16
-ACK, PING, HELD = 1, 2, 4
+CLOCK, ACK, HELD = 1, 2, 16
 RESEND_S = 0.5
 
 
@@ -58,7 +58,7 @@ class Link(asyncio.DatagramProtocol):
 
     def send(self, kind, name, body=b""):
         number, frame = next(self._frame_numbers), bytes([kind]) + name + body
-        self._unacknowledged[number] = struct.pack(">IH", number, len(frame)) + frame
+        self._unacknowledged[number] = struct.pack(">HH", number, len(frame)) + frame
         if self._send_key:
             self._send_packet(self._unacknowledged[number])
 
@@ -68,12 +68,13 @@ class Link(asyncio.DatagramProtocol):
 
     def _send_packet(self, frame=b""):
         number, ack = next(self._packet_numbers), b""
-        if self._packets_seen:
+        if self._newest >= 0:
             bitmap = sum(1 << back for back in range(64) if self._newest - back in self._packets_seen)
             echo = (_clock() + self._clock_offset) & 0xFFFF
-            ack = struct.pack(">HIIBQ", echo, self._first_missing, self._newest, 1, bitmap)
-        head = struct.pack(">B8sI", FROM_DIALLER, self._id, number)
-        body = struct.pack(">BH", HELD | (ACK if ack else 0), _clock() & 0xFFFF) + ack + frame
+            ack = struct.pack(">HHHHB", self._newest, echo, -self._clock_offset & 0xFFFF, self._first_missing, 8)
+            ack += bitmap.to_bytes(8, "little")
+        head = struct.pack(">B8sH", FROM_DIALLER, self._id, number)
+        body = struct.pack(">BH", CLOCK | HELD | (ACK if ack else 0), _clock() & 0xFFFF) + ack + frame
         self._transport.sendto(head + seal(self._send_key, number, body, head))
 
     def datagram_received(self, packet, sender):
@@ -82,9 +83,9 @@ class Link(asyncio.DatagramProtocol):
                 self._finish_handshake(packet[9:41], packet[41:58])
             packet = packet[58:]
         if self._receive_key and packet[0] & ~1 == FROM_RESPONDER:
-            epoch, number = packet[0] & 1, int.from_bytes(packet[9:13])
+            epoch, number = packet[0] & 1, int.from_bytes(packet[9:11])
             key = self._receive_key if epoch == self._epoch else mac(self._receive_key, b"hollowmere link rekey")
-            if body := unseal(key, number, packet[13:], packet[:13]):
+            if body := unseal(key, number, packet[11:], packet[:11]):
                 self._epoch, self._receive_key = epoch, key
                 self._read(number, body)
 
@@ -95,23 +96,23 @@ class Link(asyncio.DatagramProtocol):
             self._send_unacknowledged()
 
     def _read(self, packet_number, body):
-        flags, clock = struct.unpack_from(">BH", body)
+        flags, frames = body[0], body[1:]
         self._packets_seen.add(packet_number)
-        if packet_number > self._newest:
-            self._newest, self._clock_offset = packet_number, clock - _clock()
-        frames = body[3:]
+        if flags & CLOCK:
+            clock, frames = int.from_bytes(frames[:2]), frames[2:]
+            if packet_number > self._newest:
+                self._newest, self._clock_offset = packet_number, clock - _clock()
         if flags & ACK:
-            _, first_missing, _, bitmaps = struct.unpack_from(">HIIB", frames)
+            first_missing, bitmap_size = struct.unpack_from(">6xHB", frames)
             self._unacknowledged = {at: frame for at, frame in self._unacknowledged.items() if at >= first_missing}
-            frames = frames[11 + 8 * bitmaps :]
-        wants_ack = frames or flags & PING
+            frames = frames[9 + bitmap_size :]
         while frames:
-            number, size = struct.unpack_from(">IH", frames)
-            frame, frames = frames[6 : 6 + size], frames[6 + size :]
+            number, size = struct.unpack_from(">HH", frames)
+            frame, frames = frames[4 : 4 + size], frames[4 + size :]
             if number not in self._frames_seen:
                 self._frames_seen.add(number)
                 self._on_frame(frame[0], frame[1:9], frame[9:])
         while self._first_missing in self._frames_seen:
             self._first_missing += 1
-        if wants_ack:
+        if flags & CLOCK:
             self._send_packet()

@@ -17,6 +17,8 @@ final class Counters {
     long resends;
     long probes;
     long keepalives;
+    long suspicions;
+    long migrations;
     long failures;
     long evictions;
 
@@ -34,6 +36,8 @@ final class Counters {
         into.merge("link_resends", resends, Long::sum);
         into.merge("link_probes", probes, Long::sum);
         into.merge("link_keepalives", keepalives, Long::sum);
+        into.merge("link_suspicions", suspicions, Long::sum);
+        into.merge("link_migrations", migrations, Long::sum);
         into.merge("link_failures", failures, Long::sum);
         into.merge("link_evictions", evictions, Long::sum);
     }

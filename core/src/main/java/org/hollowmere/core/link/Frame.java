@@ -15,10 +15,12 @@ final class Frame {
     long number;
     long packet;
     long queuedAt;
-    long firstPacket;
     long firstSentAt;
     long sentAt;
     int attempts;
+
+    /** An ack has named a later packet, and not this one. */
+    boolean overtaken;
 
     @Nullable
     Departure departure;

@@ -8,6 +8,7 @@ final class FrameFilter {
     static final int WINDOW = 1 << 14;
 
     private long firstMissing;
+    private long newest;
 
     /** A ring of bits for the frames past the first missing one. Its length is a power of two. */
     private long @Nullable [] ring;
@@ -16,9 +17,15 @@ final class FrameFilter {
         return firstMissing;
     }
 
+    /** Whether any frame past the first missing one has arrived. */
+    boolean hasGap() {
+        return newest > firstMissing;
+    }
+
     boolean admit(long number) {
         long ahead = number - firstMissing;
         if (ahead < 0 || ahead >= WINDOW) return false;
+        newest = Math.max(newest, number);
         long[] bits = ring;
         if (ahead == 0) {
             firstMissing++;

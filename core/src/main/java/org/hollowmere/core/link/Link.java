@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * dialled side is authenticated: a router never tells a neighbour who it is.
  */
 public interface Link {
-    /** The longest frame. With a handshake in front of it, it fits a 1,400-byte IPv6 packet. */
+    /** The longest frame. It fits an IPv6 packet of 1,280 bytes. One of over 1,109 cannot be an early frame. */
     int MAX_FRAME = 1160;
 
     /** Who goes first when the uplink or the link's congestion window is short. */
@@ -38,9 +38,6 @@ public interface Link {
     /** Frames not yet acknowledged. Whoever sends at a stranger's request must keep this bounded. */
     int queued();
 
-    /** How long the oldest frame of this class that is still to be sent has waited, or 0 if there is none. */
-    long sojournMillis(Priority priority);
-
     /** The smoothed round-trip time, or a guess before any has been measured. */
     int roundTripMillis();
 
@@ -57,7 +54,11 @@ public interface Link {
     /** Whether the neighbour has shown that it receives at {@link #endpoint()}; early frames come before that. */
     boolean isProven();
 
+    /** Where the neighbour is now. One that dialled us can move, once it has shown that it receives at its new address. */
     Endpoint endpoint();
+
+    /** Where the neighbour was when the link began. Whatever is counted by address or subnet is counted by this. */
+    Endpoint origin();
 
     /** The router that we dialled, or null if the neighbour dialled us. */
     @Nullable

@@ -8,81 +8,78 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
 
-/** One end of a link: it reads and writes the link's packets, and keeps its one alarm set. */
+/** One end of a link: it reads and writes the link's packets, and keeps its one timer set. */
 final class LinkEnd implements Link {
-    /** Or a neighbour that was chosen once could keep its link, and in time outnumber those that let theirs lapse. */
-    private static final long CHOSEN_FOR_MILLIS = 300_000;
-
     /** Later probes are bare, since a neighbour that has missed this many is probably gone. */
     private static final int PROBES_WITH_A_FRAME = 4;
 
-    /** An alarm this far off is not put off further: one idle wake-up is cheaper than moving it for every packet. */
+    /** A timer this far off is not put off further: one idle wake-up is cheaper than moving it for every packet. */
     private static final long LAZY_MILLIS = 10_000;
 
-    private final Station station;
+    private final LinkContext context;
     private final long id;
-    private final Endpoint endpoint;
+    private final Endpoint origin;
     private final @Nullable RouterId dialled;
-    private final Wrapping wrapping;
-    private final ReplayWindow packets = new ReplayWindow();
-    private final FrameFilter frames = new FrameFilter();
-    private final Outbox outbox;
+    private final HandshakeState handshake;
+    private final AckTracker acks = new AckTracker();
+    private final SendQueue queue;
+    private final Uplink.Sender sender = new Uplink.Sender(this);
     private final Liveness liveness;
     private final Timer timer;
-    private long alarmAt = Timers.NEVER;
+    private final long createdAt;
+    private Endpoint endpoint;
+    private @Nullable PathValidator validator;
+    private long timerAt = Timers.NEVER;
+    private long newestWithAck;
+    private long ackDelayedAt = Timers.NEVER;
     private boolean alive = true;
     private boolean suspected;
     private int holds;
     private boolean heldByDialler;
     private boolean apart;
-    private long chosenUntil = Long.MIN_VALUE;
 
-    /** A packet must go even if it has no frames: an ack, a keepalive, a probe or a handshake message. */
+    /** A packet must go even if it has no frames: an ack, a keepalive, a ping or a handshake message. */
     private boolean packetDue;
 
+    private boolean pingDue;
     private boolean probeDue;
-    private int lanes;
-    private int backlog;
-    private int spareBacklog;
 
     /** Its place in the {@link LinkTable}. */
     int slot;
 
-    LinkEnd(Station station, long id, Endpoint endpoint, @Nullable RouterId dialled, Wrapping wrapping) {
-        this.station = station;
+    LinkEnd(LinkContext context, long id, Endpoint endpoint, @Nullable RouterId dialled, HandshakeState handshake) {
+        this.context = context;
         this.id = id;
+        this.origin = endpoint;
         this.endpoint = endpoint;
         this.dialled = dialled;
-        this.wrapping = wrapping;
-        outbox = new Outbox(station);
-        liveness = new Liveness(dialled != null, station.timers().now());
-        timer = station.timers().timer(this::onAlarm);
+        this.handshake = handshake;
+        createdAt = context.timers().now();
+        queue = new SendQueue(context);
+        liveness = new Liveness(dialled != null, createdAt);
+        timer = context.timers().timer(this::onTimeout);
     }
 
     @Override
     public void send(byte[] frame, int offset, int length, Priority priority, @Nullable Departure departure) {
         if (length > MAX_FRAME) throw new IllegalArgumentException("a frame holds " + MAX_FRAME + " bytes at most");
         if (alive) {
-            outbox.add(frame, offset, length, priority, departure);
-            settle();
+            queue.add(frame, offset, length, priority, departure);
+            packetDue |= needsProof() && queue.count() == 1;
+            reschedule();
         } else if (departure != null) {
-            station.uplink().announce(departure);
+            context.uplink().announce(departure);
         }
     }
 
     @Override
     public int queued() {
-        return outbox.count();
-    }
-
-    @Override
-    public long sojournMillis(Priority priority) {
-        return outbox.sojournMillis(priority, now());
+        return queue.count();
     }
 
     @Override
     public int roundTripMillis() {
-        return outbox.roundTrip().smoothed();
+        return queue.rtt().smoothed();
     }
 
     @Override
@@ -92,12 +89,12 @@ final class LinkEnd implements Link {
 
     @Override
     public void hold() {
-        if (holds++ == 0) settle();
+        if (holds++ == 0) reschedule();
     }
 
     @Override
     public void release() {
-        if (--holds == 0) settle();
+        if (--holds == 0) reschedule();
     }
 
     @Override
@@ -107,12 +104,17 @@ final class LinkEnd implements Link {
 
     @Override
     public boolean isProven() {
-        return wrapping.isProven();
+        return handshake.isProven();
     }
 
     @Override
     public Endpoint endpoint() {
         return endpoint;
+    }
+
+    @Override
+    public Endpoint origin() {
+        return origin;
     }
 
     @Override
@@ -124,12 +126,8 @@ final class LinkEnd implements Link {
         return id;
     }
 
-    boolean isChosen() {
-        return apart || now() < chosenUntil;
-    }
-
-    Outbox outbox() {
-        return outbox;
+    HandshakeState handshake() {
+        return handshake;
     }
 
     void markApart() {
@@ -150,119 +148,132 @@ final class LinkEnd implements Link {
     }
 
     long longestWait() {
-        return outbox.longestWait(now());
+        return queue.longestWait(now());
     }
 
     boolean isWanted() {
-        return isHeld() || outbox.count() > 0;
+        return isHeld() || queue.count() > 0;
     }
 
-    /** Whether its time is up, though its alarm may not have rung yet. */
+    /** Whether its time is up, though its timer may not have fired yet. */
     boolean isExpired() {
         return expiresAt() <= now();
     }
 
-    void addPostage(int bytes) {
-        wrapping.addPostage(bytes);
-    }
-
-    /** We would have dialled it anyway, whatever any stranger asked for. */
-    void markChosen() {
-        chosenUntil = now() + CHOSEN_FOR_MILLIS;
-    }
-
-    void waivePostage() {
-        wrapping.waivePostage();
-    }
-
     void sendSoon() {
         packetDue = true;
-        settle();
+        reschedule();
+    }
+
+    /** When it joined the {@link DelayedAcks}, or never if it has nothing to acknowledge by now. */
+    long ackDelayedAt() {
+        return acks.hasNews() ? ackDelayedAt : Timers.NEVER;
+    }
+
+    /** Its time in the {@link DelayedAcks} is over. */
+    void releaseAck() {
+        ackDelayedAt = Timers.NEVER;
+        if (acks.hasNews()) sendSoon();
+    }
+
+    /** Asks for an ack at once, and returns the number of the packet that will ask. */
+    long ping() {
+        pingDue = true;
+        sendSoon();
+        return queue.nextPacket();
     }
 
     // Each of the next four says whether the packet was genuine and new.
 
     boolean onInitiation(byte[] packet, int length) {
-        if (!wrapping.recogniseInitiation(packet, length)) return false;
+        if (!handshake.recogniseInitiation(packet, length)) return false;
         sendSoon();
-        onTransport(packet, Packets.INITIATION_SIZE, length);
+        onTransport(endpoint, packet, Packets.INITIATION_SIZE, length);
         return true;
     }
 
     boolean onCookie(byte[] packet) {
-        if (!wrapping.takeCookie(packet)) return false;
-        outbox.resendAll();
+        if (!handshake.takeCookie(packet)) return false;
+        queue.resendAll();
         sendSoon();
         return true;
     }
 
+    /** Our next packet will prove our address. None is sent for that alone, unless the responder asks. */
     boolean onResponse(byte[] packet, int length) throws Malformed {
-        if (!wrapping.isDialling()) return onTransport(packet, Packets.RESPONSE_SIZE, length);
+        if (!handshake.isDialling()) return onTransport(endpoint, packet, Packets.RESPONSE_SIZE, length);
         if (isExpired()) return false;
         long now = now();
-        long waited = now - liveness.heardAt();
-        if (!wrapping.takeResponse(packet, now)) outbox.resendAll();
+        if (!handshake.takeResponse(packet, now)) queue.resendAll();
         liveness.onHeard(now);
         liveness.onAcked();
-        sendSoon(); // Our proof.
-        onTransport(packet, Packets.RESPONSE_SIZE, length);
+        onTransport(endpoint, packet, Packets.RESPONSE_SIZE, length);
         // With nothing acknowledged we cannot tell which initiation was answered, so we assume the first.
-        if (!outbox.roundTrip().isKnown()) outbox.roundTrip().sample((int) Math.min(waited, 1_000));
+        if (!queue.rtt().isKnown()) queue.rtt().sample((int) Math.min(now - createdAt, 1_000));
+        packetDue |= isHeld();
+        reschedule();
         return true;
     }
 
-    boolean onTransport(byte[] packet, int start, int length) {
+    boolean onTransport(Endpoint from, byte[] packet, int start, int length) {
         if (length - start < Packets.MIN_TRANSPORT_SIZE) return false;
+        ReplayWindow packets = acks.packets();
         long number = Packets.number(packet, start + Packets.AFTER_ID, packets.newest());
         int end = length - Crypto.TAG;
         boolean wasProven = isProven();
-        if (!packets.isNew(number) || !wrapping.open(station.crypto(), number, packet, start, end)) return false;
-        if (!wasProven && isProven()) station.table().onDiallerProven(this);
+        if (!packets.isNew(number) || !handshake.open(context.crypto(), number, packet, start, end)) return false;
+        if (!wasProven && isProven()) context.table().onDiallerProven(this);
+        boolean newest = number > packets.newest();
+        packets.add(number);
+        liveness.onHeard(now());
 
-        long now = now();
-        int at = start + Packets.CLEAR_SIZE;
-        int flags = packet[at];
-        if (number > packets.newest()) onHeldFlag((flags & Packets.HELD) != 0);
-        packets.add(number, Bytes.u16(packet, at + 1), now);
-        liveness.onHeard(now);
-        at += Packets.PREAMBLE_SIZE;
-        if ((flags & Packets.ACK) != 0) {
-            int ackAt = at;
-            at += Packets.ackSize(packet, ackAt); // If the ack is cut short, this reads the tag, and ends past it.
-            if (at <= end && outbox.onAck(packet, ackAt, now)) liveness.onAcked();
+        // A field that is cut short is read from the tag, which is long enough, and ends past the body.
+        int flags = packet[start + Packets.CLEAR_SIZE];
+        int clockAt = start + Packets.CLEAR_SIZE + 1;
+        int ackAt = clockAt + ((flags & Packets.CLOCK) == 0 ? 0 : Packets.CLOCK_SIZE);
+        int tokenAt = ackAt + ((flags & Packets.ACK) == 0 ? 0 : Packets.ackSize(packet, ackAt));
+        int framesAt = tokenAt + ((flags & Packets.PATH_TOKEN) == 0 ? 0 : Long.BYTES);
+        if (framesAt > end) {
+            context.counters().framesMalformed++;
+            return true;
         }
+        if (newest) onHeldFlag((flags & Packets.HELD) != 0);
+        if (ackAt < tokenAt) onAck(number, packet, ackAt);
+        if (tokenAt < framesAt) onPathToken(from, Bytes.i64(packet, tokenAt));
+        if (newest && !from.equals(endpoint)) challenge(from);
+        if (clockAt < ackAt) oweAck(number, Bytes.u16(packet, clockAt), (flags & Packets.PING) != 0);
         if ((flags & Packets.CLOSE) != 0) close(isWanted());
-        packetDue |= at < end || (flags & Packets.PING) != 0;
-        settle();
-        deliver(packet, at, end);
-        if (packetDue && packets.isCrowded() && station.uplink().hasRoom(Uplink.Lane.CONTROL)) takeTurn(null);
+        reschedule();
+        deliver(packet, framesAt, end);
+        if (acks.isNearlyFull() && context.uplink().hasRoomForControl()) takeTurn(null);
         return true;
     }
 
-    /** Notes that the link has joined or left a lane's queue, and says whether that is a change. */
-    boolean markWaiting(Uplink.Lane lane, boolean waiting) {
-        int before = lanes;
-        lanes = waiting ? lanes | 1 << lane.ordinal() : lanes & ~(1 << lane.ordinal());
-        return lanes != before;
-    }
-
-    /** Sends at most one packet, with frames of at least the given priority, or with none if that is null. */
-    void takeTurn(@Nullable Priority least) {
-        if (!alive) return;
-        boolean carrying = least != null && wrapping.mayCarryFrames() && outbox.next(least) != null;
+    /**
+     * Sends at most one packet, with frames of at least the given priority, or with none if that is null. Returns its
+     * size on the wire.
+     */
+    int takeTurn(@Nullable Priority least) {
+        if (!alive) return 0;
+        boolean carrying = least != null && queue.next(least, handshake.maxFrame()) != null;
+        int size = 0;
         if (carrying || packetDue) {
-            if (wrapping.maySend()) transmit(probeDue ? Packets.PING : 0, carrying ? least : null);
+            boolean ping = pingDue || probeDue || needsProof();
+            int flags = (ping ? Packets.PING : 0) | (ping || carrying ? Packets.CLOCK : 0);
+            if (handshake.maySend()) size = transmit(endpoint, flags, 0, carrying ? least : null);
             liveness.onSent(probeDue, now());
             packetDue = false;
+            pingDue = false;
             probeDue = false;
         }
-        settle();
+        reschedule();
+        return size;
     }
 
     /** Closes to make room, and tells the neighbour, which would otherwise send its next frame into the void. */
     void evict() {
-        if (isProven() && station.uplink().hasRoom(Uplink.Lane.CONTROL)) transmit(Packets.CLOSE, null);
-        station.counters().evictions++;
+        if (isProven() && context.uplink().hasRoomForControl()) transmit(endpoint, Packets.CLOSE, 0, null);
+        context.counters().evictions++;
         close(isWanted());
     }
 
@@ -271,98 +282,141 @@ final class LinkEnd implements Link {
         else if (held && holds == 0) packetDue = true; // It still sends keepalives; our next packet stops them.
     }
 
+    private void oweAck(long packet, int clock, boolean atOnce) {
+        acks.onAckEliciting(packet, clock - clock());
+        packetDue |= atOnce || acks.isUrgent();
+        if (packetDue || ackDelayedAt != Timers.NEVER) return;
+        ackDelayedAt = now();
+        context.delayedAcks().add(this);
+    }
+
+    /** An ack that a later one has overtaken adds little, and its 16-bit numbers may be too old to read. */
+    private void onAck(long number, byte[] packet, int at) {
+        if (number < newestWithAck) return;
+        newestWithAck = number;
+        if (!queue.onAck(packet, at, clock(), now())) return;
+        liveness.onAcked();
+        context.capacity().onSample(this, queue.newestAcked(), queue.delay());
+    }
+
+    /** One small packet for each that comes from there, so a forged source gets little more than it sent. */
+    private void challenge(Endpoint from) {
+        if (validator == null || !validator.candidate().equals(from)) {
+            validator = new PathValidator(from, context.random().nextLong());
+        }
+        if (context.uplink().hasRoomForControl()) transmit(from, Packets.PATH_TOKEN, validator.token(), null);
+    }
+
+    private void onPathToken(Endpoint from, long token) {
+        if (isDialler()) {
+            if (context.uplink().hasRoomForControl()) transmit(endpoint, Packets.PATH_TOKEN, token, null);
+            if (apart) context.table().onOwnAddressChanged(now());
+        } else if (validator != null && validator.isPassedBy(from, token)) {
+            validator = null;
+            endpoint = from;
+            queue.onNewPath();
+            context.counters().migrations++;
+            ping();
+        }
+    }
+
     private void deliver(byte[] packet, int start, int end) {
+        FrameFilter frames = acks.frames();
         int at = start;
         while (alive && at + Packets.FRAME_HEADER_SIZE <= end) {
             long number = Packets.number(packet, at, frames.firstMissing());
-            int length = Bytes.u16(packet, at + Integer.BYTES);
+            int length = Bytes.u16(packet, at + Short.BYTES);
             int offset = at + Packets.FRAME_HEADER_SIZE;
             at = offset + length;
             try {
                 if (at > end || length > MAX_FRAME) throw new Malformed("an overlong frame");
-                if (frames.admit(number)) station.listener().onFrame(this, packet, offset, length);
+                if (frames.admit(number)) context.listener().onFrame(this, packet, offset, length);
             } catch (Malformed _) {
-                station.counters().framesMalformed++;
+                context.counters().framesMalformed++;
             }
         }
     }
 
-    private void transmit(int extraFlags, @Nullable Priority least) {
+    private int transmit(Endpoint to, int flags, long token, @Nullable Priority least) {
         long now = now();
-        long number = outbox.takePacketNumber();
-        byte[] packet = station.uplink().packet();
-        int start = wrapping.writeHandshake(packet);
+        long number = queue.takePacketNumber();
+        byte[] packet = context.uplink().packet();
+        int start = handshake.writeHandshake(packet);
         packet[start] = (byte) (Packets.TRANSPORT | (isDialler() ? Packets.FROM_DIALLER : 0));
         Bytes.putI64(packet, start + Packets.ID_AT, id);
-        Bytes.putI32(packet, start + Packets.AFTER_ID, (int) number);
+        Bytes.putU16(packet, start + Packets.AFTER_ID, (int) number);
 
-        boolean acking = packets.newest() >= 0;
+        boolean withToken = (flags & Packets.PATH_TOKEN) != 0;
+        boolean acking = acks.hasAck() && !withToken;
         int at = start + Packets.CLEAR_SIZE;
-        packet[at] = (byte) (extraFlags | (acking ? Packets.ACK : 0) | (isHeld() ? Packets.HELD : 0));
-        Bytes.putU16(packet, at + 1, (int) now);
-        at += Packets.PREAMBLE_SIZE;
-        if (acking) at = packets.writeAck(packet, at, frames.firstMissing(), now);
-        if (least != null) at = outbox.fill(packet, at, number, least, now);
-        station.uplink().emit(endpoint, packet, wrapping.seal(station.crypto(), number, packet, start, at, now));
+        packet[at++] = (byte) (flags | (acking ? Packets.ACK : 0) | (isHeld() ? Packets.HELD : 0));
+        if ((flags & Packets.CLOCK) != 0) {
+            Bytes.putU16(packet, at, clock());
+            at += Packets.CLOCK_SIZE;
+        }
+        if (acking) at = acks.writeAck(packet, at, clock());
+        if (withToken) {
+            Bytes.putI64(packet, at, token);
+            at += Long.BYTES;
+        }
+        if (least != null) at = queue.fill(packet, at, number, least, now);
+        return context.uplink().emit(to, packet, handshake.seal(context.crypto(), number, packet, start, at, now));
     }
 
-    /** After any change: asks the uplink for the turns that are needed, and sets the alarm. */
-    private void settle() {
-        if (alive && outbox.isFutile()) close(true);
+    /** After any change: asks the uplink for the turns that are needed, and sets the timer. */
+    private void reschedule() {
+        if (alive && queue.isFutile()) close(true);
         if (!alive) return;
-        if (suspected != liveness.probes() > 2) {
+        if (suspected != liveness.isSuspect()) {
             suspected = !suspected;
-            LinkListener listener = station.listener();
-            station.timers().defer(suspected ? () -> listener.onSuspected(this) : () -> listener.onRecovered(this));
+            if (suspected) context.counters().suspicions++;
+            LinkListener listener = context.listener();
+            context.timers().defer(suspected ? () -> listener.onSuspected(this) : () -> listener.onRecovered(this));
         }
         Frame next = nextFrame();
-        Uplink uplink = station.uplink();
-        reportBacklog(
-                next == null ? 0 : outbox.backlog(Priority.PROMPT), next == null ? 0 : outbox.backlog(Priority.SPARE));
-        if (packetDue) uplink.enter(this, Uplink.Lane.CONTROL);
-        if (next != null) uplink.enter(this, next.priority == Priority.PROMPT ? Uplink.Lane.PROMPT : Uplink.Lane.SPARE);
+        context.uplink().update(sender, packetDue, next == null ? null : next.priority, queue);
         if (packetDue) return; // That turn comes soon, and moves the deadlines.
 
-        long deadline = Math.min(Math.min(outbox.overtakenAt(), probeAt()), Math.min(keepaliveAt(), expiresAt()));
-        if (deadline == alarmAt || (deadline > alarmAt && alarmAt - now() > LAZY_MILLIS)) return;
-        alarmAt = deadline;
+        long deadline = Math.min(Math.min(queue.lossAt(), probeAt()), Math.min(keepaliveAt(), expiresAt()));
+        if (deadline == timerAt || (deadline > timerAt && timerAt - now() > LAZY_MILLIS)) return;
+        timerAt = deadline;
         timer.at(deadline);
     }
 
-    private void onAlarm() {
-        alarmAt = Timers.NEVER;
+    private void onTimeout() {
+        timerAt = Timers.NEVER;
         long now = now();
-        outbox.resendOvertaken(now);
+        queue.detectLosses(now);
         if (isExpired()) {
-            close(wrapping.isDialling());
+            close(handshake.isDialling());
         } else if (!probeDue && probeAt() <= now) {
             probe();
         } else if (!packetDue && keepaliveAt() <= now) {
-            station.counters().keepalives++;
+            context.counters().keepalives++;
             packetDue = true;
         }
-        settle();
+        reschedule();
     }
 
     private void probe() {
-        if (liveness.isHopeless()) {
+        if (liveness.hasFailed(isProven())) {
             close(true);
             return;
         }
-        if (liveness.probes() < PROBES_WITH_A_FRAME) outbox.resendOldest();
-        station.counters().probes++;
+        if (liveness.probes() < PROBES_WITH_A_FRAME) queue.resendOldest();
+        context.counters().probes++;
         probeDue = true;
         packetDue = true;
     }
 
     private long probeAt() {
-        int timeout = outbox.roundTrip().timeout();
+        int timeout = queue.rtt().probeTimeout();
         if (liveness.probes() > 0) return liveness.nextProbeAt(timeout);
-        long overdueAt = outbox.overdueAt();
+        long overdueAt = queue.overdueAt();
         if (overdueAt != Timers.NEVER) return overdueAt;
-        boolean stuck = wrapping.isDialling() || (outbox.count() > 0 && nextFrame() == null);
+        boolean stuck = handshake.isDialling() || (queue.count() > 0 && nextFrame() == null);
         if (stuck) return liveness.sentAt() + timeout;
-        return isWanted() ? liveness.suspectAt(isHeld()) : Timers.NEVER;
+        return isHeld() ? liveness.keepaliveMissedAt() : Timers.NEVER;
     }
 
     private long keepaliveAt() {
@@ -370,36 +424,40 @@ final class LinkEnd implements Link {
     }
 
     private long expiresAt() {
-        if (wrapping.isDialling()) return liveness.heardAt() + Dialling.MAX_AGE_MILLIS;
+        if (handshake.isDialling()) return createdAt + InitiatorHandshake.MAX_AGE_MILLIS;
         return isWanted() ? Timers.NEVER : liveness.forgetAt();
     }
 
     private void close(boolean failed) {
         alive = false;
         timer.cancel();
-        station.table().remove(this);
-        wrapping.erase();
-        outbox.discard(now());
-        reportBacklog(0, 0);
-        if (failed) station.counters().failures++;
-        station.timers().defer(() -> station.listener().onClosed(this, failed));
+        context.table().remove(this);
+        handshake.erase();
+        queue.discard(now());
+        context.uplink().update(sender, false, null, queue);
+        if (failed) context.counters().failures++;
+        context.timers().defer(() -> context.listener().onClosed(this, failed));
     }
 
     private @Nullable Frame nextFrame() {
-        return outbox.count() > 0 && wrapping.mayCarryFrames() ? outbox.next(Priority.SPARE) : null;
+        return queue.count() > 0 ? queue.next(Priority.SPARE, handshake.maxFrame()) : null;
     }
 
-    private void reportBacklog(int prompt, int spare) {
-        station.uplink().addBacklog(prompt - backlog, spare - spareBacklog);
-        backlog = prompt;
-        spareBacklog = spare;
+    /** Until the dialler has proven its address we may send it little, so with frames for it we ask for a packet. */
+    private boolean needsProof() {
+        return !isDialler() && !isProven() && queue.count() > 0;
     }
 
     private boolean isHeld() {
         return holds > 0 || heldByDialler;
     }
 
+    /** From the link's own start, so that two neighbours cannot tell by it that they have one router between them. */
+    private int clock() {
+        return (int) (now() - createdAt);
+    }
+
     private long now() {
-        return station.timers().now();
+        return context.timers().now();
     }
 }

@@ -3,10 +3,8 @@ package org.hollowmere.core.link;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -22,10 +20,12 @@ final class LinkTable {
     private static final int SAMPLE = 32;
 
     /** In the queues of all links together: 60 MB. */
-    static final int MOST_FRAMES = 49_152;
+    static final int MAX_FRAMES = 49_152;
 
     /** A subnet that has dialled us more often than this loses even links that it holds. */
     private static final int SUBNET_SHARE = CAPACITY / 64;
+
+    private static final long ANNOUNCE_INTERVAL_MILLIS = 5_000;
 
     private final Internet internet;
     private final RandomGenerator random;
@@ -34,6 +34,7 @@ final class LinkTable {
     private final LongObjectHashMap<LinkEnd> byId = new LongObjectHashMap<>();
     private final Map<Neighbour, LinkEnd> shared = new HashMap<>();
     private final LongIntHashMap provenBySubnet = new LongIntHashMap();
+    private long announcedAt = Long.MIN_VALUE;
 
     LinkTable(Internet internet, RandomGenerator random) {
         this.internet = internet;
@@ -45,17 +46,16 @@ final class LinkTable {
         return all.size();
     }
 
-    /** Up to so many proven links that we dialled for our own reasons, one to a subnet: guards first, and otherwise at random. */
-    List<LinkEnd> chosen(int count) {
-        var chosen = new ArrayList<>(
-                all.stream().filter(link -> link.isChosen() && link.isProven()).toList());
-        Collections.shuffle(chosen, random);
-        var subnets = new HashSet<Long>();
-        return chosen.stream()
-                .sorted(Comparator.comparing(link -> !link.isApart()))
-                .filter(link -> subnets.add(subnet(link)))
-                .limit(count)
-                .toList();
+    /**
+     * A guard has found us at a new address, so the others must hear from it too, or what they send is lost until we
+     * miss a keepalive. Only guards are believed: anyone else could make us show a guard that it is ours.
+     */
+    void onOwnAddressChanged(long now) {
+        if (now < announcedAt + ANNOUNCE_INTERVAL_MILLIS) return;
+        announcedAt = now;
+        for (LinkEnd link : List.copyOf(all)) {
+            if (link.isApart() && link.isWanted()) link.ping();
+        }
     }
 
     List<Endpoint> provenEndpoints() {
@@ -125,7 +125,7 @@ final class LinkTable {
      * link's is long too, but it moves.
      */
     void shed(FramePool frames) {
-        if (frames.lent() <= MOST_FRAMES) return;
+        if (frames.lent() <= MAX_FRAMES) return;
         record Holder(LinkEnd link, boolean known, long secondsStood) {}
         List<Holder> worstFirst = all.stream()
                 .filter(link -> link.queued() > 0)
@@ -135,7 +135,7 @@ final class LinkTable {
                         .thenComparingInt(holder -> -holder.link.queued()))
                 .toList();
         for (Holder holder : worstFirst) {
-            if (frames.lent() > MOST_FRAMES / 4 * 3) holder.link.evict();
+            if (frames.lent() > MAX_FRAMES / 4 * 3) holder.link.evict();
         }
     }
 
@@ -146,7 +146,7 @@ final class LinkTable {
     }
 
     private long subnet(LinkEnd link) {
-        return internet.subnet(link.endpoint()) * salt;
+        return internet.subnet(link.origin()) * salt;
     }
 
     /** Salted, since diallers choose ids. A router that dials itself has both ends of one id. */

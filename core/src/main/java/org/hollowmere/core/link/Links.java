@@ -14,17 +14,20 @@ import org.jspecify.annotations.Nullable;
 
 /** All of one router's links: the only thing in it that sees a UDP packet. */
 public final class Links {
+    /** For the limit on the uplink, when the operator has set none. */
+    public static final int NO_LIMIT = Integer.MAX_VALUE;
+
     private final RandomGenerator random;
     private final NetworkTime time;
     private final Internet internet;
     private final RouterId id;
     private final Counters counters = new Counters();
     private final LinkTable table;
-    private final Station station;
-    private final EarlyGate gate;
-    private final Doorman doorman;
+    private final LinkContext context;
+    private final ZeroRttReplayFilter replayFilter;
+    private final HandshakeRateLimiter limiter;
     private final Responder responder;
-    private final Overdrafts overdrafts;
+    private final SubnetDialBudget subnetBudget;
     private long heardAt = Long.MIN_VALUE;
 
     public Links(
@@ -34,7 +37,7 @@ public final class Links {
             NetworkTime time,
             Internet internet,
             Seed identity,
-            int upKbit,
+            int limitKbit,
             PacketSink network,
             LinkListener listener) {
         this.random = random;
@@ -42,13 +45,25 @@ public final class Links {
         this.internet = internet;
         id = new RouterId(crypto.signer(identity.reveal()).publicKey());
         table = new LinkTable(internet, random);
-        var uplink = new Uplink(
-                timers, new LineGauge(timers, upKbit, new Witnesses(timers, table::chosen)), network, counters);
-        station = new Station(crypto, timers, uplink, new FramePool(), table, listener, counters);
-        gate = new EarlyGate(crypto, random, time, timers.now());
-        doorman = new Doorman(station, random, internet, id, upKbit);
-        responder = new Responder(station, random, gate, identity);
-        overdrafts = new Overdrafts(timers, internet);
+        var capacity = new CapacityEstimator(timers, internet, limitKbit);
+        var delayedAcks = new DelayedAcks(timers);
+        var uplink = new Uplink(timers, capacity, delayedAcks, network, counters);
+        context = new LinkContext(
+                crypto,
+                random,
+                timers,
+                uplink,
+                delayedAcks,
+                capacity,
+                new RttEstimator.Ensemble(),
+                new FramePool(),
+                table,
+                listener,
+                counters);
+        replayFilter = new ZeroRttReplayFilter(crypto, random, time, timers.now());
+        limiter = new HandshakeRateLimiter(context, random, internet, id, capacity.kbit());
+        responder = new Responder(context, random, replayFilter, identity);
+        subnetBudget = new SubnetDialBudget(timers, internet);
     }
 
     public RouterId id() {
@@ -56,12 +71,12 @@ public final class Links {
     }
 
     public EarlyKey earlyKey() {
-        return gate.key();
+        return replayFilter.key();
     }
 
     /** The key before the new one keeps working until the next rotation. */
     public void rotateEarlyKey() {
-        gate.rotate();
+        replayFilter.rotate();
     }
 
     /**
@@ -70,25 +85,25 @@ public final class Links {
      */
     public @Nullable Link dial(Contact to) {
         LinkEnd link = unpaid(to);
-        if (link != null) link.markChosen();
+        if (link != null && !to.id().equals(id)) context.capacity().offerReflector(link);
         return link;
     }
 
-    /** As {@link #dial}, when another could have put us up to it. That makes it none of our {@link Witnesses}. */
+    /** As {@link #dial}, when another could have put us up to it. That makes it none of our {@link Reflectors}. */
     public @Nullable Link dialPrompted(Contact to) {
         return unpaid(to);
     }
 
     private @Nullable LinkEnd unpaid(Contact to) {
         LinkEnd link = shared(to, false);
-        if (link != null) link.waivePostage();
+        if (link != null) link.handshake().liftBudget();
         return link;
     }
 
-    /** As {@link #dial}, but at the request of a stranger, who sent us {@code paidBytes} for it: see {@link Postage}. */
+    /** As {@link #dial}, but at the request of a stranger, who sent us {@code paidBytes} for it: see {@link AmplificationBudget}. */
     public @Nullable Link dialFor(Contact to, int paidBytes) {
         LinkEnd link = shared(to, true);
-        if (link != null) link.addPostage(paidBytes);
+        if (link != null) link.handshake().addCredit(paidBytes);
         return link;
     }
 
@@ -109,12 +124,13 @@ public final class Links {
         counters.packetsReceived++;
         counters.bytesReceived += length;
         try {
-            if (dispatch(from, packet, length)) heardAt = station.timers().now();
+            if (dispatch(from, packet, length)) heardAt = context.timers().now();
             else counters.packetsRejected++;
         } catch (Malformed _) {
             counters.packetsRejected++;
         }
-        table.shed(station.pool());
+        table.shed(context.pool());
+        context.delayedAcks().release();
     }
 
     /** When any link last accepted a packet. */
@@ -124,41 +140,42 @@ public final class Links {
 
     /** How long a prompt frame that was queued now would wait for the uplink. */
     public long backlogMillis() {
-        return station.uplink().backlogMillis();
+        return queueDelayMillis(Link.Priority.PROMPT);
     }
 
     /** How long the uplink needs to send all that is ready in this class and above. */
     public long queueDelayMillis(Link.Priority priority) {
-        return station.uplink().queueDelayMillis(priority);
+        return context.uplink().queueDelayMillis(priority);
     }
 
     /** How long frames have been waiting for the uplink without a break. */
     public long busyMillis() {
-        return station.uplink().busyMillis();
+        return context.uplink().busyMillis();
     }
 
     /** What the uplink is estimated to carry. It changes, but never exceeds the operator's limit. */
     public int capacityKbit() {
-        return (int) station.uplink().gauge().kbit();
+        return context.capacity().kbit();
     }
 
     public Crowding crowding() {
-        return station.uplink().crowding();
+        if (busyMillis() < 500 || backlogMillis() < 250) return Crowding.NONE;
+        return backlogMillis() < 500 ? Crowding.BRIEF : Crowding.LASTING;
     }
 
     /** What the operator said, or less while the line proves narrower. */
     public double upKbit() {
-        return station.uplink().gauge().kbit();
+        return capacityKbit();
     }
 
     /** Whether the line has lately carried less than its operator said. */
     public boolean isNarrowed() {
-        return station.uplink().gauge().isNarrowed();
+        return context.capacity().isBelowInitial();
     }
 
     /** Whether it is asked to carry more than it can, and not just for a moment. */
     public boolean isSwamped() {
-        return station.uplink().gauge().isChoked() || crowding() == Crowding.LASTING;
+        return crowding() == Crowding.LASTING;
     }
 
     public int count() {
@@ -178,21 +195,21 @@ public final class Links {
         var neighbour = new Neighbour(to.id(), to.endpoint());
         LinkEnd link = table.sharedWith(neighbour);
         if (link != null && !link.isExpired()) return link;
-        link = open(to, forStranger ? new Postage(overdrafts, to.endpoint()) : null);
+        link = open(to, forStranger ? new AmplificationBudget(subnetBudget, to.endpoint()) : null);
         if (link != null) table.share(neighbour, link);
         return link;
     }
 
-    private @Nullable LinkEnd open(Contact to, @Nullable Postage postage) {
+    private @Nullable LinkEnd open(Contact to, @Nullable AmplificationBudget budget) {
         if (!internet.mayDial(to.endpoint())) return null;
-        Dialling dialling;
+        InitiatorHandshake dialling;
         try {
-            dialling = new Dialling(station.crypto(), random, time, to);
+            dialling = new InitiatorHandshake(context.crypto(), random, time, to);
         } catch (Malformed _) {
             return null;
         }
         if (!table.makeRoom()) return null;
-        var link = new LinkEnd(station, dialling.id(), to.endpoint(), to.id(), new Wrapping(dialling, postage));
+        var link = new LinkEnd(context, dialling.id(), to.endpoint(), to.id(), new HandshakeState(dialling, budget));
         table.add(link);
         counters.dials++;
         link.sendSoon();
@@ -205,7 +222,8 @@ public final class Links {
         boolean transport = Packets.isTransport(type);
         boolean fromDialler = transport ? (type & Packets.FROM_DIALLER) != 0 : type == Packets.INITIATION;
         LinkEnd link = table.find(Packets.id(packet), !fromDialler);
-        if (link != null && !link.endpoint().equals(from)) return false;
+        // Only a dialler may move, and only after the handshake.
+        if (link != null && !(transport && fromDialler) && !link.endpoint().equals(from)) return false;
         if (type == Packets.INITIATION && length >= Packets.INITIATION_SIZE) {
             if (link == null) link = answer(from, packet);
             return link != null && link.onInitiation(packet, length);
@@ -214,13 +232,13 @@ public final class Links {
         return switch (type) {
             case Packets.RESPONSE -> length >= Packets.RESPONSE_SIZE && link.onResponse(packet, length);
             case Packets.COOKIE -> link.onCookie(packet);
-            default -> transport && link.onTransport(packet, 0, length);
+            default -> transport && link.onTransport(from, packet, 0, length);
         };
     }
 
     private @Nullable LinkEnd answer(Endpoint from, byte[] initiation) throws Malformed {
-        if (!doorman.isForUs(initiation) || gate.remembers(Packets.id(initiation))) return null;
-        if (!doorman.admit(from, initiation)) return null;
+        if (!limiter.isForUs(initiation) || replayFilter.remembers(Packets.id(initiation))) return null;
+        if (!limiter.admit(from, initiation)) return null;
         LinkEnd link = responder.answer(from, initiation);
         if (!table.makeRoom()) {
             counters.handshakesRefused++;

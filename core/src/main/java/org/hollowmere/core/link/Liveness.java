@@ -1,26 +1,38 @@
 package org.hollowmere.core.link;
 
 /**
- * When a link should probe, say that it is still there, or give up. Death is judged by probes that really went out and
- * not by the clock, so a router that was itself frozen or congested does not blame its neighbours.
+ * When a link should probe, suspect its neighbour, say that it is still there, or give up. Silence is judged by probes
+ * that really went out and not by the clock, so a router that was itself frozen or congested does not blame its neighbours.
  */
 final class Liveness {
-    private static final int PROBE_GAP_MILLIS = 160;
-    private static final int PROBES_INTO_SILENCE = 14;
+    private static final int MAX_PROBE_GAP_MILLIS = 160;
+
+    /** Two lost in a row are rare, and the third goes out about three round trips after the frame. */
+    private static final int PROBES_TO_SUSPECT = 3;
+
+    // Probes into silence before a link fails. A dial has nothing to lose, and takes 2 s.
+    private static final int DIAL_PROBES = 14;
+    /** A line that stalls for a second at each end must not cost its tunnels, so this takes over 3 s. */
+    private static final int DIALLER_PROBES = 20;
+
+    private static final int RESPONDER_KEEPALIVE_MILLIS = 5_000;
+
+    /** Long enough for a dialler that has moved to miss a keepalive, and probe from its new address. */
+    private static final int RESPONDER_PROBES = DIAL_PROBES + RESPONDER_KEEPALIVE_MILLIS / MAX_PROBE_GAP_MILLIS;
 
     /** For a neighbour that we hear, but that does not hear us. */
     private static final int PROBES_WITHOUT_ACK = 48;
 
-    private static final int DIALLED_KEEPALIVE_MILLIS = 2_000;
-    private static final int DIALLER_PATIENCE_MILLIS = 2_400;
-    private static final int DIALLER_KEEPALIVE_MILLIS = 15_000; // Well within a NAT's memory.
-    private static final int LONG_PATIENCE_MILLIS = 20_000;
+    /** Two of these fit the 30 s for which a NAT keeps a mapping, so one may be lost. */
+    private static final int DIALLER_KEEPALIVE_MILLIS = 14_000;
+
+    private static final int KEEPALIVE_MARGIN_MILLIS = 400;
 
     // The dialler forgets first, so that it never sends on a link that the other side has forgotten.
     private static final int DIALLER_IDLE_MILLIS = 25_000;
-    private static final int DIALLED_IDLE_MILLIS = 36_000;
+    private static final int RESPONDER_IDLE_MILLIS = 36_000;
 
-    /** Alarms that are in no hurry are rounded to this, so that many links share one wake-up. */
+    /** Timers that are in no hurry are rounded to this, so that many links share one wake-up. */
     private static final int GRID_MILLIS = 500;
 
     private final boolean dialler;
@@ -66,26 +78,33 @@ final class Liveness {
         silentProbes++;
     }
 
-    boolean isHopeless() {
-        return silentProbes >= PROBES_INTO_SILENCE || probes >= PROBES_WITHOUT_ACK;
+    boolean isSuspect() {
+        return probes >= PROBES_TO_SUSPECT;
+    }
+
+    boolean hasFailed(boolean proven) {
+        int allowed = !proven ? DIAL_PROBES : dialler ? DIALLER_PROBES : RESPONDER_PROBES;
+        return silentProbes >= allowed || probes >= Math.max(allowed, PROBES_WITHOUT_ACK);
     }
 
     /** The first probe gets a whole timeout to be answered; later ones follow at an even pace. */
     long nextProbeAt(int timeout) {
-        return probedAt + (probes == 1 ? timeout : Math.min(timeout << Math.min(probes - 1, 3), PROBE_GAP_MILLIS));
+        return probedAt + (probes == 1 ? timeout : Math.min(timeout << Math.min(probes - 1, 3), MAX_PROBE_GAP_MILLIS));
     }
 
-    /** When silence becomes suspicious on a link that is wanted, but waits for no ack. */
-    long suspectAt(boolean held) {
-        return heardAt + (held && dialler ? DIALLER_PATIENCE_MILLIS : LONG_PATIENCE_MILLIS);
+    /** When a keepalive is overdue, on a link that is wanted but waits for no ack. */
+    long keepaliveMissedAt() {
+        return heardAt
+                + (dialler ? RESPONDER_KEEPALIVE_MILLIS : 2 * DIALLER_KEEPALIVE_MILLIS)
+                + KEEPALIVE_MARGIN_MILLIS;
     }
 
     long keepaliveAt() {
-        return onGrid(sentAt + (dialler ? DIALLER_KEEPALIVE_MILLIS : DIALLED_KEEPALIVE_MILLIS));
+        return onGrid(sentAt + (dialler ? DIALLER_KEEPALIVE_MILLIS : RESPONDER_KEEPALIVE_MILLIS));
     }
 
     long forgetAt() {
-        return onGrid(heardAt + (dialler ? DIALLER_IDLE_MILLIS : DIALLED_IDLE_MILLIS));
+        return onGrid(heardAt + (dialler ? DIALLER_IDLE_MILLIS : RESPONDER_IDLE_MILLIS));
     }
 
     private static long onGrid(long time) {

@@ -6,8 +6,8 @@ import org.hollowmere.core.wire.Endpoint;
 
 /** The layout of a link's UDP packets, as {@code docs/protocol/links.md} describes it. */
 final class Packets {
-    /** What a 1,400-byte IPv6 packet holds. */
-    static final int MAX_SIZE = 1352;
+    /** What an IPv6 packet of the least MTU, 1,280 bytes, holds. */
+    static final int MAX_SIZE = 1232;
 
     // The first byte: the version in its high half, the type in its low half.
     static final int INITIATION = 0x11;
@@ -34,23 +34,33 @@ final class Packets {
     /** A response: the id and the second Noise message, whose payload says whether early frames were taken. */
     static final int RESPONSE_SIZE = AFTER_ID + Noise.OVERHEAD + 1;
 
-    // A transport packet: in the clear, the id and a packet number; sealed, flags, a time stamp, an ack and frames.
-    static final int CLEAR_SIZE = AFTER_ID + Integer.BYTES;
-    static final int PREAMBLE_SIZE = 3;
-    static final int MIN_TRANSPORT_SIZE = CLEAR_SIZE + PREAMBLE_SIZE + Crypto.TAG;
-    static final int FRAME_HEADER_SIZE = 6;
+    // A transport packet: in the clear, the id and a packet number; sealed, flags, the fields that they name, and
+    // frames.
+    static final int CLEAR_SIZE = AFTER_ID + Short.BYTES;
+    static final int MIN_TRANSPORT_SIZE = CLEAR_SIZE + 1 + Crypto.TAG;
+    static final int CLOCK_SIZE = Short.BYTES;
+    static final int FRAME_HEADER_SIZE = 2 * Short.BYTES;
 
-    // The flags.
-    static final int ACK = 1;
-    static final int PING = 2;
-    static final int HELD = 4;
-    static final int CLOSE = 8;
+    /** So that no packet that the replay window still takes has a frame too old for its 16-bit number. */
+    static final int MAX_FRAMES = 64;
 
-    // An ack: a time stamp's echo, the first missing frame, the newest packet, and a count of bitmap words.
-    static final int ACK_FRAME_AT = 2;
-    static final int ACK_PACKET_AT = 6;
-    static final int ACK_WORDS_AT = 10;
-    static final int ACK_BITMAP_AT = 11;
+    // The flags. The fields of the first three follow in this order.
+    static final int CLOCK = 1;
+    static final int ACK = 2;
+    static final int PATH_TOKEN = 4;
+    static final int PING = 8;
+    static final int HELD = 16;
+    static final int CLOSE = 32;
+
+    // An ack: the newest packet, its clock's echo, its transit time, the first missing frame, and a bitmap's length.
+    static final int ACK_ECHO_AT = 2;
+    static final int ACK_TRANSIT_AT = 4;
+    static final int ACK_FRAME_AT = 6;
+    static final int ACK_LENGTH_AT = 8;
+    static final int ACK_BITMAP_AT = 9;
+
+    /** A transport packet with a clock and an ack, but no bitmap and no frame. */
+    static final int BARE_SIZE = MIN_TRANSPORT_SIZE + CLOCK_SIZE + ACK_BITMAP_AT;
 
     private Packets() {}
 
@@ -68,13 +78,12 @@ final class Packets {
     }
 
     static int ackSize(byte[] packet, int ackAt) {
-        return ACK_BITMAP_AT + Long.BYTES * Byte.toUnsignedInt(packet[ackAt + ACK_WORDS_AT]);
+        return ACK_BITMAP_AT + Byte.toUnsignedInt(packet[ackAt + ACK_LENGTH_AT]);
     }
 
-    /** Numbers travel as their low 32 bits. This is the one of those bits that is closest to {@code near}. */
+    /** Numbers travel as their low 16 bits. This is the number with those bits that is closest to {@code near}. */
     static long number(byte[] packet, int at, long near) {
-        int distance = Bytes.i32(packet, at) - (int) near;
-        return near + distance;
+        return near + (short) (Bytes.u16(packet, at) - near);
     }
 
     /** The key of an initiation's MAC. It shows only that the dialler knew whom it was dialling. */

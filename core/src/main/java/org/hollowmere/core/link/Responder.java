@@ -9,34 +9,35 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
 
-/** Turns an initiation that the doorman let in into a link. */
+/** Turns an initiation that the rate limiter let in into a link. */
 final class Responder {
-    private final Station station;
+    private final LinkContext context;
     private final RandomGenerator random;
-    private final EarlyGate gate;
+    private final ZeroRttReplayFilter replayFilter;
     private final byte[] staticSecret;
     private final Noise start;
 
-    Responder(Station station, RandomGenerator random, EarlyGate gate, Seed identity) {
-        this.station = station;
+    Responder(LinkContext context, RandomGenerator random, ZeroRttReplayFilter replayFilter, Seed identity) {
+        this.context = context;
         this.random = random;
-        this.gate = gate;
-        Crypto crypto = station.crypto();
+        this.replayFilter = replayFilter;
+        Crypto crypto = context.crypto();
         staticSecret = crypto.agreementSecretOf(identity.reveal());
         start = Noise.start(crypto, crypto.agreementPublic(staticSecret));
     }
 
     LinkEnd answer(Endpoint from, byte[] initiation) throws Malformed {
-        long now = station.timers().now();
+        long now = context.timers().now();
         long id = Packets.id(initiation);
         byte[] message = Arrays.copyOfRange(initiation, Packets.ID_AT, Packets.MAC_AT);
         byte[] theirs = Arrays.copyOf(message, Crypto.KEY);
         Noise.Step first = start.read(staticSecret, message);
 
-        byte[] earlySecret = gate.admit(id, Bytes.i32(first.bytes(), 0), Bytes.i32(first.bytes(), Integer.BYTES), now);
+        byte[] earlySecret =
+                replayFilter.admit(id, Bytes.i32(first.bytes(), 0), Bytes.i32(first.bytes(), Integer.BYTES), now);
         byte[] earlyKey = earlySecret == null
                 ? null
-                : first.next().earlyKey(station.crypto().agree(earlySecret, theirs));
+                : first.next().earlyKey(context.crypto().agree(earlySecret, theirs));
 
         byte[] ours = Bytes.random(random, Crypto.KEY);
         Noise.Step second = first.next().write(ours, theirs, new byte[] {(byte) (earlyKey == null ? 0 : 1)});
@@ -47,8 +48,12 @@ final class Responder {
                 .i64(id)
                 .bytes(second.bytes())
                 .toBytes();
-        var answering = new Answering(initiation, response, earlyKey);
+        var answering = new ResponderHandshake(initiation, response, earlyKey);
         return new LinkEnd(
-                station, id, from, null, new Wrapping(answering, second.next().split(false, now)));
+                context,
+                id,
+                from,
+                null,
+                new HandshakeState(answering, second.next().split(false, now)));
     }
 }

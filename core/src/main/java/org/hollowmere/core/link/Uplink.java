@@ -6,66 +6,59 @@ import org.hollowmere.core.link.Link.Priority;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Paces all that a router sends to just under its line's rate, so that queues form here, where acks can pass prompt
- * frames and prompt frames spare ones, and not in a modem. Within a lane, links take turns by the packet.
+ * Paces all that a router sends to just under its line's rate (RFC 3124), so that the queue forms here and not in a
+ * modem. Acks go first, then prompt frames, then spare ones, and within a class the links share a {@link FairQueue}.
  */
 final class Uplink {
-    private static final int USED_PERCENT = 95;
-    private static final int CROWD = 6;
-    private static final long CROWDED_AFTER_MILLIS = 500;
-    private static final double LASTING_USAGE = 0.8;
-    private static final long LASTING_BACKLOG_MILLIS = 500;
-    private static final int IPV4_HEADERS = 28;
-    private static final int IPV6_HEADERS = 48;
+    // How much may be waiting in the line's own queue for each class still to add to it.
+    private static final long CONTROL_LEAD_NANOS = 60_000_000;
+    private static final long PROMPT_LEAD_NANOS = 20_000_000;
+    private static final long SPARE_LEAD_NANOS = 10_000_000;
 
-    enum Lane {
-        CONTROL(60),
-        PROMPT(20),
-        SPARE(10);
+    /** One link's places in the queues. */
+    static final class Sender {
+        private final LinkEnd link;
+        private final FairQueue.Flow<Sender> prompt = new FairQueue.Flow<>(this);
+        private final FairQueue.Flow<Sender> spare = new FairQueue.Flow<>(this);
+        private boolean waitsForControl;
+        private int promptBacklog;
+        private int spareBacklog;
 
-        /** How much may be waiting in the line's own queue for this lane still to add to it. */
-        private final long leadNanos;
-
-        Lane(int leadMillis) {
-            leadNanos = leadMillis * 1_000_000L;
+        Sender(LinkEnd link) {
+            this.link = link;
         }
     }
 
     private final Timers timers;
     private final PacketSink network;
     private final Counters counters;
-    private final LineGauge gauge;
-    private final ArrayDeque<LinkEnd> control = new ArrayDeque<>();
-    private final ArrayDeque<LinkEnd> prompt = new ArrayDeque<>();
-    private final ArrayDeque<LinkEnd> spare = new ArrayDeque<>();
+    private final CapacityEstimator capacity;
+    private final DelayedAcks delayedAcks;
+    private final ArrayDeque<Sender> control = new ArrayDeque<>();
+    private final FairQueue<Sender> prompt = new FairQueue<>(Packets.MAX_SIZE);
+    private final FairQueue<Sender> spare = new FairQueue<>(Packets.MAX_SIZE);
     private final ArrayDeque<Departure> departures = new ArrayDeque<>();
     private final byte[] packet = new byte[Packets.MAX_SIZE];
     private final Runnable flush = this::flush;
     private final Timer timer;
-    private final Usage usage;
     private final long origin;
     private boolean flushDue;
-    private boolean behind;
-    private boolean ownWentLast;
-    private long caughtUpAt;
+    private long busySince = Timers.NEVER;
     private long busyUntilNanos;
     private long promptBacklog;
     private long spareBacklog;
 
-    Uplink(Timers timers, LineGauge gauge, PacketSink network, Counters counters) {
+    Uplink(Timers timers, CapacityEstimator capacity, DelayedAcks delayedAcks, PacketSink network, Counters counters) {
         this.timers = timers;
         this.network = network;
         this.counters = counters;
-        this.gauge = gauge;
+        this.capacity = capacity;
+        this.delayedAcks = delayedAcks;
         origin = timers.now();
-        usage = new Usage(origin);
         timer = timers.timer(this::flushSoon);
-    }
-
-    LineGauge gauge() {
-        return gauge;
     }
 
     /** Where a link assembles its packet. */
@@ -73,11 +66,21 @@ final class Uplink {
         return packet;
     }
 
-    /** Gives the link a turn in this lane, unless it is waiting for one already. */
-    void enter(LinkEnd link, Lane lane) {
-        if (!link.markWaiting(lane, true)) return;
-        queue(lane).add(link);
-        flushSoon();
+    /** Says what a link has ready: a packet that must go even without frames, and the class of its next frame, if any. */
+    void update(Sender sender, boolean packetDue, @Nullable Priority next, SendQueue queue) {
+        if (packetDue && !sender.waitsForControl) {
+            sender.waitsForControl = true;
+            control.add(sender);
+        }
+        prompt.setActive(sender.prompt, next == Priority.PROMPT);
+        spare.setActive(sender.spare, next == Priority.SPARE);
+        promptBacklog -= sender.promptBacklog;
+        spareBacklog -= sender.spareBacklog;
+        sender.promptBacklog = next == null ? 0 : queue.backlog(Priority.PROMPT);
+        sender.spareBacklog = next == null ? 0 : queue.backlog(Priority.SPARE);
+        promptBacklog += sender.promptBacklog;
+        spareBacklog += sender.spareBacklog;
+        if (packetDue || next != null) flushSoon();
     }
 
     /** Calls back between packets, when the caller is free to send more. */
@@ -86,44 +89,28 @@ final class Uplink {
         flushSoon();
     }
 
-    void addBacklog(int promptBytes, int spareBytes) {
-        promptBacklog += promptBytes;
-        spareBacklog += spareBytes;
-    }
-
     long queueDelayMillis(Priority priority) {
-        return backlogMillis() + (priority == Priority.SPARE ? (long) (spareBacklog * nanosPerByte()) / 1_000_000 : 0);
+        long bytes = promptBacklog + (priority == Priority.SPARE ? spareBacklog : 0);
+        return (leadNanos() + (long) (bytes * nanosPerByte())) / 1_000_000;
     }
 
     long busyMillis() {
-        return behind ? timers.now() - caughtUpAt : 0;
+        return Math.max(0, timers.now() - busySince);
     }
 
-    long backlogMillis() {
-        return (leadNanos() + (long) (promptBacklog * nanosPerByte())) / 1_000_000;
+    boolean hasRoomForControl() {
+        return leadNanos() <= CONTROL_LEAD_NANOS;
     }
 
-    Crowding crowding() {
-        if (!behind || prompt.size() + spare.size() < CROWD || timers.now() - caughtUpAt < CROWDED_AFTER_MILLIS) {
-            return Crowding.NONE;
-        }
-        boolean lasting = usage.share(timers.now()) >= LASTING_USAGE || backlogMillis() >= LASTING_BACKLOG_MILLIS;
-        return lasting ? Crowding.LASTING : Crowding.BRIEF;
-    }
-
-    boolean hasRoom(Lane lane) {
-        return leadNanos() <= lane.leadNanos;
-    }
-
-    void emit(Endpoint to, byte[] bytes, int length) {
-        int size = length + (to.isIpv4() ? IPV4_HEADERS : IPV6_HEADERS);
-        long nanos = (long) (size * nanosPerByte());
-        busyUntilNanos = Math.max(busyUntilNanos, nowNanos()) + nanos;
-        usage.onSent(nanos, timers.now());
-        gauge.onSent(size);
+    /** Returns the packet's size on the wire. */
+    int emit(Endpoint to, byte[] bytes, int length) {
+        int size = Packets.onTheWire(to, length);
+        busyUntilNanos = Math.max(busyUntilNanos, nowNanos()) + (long) (size * nanosPerByte());
+        capacity.onSent(size);
         counters.packetsSent++;
         counters.bytesSent += size;
         network.send(to, bytes, length);
+        return size;
     }
 
     private void flushSoon() {
@@ -135,6 +122,7 @@ final class Uplink {
     private void flush() {
         try {
             do {
+                delayedAcks.release();
                 while (!departures.isEmpty()) departures.remove().onDeparture();
             } while (serveOne());
         } finally {
@@ -143,45 +131,38 @@ final class Uplink {
     }
 
     private boolean serveOne() {
-        Lane lane = !control.isEmpty() ? Lane.CONTROL : !prompt.isEmpty() ? Lane.PROMPT : Lane.SPARE;
-        if (queue(lane).isEmpty()) {
-            behind = false;
+        FairQueue.Flow<Sender> flow = prompt.next();
+        Priority priority = flow == null ? Priority.SPARE : Priority.PROMPT;
+        if (flow == null) flow = spare.next();
+        long maxLead = priority == Priority.PROMPT ? PROMPT_LEAD_NANOS : SPARE_LEAD_NANOS;
+        boolean roomForFrames = leadNanos() <= maxLead;
+        if (!control.isEmpty()) {
+            if (!hasRoomForControl()) return sleep(CONTROL_LEAD_NANOS);
+            Sender sender = control.remove();
+            sender.waitsForControl = false;
+            // Frames ride along only while the line has no queue, or a link could jump it by asking for acks.
+            sender.link.takeTurn(roomForFrames && busySince == Timers.NEVER ? priority : null);
+        } else if (flow == null) {
+            busySince = Timers.NEVER;
             return false;
+        } else if (roomForFrames) {
+            int bytes = flow.owner().link.takeTurn(priority);
+            (priority == Priority.PROMPT ? prompt : spare).onSent(flow, bytes);
+        } else {
+            return sleep(maxLead);
         }
-        if (!behind) caughtUpAt = timers.now();
-        behind = true;
-        if (!hasRoom(lane)) { // Sleeps until half the lead is used up, so that one wake-up sends several packets.
-            timer.noLaterThan(timers.now() + Math.ceilDiv(leadNanos() - lane.leadNanos / 2, 1_000_000));
-            return false;
-        }
-        LinkEnd link = lane == Lane.PROMPT && gauge.isNarrowed()
-                ? nextOnANarrowedLine()
-                : queue(lane).remove();
-        link.markWaiting(lane, false);
-        link.takeTurn(
-                prompt.isEmpty() && hasRoom(Lane.SPARE)
-                        ? Priority.SPARE
-                        : hasRoom(Lane.PROMPT) ? Priority.PROMPT : null);
         return true;
     }
 
-    /** Every other turn goes to our own tunnels. Others' can move to another relay, and ours cannot. */
-    private LinkEnd nextOnANarrowedLine() {
-        LinkEnd first = prompt.element();
-        LinkEnd next = ownWentLast
-                ? first
-                : prompt.stream().filter(LinkEnd::isApart).findFirst().orElse(first);
-        prompt.remove(next);
-        ownWentLast = next.isApart();
-        return next;
-    }
-
-    private ArrayDeque<LinkEnd> queue(Lane lane) {
-        return lane == Lane.CONTROL ? control : lane == Lane.PROMPT ? prompt : spare;
+    /** Until half the lead is used up, so that one wake-up sends several packets. */
+    private boolean sleep(long maxLeadNanos) {
+        busySince = Math.min(busySince, timers.now());
+        timer.noLaterThan(timers.now() + Math.ceilDiv(leadNanos() - maxLeadNanos / 2, 1_000_000));
+        return false;
     }
 
     private double nanosPerByte() {
-        return 8e6 * 100 / USED_PERCENT / gauge.kbit();
+        return 8e6 / capacity.pacingKbit();
     }
 
     private long leadNanos() {

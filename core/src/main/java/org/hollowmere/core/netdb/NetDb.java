@@ -26,7 +26,7 @@ public final class NetDb {
     private static final int SAVED_PEERS = 255;
 
     /** What the operator has chosen to offer the network. */
-    public record Offer(Endpoint endpoint, Internet internet, FloodfillPolicy floodfill, int upKbit) {}
+    public record Offer(Endpoint endpoint, Internet internet, FloodfillPolicy floodfill) {}
 
     private final Essentials essentials;
     private final NetworkClock clock;
@@ -71,7 +71,7 @@ public final class NetDb {
             onProgress();
             onTimeSure.run();
         });
-        desk = new DirectoryDesk(essentials, table, directory, presence, calls, cardReader, offer.upKbit());
+        desk = new DirectoryDesk(essentials, table, directory, presence, calls, cardReader, links.capacityKbit());
         promotion = new FloodfillPromotion(essentials, table, relays, presence, desk);
         newFloodfill = () -> new Floodfill(essentials, identity, links, ferry, table, desk::listed, instruments);
         if (presence.isFloodfill()) floodfill = newFloodfill.get();

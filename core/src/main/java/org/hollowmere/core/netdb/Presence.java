@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** This router as others know it: its address, its card, and its registration as a relay. */
 final class Presence {
     private static final long REGISTER_EVERY_MILLIS = 40_000;
+    private static final long RESTATE_CAPACITY_MILLIS = 120_000;
     private static final long EARLY_KEY_MILLIS = 12 * 3_600_000;
 
     private final Essentials essentials;
@@ -30,6 +31,7 @@ final class Presence {
     private @Nullable Endpoint lastSeenAs;
     private @Nullable RouterCard card;
     private boolean promoted;
+    private int statedKbit;
     private boolean withdrawn;
 
     Presence(
@@ -117,11 +119,12 @@ final class Presence {
     void refresh() {
         if (address == null || !essentials.time().isSure()) return;
         var contact = new Contact(id(), address, links.earlyKey());
-        if (card == null || !card.contact().equals(contact) || card.policy() != policy()) {
+        if (card == null || !card.contact().equals(contact) || card.policy() != policy() || misstatesCapacity(card)) {
             if (card != null) table.remove(card);
             // In whole seconds, so that it shows nothing of how our clock differs from others.
             long issuedAt = Math.max(essentials.time().now() / 1000 * 1000, card == null ? 0 : card.issuedAt() + 1);
-            card = RouterCard.issue(signer, contact, policy(), offer.upKbit(), issuedAt, essentials.crypto());
+            if (card == null || misstatesCapacity(card)) statedKbit = links.capacityKbit();
+            card = RouterCard.issue(signer, contact, policy(), statedKbit, issuedAt, essentials.crypto());
             registrars = List.of();
         }
         if (isFloodfill() && !card.equals(table.at(table.place(card))) && !table.isContested(card)) table.put(card);
@@ -136,6 +139,13 @@ final class Presence {
 
     private FloodfillPolicy policy() {
         return offer.floodfill() == FloodfillPolicy.IF_NEEDED && !promoted ? FloodfillPolicy.NEVER : offer.floodfill();
+    }
+
+    /** Only by a factor of two, and seldom: a card that followed the estimate would show everyone when we are busy. */
+    private boolean misstatesCapacity(RouterCard issued) {
+        long kbit = links.capacityKbit();
+        return (kbit >= 2L * statedKbit || 2 * kbit <= statedKbit)
+                && essentials.time().now() - issued.issuedAt() >= RESTATE_CAPACITY_MILLIS;
     }
 
     private void register() {

@@ -72,14 +72,14 @@ final class AssembledRouter implements Router, LinkListener {
                 essentials,
                 config.internet(),
                 setup.identity(),
-                config.upKbit(),
+                links.capacityKbit(),
                 links,
                 ferry,
                 this::otherRelays,
                 setup.instruments());
         var introducers = new LinkedHashSet<>(saved.peers());
         for (RouterCard card : setup.bootstrap()) introducers.add(card.contact().withoutEarlyKey());
-        var offer = new NetDb.Offer(config.endpoint(), config.internet(), config.floodfill(), config.upKbit());
+        var offer = new NetDb.Offer(config.endpoint(), config.internet(), config.floodfill());
         netDb = new NetDb(
                 essentials,
                 clock,
@@ -178,6 +178,7 @@ final class AssembledRouter implements Router, LinkListener {
                 netDb.knownFloodfills(),
                 netDb.size(),
                 links.count(),
+                links.capacityKbit(),
                 relay.tunnelCount(),
                 relay.reservedShare(),
                 netDb.storedRecords(),

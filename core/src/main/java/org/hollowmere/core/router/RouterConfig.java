@@ -1,5 +1,6 @@
 package org.hollowmere.core.router;
 
+import org.hollowmere.core.link.Links;
 import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
@@ -8,11 +9,11 @@ import org.hollowmere.core.wire.Internet;
  * What the operator chooses.
  *
  * @param endpoint where the router listens; if strangers could not dial that, it learns its address from its peers
- * @param upKbit the most that it may send
+ * @param upKbit the most that it may send, or {@link #NO_LIMIT}; either way it finds out what its line carries
  * @param maxTunnels the ceiling on its own destinations' tunnels; each needs four
  */
 public record RouterConfig(
         Endpoint endpoint, Internet internet, FloodfillPolicy floodfill, int upKbit, int maxTunnels) {
-    public static final int DEFAULT_UP_KBIT = 8_000;
+    public static final int NO_LIMIT = Links.NO_LIMIT;
     public static final int DEFAULT_MAX_TUNNELS = 256;
 }

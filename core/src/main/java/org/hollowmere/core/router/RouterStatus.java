@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether it knows the time and enough routers to build tunnels
  * @param wallClockErrorMillis how far the machine's clock is ahead of the network's
  * @param size null until it has heard enough to tell
+ * @param uplinkKbit what its line is estimated to carry, within the operator's limit
  * @param counters totals since the start, by their names in the application interface
  */
 public record RouterStatus(
@@ -24,6 +25,7 @@ public record RouterStatus(
         int knownFloodfills,
         @Nullable NetworkSize size,
         int links,
+        int uplinkKbit,
         int relayedTunnels,
         double reservedShare,
         int storedRecords,

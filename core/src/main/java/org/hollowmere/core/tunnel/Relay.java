@@ -208,6 +208,6 @@ public final class Relay {
     }
 
     private long neighbour(Link link) {
-        return internet.subnet(link.endpoint());
+        return internet.subnet(link.origin());
     }
 }

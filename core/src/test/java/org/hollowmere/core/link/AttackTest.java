@@ -59,7 +59,7 @@ class AttackTest {
         honest.send(Node.frame(1, 4));
         toHonest.send(Node.frame(2, 4));
         network.run(100);
-        assertThat(toDeaf.stream().mapToInt(Link::queued).sum()).isBetween(1, LinkTable.MOST_FRAMES);
+        assertThat(toDeaf.stream().mapToInt(Link::queued).sum()).isBetween(1, LinkTable.MAX_FRAMES);
         assertThat(toHonest.isAlive()).isTrue();
     }
 
@@ -74,7 +74,7 @@ class AttackTest {
         }
         Link busy = b.connect(reader);
         a.frozen = true;
-        for (Link link : toDeaf) Node.send(link, 0, LinkTable.MOST_FRAMES / toDeaf.size(), PROMPT);
+        for (Link link : toDeaf) Node.send(link, 0, LinkTable.MAX_FRAMES / toDeaf.size(), PROMPT);
         network.run(1_100);
         Node.send(busy, 0, 1_000, PROMPT);
         network.run(300);
@@ -169,7 +169,7 @@ class AttackTest {
     void underAFloodFromForgedSourcesHonestDiallersGetInWithCookies() throws Malformed {
         for (int millis = 0; millis < 500; millis++) {
             for (int i = 0; i < (millis == 0 ? 600 : 4); i++) {
-                var forged = new Dialling(
+                var forged = new InitiatorHandshake(
                         network.crypto, network.random, a, b.contact().withoutEarlyKey());
                 network.inject(Endpoint.ipv4(network.random.nextInt(), 1), b.endpoint, forged.initiation());
             }
@@ -183,7 +183,7 @@ class AttackTest {
         assertThat(network.sentBy(b))
                 .anyMatch(packet -> packet.to().equals(a.endpoint) && packet.bytes()[0] == Packets.COOKIE);
         long forgedAnswered = b.counter("handshakes") - b.received.size();
-        assertThat(forgedAnswered).isLessThanOrEqualTo(Doorman.OPEN_PER_SECOND);
+        assertThat(forgedAnswered).isLessThanOrEqualTo(HandshakeRateLimiter.OPEN_PER_SECOND);
     }
 
     @Test
@@ -194,7 +194,8 @@ class AttackTest {
         }
         assertThat(b.counter("cookies_sent")).isPositive();
         assertThat(b.counter("handshakes"))
-                .isLessThanOrEqualTo(3 * Doorman.OPEN_PER_SECOND / 2 + 3 * Doorman.SUBNET_PER_SECOND);
+                .isLessThanOrEqualTo(
+                        3 * HandshakeRateLimiter.OPEN_PER_SECOND / 2 + 3 * HandshakeRateLimiter.SUBNET_PER_SECOND);
     }
 
     @Test

@@ -38,7 +38,7 @@ class DeliveryTest {
         List<Integer> all = IntStream.range(0, 5_000).boxed().toList();
         assertThat(b.received.stream().sorted().toList()).isEqualTo(all);
         assertThat(a.received.stream().sorted().toList()).isEqualTo(all);
-        assertThat(network.log).allMatch(packet -> packet.bytes().length <= 1352);
+        assertThat(network.log).allMatch(packet -> packet.bytes().length <= 1232);
     }
 
     @Test
@@ -54,7 +54,8 @@ class DeliveryTest {
         Link link = a.connect(b);
         dropNextPacket();
         Node.send(link, 0, 5, PROMPT);
-        assertThat(network.runUntil(() -> b.received.size() == 5)).isBetween(150L, 155L);
+        assertThat(network.runUntil(() -> b.received.size() == 5))
+                .isBetween(150L, 155L + AckTracker.MAX_ACK_DELAY_MILLIS);
         assertThat(a.counter("link_resends")).isEqualTo(1);
     }
 
@@ -66,6 +67,46 @@ class DeliveryTest {
         network.run(1_000);
         assertThat(b.received).hasSize(10);
         assertThat(network.log).hasSize(2);
+    }
+
+    @Test
+    void aBurstThatArrivesSpreadOutAndOutOfOrderSharesAnAckAndIsNotResent() {
+        Link link = a.connect(b);
+        network.jitter = 60;
+        for (int burst = 0; burst < 200; burst++) {
+            Node.send(link, 20 * burst, 20 * burst + 20, PROMPT);
+            network.run(500);
+        }
+        assertThat(a.counter("link_resends")).isLessThan(4_000 / 50);
+        assertThat(network.sentBy(b)).hasSizeLessThan(4_000 / 4);
+    }
+
+    @Test
+    void anAckCountsThoughTheDataBehindItHasOvertakenIt() {
+        Link link = a.dial(b);
+        link.send(Node.frame(0, 4));
+        network.run(1_000);
+        network.jitter = 60;
+        for (int millis = 0; millis < 40_000; millis++) {
+            b.lastHeardOn().send(Node.frame(millis, 4));
+            if (millis % 400 == 0) link.send(Node.frame(millis, 4));
+            network.run(1);
+        }
+        assertThat(a.counter("link_resends")).isLessThan(10);
+    }
+
+    @Test
+    void sixteenBitNumbersWrapWithoutLosingOrDoublingAFrame() {
+        network.jitter = 20;
+        network.loss = 0.02;
+        Link link = a.dial(b);
+        for (int i = 0; i < 140_000; i++) {
+            link.send(Node.frame(i, 4));
+            network.run(i % 2);
+        }
+        network.runUntil(() -> link.queued() == 0);
+        assertThat(b.received.stream().sorted().toList())
+                .isEqualTo(IntStream.range(0, 140_000).boxed().toList());
     }
 
     @Test

@@ -22,7 +22,9 @@ class HandshakeTest {
                 .isEqualTo(NO_WAIT);
         assertThat(b.lastHeardOn().isProven()).isFalse();
         assertThat(b.lastHeardOn().dialled()).isNull();
-        network.run(2 * network.delay + 10);
+        network.run(network.delay + 10);
+        link.send(Node.frame(32, 4));
+        network.run(2 * network.delay + 30);
         assertThat(b.lastHeardOn().isProven()).isTrue();
         assertThat(b.links.neighbours()).containsExactly(a.endpoint);
         assertThat(link.queued()).isZero();
@@ -30,11 +32,19 @@ class HandshakeTest {
     }
 
     @Test
-    void aLinkThatCarriesOneFrameCostsThreePackets() {
-        a.dial(b).send(Node.frame(1, Link.MAX_FRAME));
+    void aLinkThatCarriesOneFrameCostsTwoPackets() {
+        a.dial(b).send(Node.frame(1, Node.EARLY_FRAME));
         network.run(60_000);
-        assertThat(network.log).hasSize(3);
+        assertThat(network.log).hasSize(2);
         assertThat(a.links.count() + b.links.count()).isZero();
+    }
+
+    @Test
+    void aFrameTooLongToRideWithTheInitiationFollowsTheResponse() {
+        a.dial(b).send(Node.frame(1, Link.MAX_FRAME));
+        assertThat(network.runUntil(() -> !b.received.isEmpty()) / network.delay)
+                .isEqualTo(ONE_ROUND_TRIP);
+        assertThat(network.log).allMatch(packet -> packet.bytes().length <= 1232);
     }
 
     @Test

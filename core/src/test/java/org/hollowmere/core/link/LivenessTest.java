@@ -23,11 +23,27 @@ class LivenessTest {
         Link link = a.connect(b);
         b.restart();
         link.send(Node.frame(1, 4));
-        assertThat(network.runUntil(() -> !link.isAlive())).isBetween(2_000L, 2_500L);
+        assertThat(network.runUntil(() -> !link.isAlive())).isBetween(3_000L, 3_500L);
+        assertThat(a.suspicions).containsExactly(true);
         a.dial(b).send(Node.frame(2, 4));
         network.run(100);
         assertThat(b.received).containsExactly(2);
         assertThat(a.closings).containsExactly(true);
+    }
+
+    @Test
+    void aNeighbourIsSuspectedWithinFiveRoundTripsAndAStallAtEachEndKillsNothing() {
+        Link link = a.connect(b);
+        link.hold();
+        a.uplink.stalledUntil = network.now + 900;
+        b.downlink.stalledUntil = network.now + 1_800;
+        b.uplink.stalledUntil = network.now + 2_700;
+        link.send(Node.frame(1, 4));
+        assertThat(network.runUntil(link::isSuspected)).isLessThan(10L * network.delay);
+        network.run(5_000);
+        assertThat(a.suspicions).containsExactly(true, false);
+        assertThat(link.isAlive()).isTrue();
+        assertThat(b.received).containsExactly(1);
     }
 
     @Test
@@ -37,12 +53,13 @@ class LivenessTest {
         network.run(1_000);
         network.log.clear();
         network.run(300_000);
-        assertThat(network.sentBy(b)).hasSizeBetween(149, 151);
-        assertThat(network.sentBy(a)).hasSizeBetween(19, 21);
+        assertThat(network.sentBy(b)).hasSizeBetween(59, 61);
+        assertThat(network.sentBy(a)).hasSizeBetween(20, 22);
 
         network.drop = _ -> true;
-        assertThat(network.runUntil(() -> !link.isAlive())).isLessThan(4_800);
-        assertThat(network.runUntil(() -> b.links.count() == 0)).isLessThan(25_000);
+        assertThat(network.runUntil(link::isSuspected)).isLessThan(5_900);
+        assertThat(network.runUntil(() -> !link.isAlive())).isLessThan(3_000);
+        assertThat(network.runUntil(() -> b.links.count() == 0)).isLessThan(30_000);
         assertThat(a.closings).containsExactly(true);
         assertThat(b.closings).containsExactly(true);
     }
@@ -53,7 +70,7 @@ class LivenessTest {
         link.hold();
         network.run(40_000);
         link.release();
-        network.run(3_000);
+        network.run(6_000);
         network.log.clear();
         network.runUntil(() -> !link.isAlive());
         assertThat(network.runUntil(() -> b.links.count() == 0)).isGreaterThan(5_000);

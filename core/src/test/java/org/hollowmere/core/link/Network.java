@@ -15,8 +15,6 @@ import org.hollowmere.core.wire.Endpoint;
 
 /** A few routers' links on an unreliable network, in virtual time. */
 final class Network {
-    private static final int LINE_QUEUE_MILLIS = 200;
-
     final Crypto crypto = new SodiumCrypto();
     final SplittableRandom random = new SplittableRandom(1);
 
@@ -29,7 +27,6 @@ final class Network {
     double loss;
     double duplication;
     Predicate<Packet> drop = _ -> false;
-    int overflows;
 
     private final List<Node> nodes = new ArrayList<>();
     private final PriorityQueue<Arrival> arrivals =
@@ -38,7 +35,7 @@ final class Network {
 
     record Packet(long sentAt, Endpoint from, Endpoint to, byte[] bytes) {}
 
-    private record Arrival(long at, long order, Packet packet) {}
+    private record Arrival(long at, long order, Packet packet, boolean pastDownlink) {}
 
     Node add() {
         return add(100_000);
@@ -53,21 +50,16 @@ final class Network {
     void send(Node from, Endpoint to, byte[] bytes, int length) {
         var packet = new Packet(now, from.endpoint, to, Arrays.copyOf(bytes, length));
         log.add(packet);
-        double start = Math.max((double) now, from.lineBusyUntil);
-        if (start - now > LINE_QUEUE_MILLIS) {
-            overflows++;
-            return;
-        }
-        from.lineBusyUntil = start + (length + 28) * 8.0 / from.lineKbit;
-        if (drop.test(packet) || random.nextDouble() < loss) return;
+        long leavesAt = from.uplink.pass(now, length, random);
+        if (leavesAt == Line.DROPPED || drop.test(packet) || random.nextDouble() < loss) return;
         do {
-            arrivals.add(new Arrival((long) from.lineBusyUntil + delay + random.nextInt(jitter + 1), order++, packet));
+            arrivals.add(new Arrival(leavesAt + delay + random.nextInt(jitter + 1), order++, packet, false));
         } while (random.nextDouble() < duplication);
     }
 
     /** Delivers a packet in the next millisecond, as an attacker could. */
     void inject(Endpoint from, Endpoint to, byte[] bytes) {
-        arrivals.add(new Arrival(now, order++, new Packet(now, from, to, bytes)));
+        arrivals.add(new Arrival(now, order++, new Packet(now, from, to, bytes), true));
     }
 
     void run(long millis) {
@@ -89,11 +81,20 @@ final class Network {
 
     private void step() {
         while (!arrivals.isEmpty() && arrivals.element().at <= now) {
-            Packet packet = arrivals.remove().packet;
+            Arrival arrival = arrivals.remove();
             for (Node node : nodes) {
-                if (node.endpoint.equals(packet.to)) node.socket.add(packet);
+                if (node.endpoint.equals(arrival.packet.to)) deliver(arrival, node);
             }
         }
         for (Node node : nodes) node.turn();
+    }
+
+    private void deliver(Arrival arrival, Node to) {
+        if (arrival.pastDownlink) {
+            to.socket.add(arrival.packet);
+            return;
+        }
+        long at = to.downlink.pass(now, arrival.packet.bytes.length, random);
+        if (at != Line.DROPPED) arrivals.add(new Arrival(at, order++, arrival.packet, true));
     }
 }

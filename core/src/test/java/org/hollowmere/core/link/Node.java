@@ -19,14 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One router's links on a test {@link Network}. Its frames are a number, repeated to fill them. */
 final class Node implements LinkListener, NetworkTime {
-    final Endpoint endpoint;
+    /** The longest that fits behind an initiation. */
+    static final int EARLY_FRAME = 1109;
+
+    Endpoint endpoint;
     final Seed seed;
     final ArrayDeque<Network.Packet> socket = new ArrayDeque<>();
     final List<Integer> received = new ArrayList<>();
     final List<Boolean> closings = new ArrayList<>();
+    final List<Boolean> suspicions = new ArrayList<>();
+    final Line uplink;
+    final Line downlink = new Line(Integer.MAX_VALUE);
     Links links;
-    int lineKbit;
-    double lineBusyUntil;
     boolean frozen;
     boolean sure = true;
     long clockError;
@@ -41,7 +45,7 @@ final class Node implements LinkListener, NetworkTime {
         this.endpoint = endpoint;
         this.seed = seed;
         this.upKbit = upKbit;
-        lineKbit = upKbit;
+        uplink = new Line(upKbit);
         restart();
     }
 
@@ -69,7 +73,13 @@ final class Node implements LinkListener, NetworkTime {
 
     Link dial(Contact contact) {
         timers.advance(network.now);
-        return requireNonNull(links.dial(contact));
+        return requireNonNull(links.dialPrompted(contact));
+    }
+
+    /** As a router dials a floodfill of its own choice, which may make it a reflector. */
+    Link choose(Node other) {
+        timers.advance(network.now);
+        return requireNonNull(links.dial(other.contact()));
     }
 
     /** A link whose handshake is over. */
@@ -95,9 +105,9 @@ final class Node implements LinkListener, NetworkTime {
         return frame;
     }
 
-    /** Sends full frames, numbered from {@code from} up to but not including {@code to}. */
+    /** Sends frames that nearly fill a packet, numbered from {@code from} up to but not including {@code to}. */
     static void send(Link link, int from, int to, Priority priority) {
-        for (int i = from; i < to; i++) link.send(frame(i, Link.MAX_FRAME), 0, Link.MAX_FRAME, priority, null);
+        for (int i = from; i < to; i++) link.send(frame(i, EARLY_FRAME), 0, EARLY_FRAME, priority, null);
     }
 
     void turn() {
@@ -119,6 +129,16 @@ final class Node implements LinkListener, NetworkTime {
         }
         received.add(number);
         lastHeardOn = link;
+    }
+
+    @Override
+    public void onSuspected(Link link) {
+        suspicions.add(true);
+    }
+
+    @Override
+    public void onRecovered(Link link) {
+        suspicions.add(false);
     }
 
     @Override

@@ -48,9 +48,10 @@ class NoiseInteropTest {
 
         byte[] ack = open(keys.getReceiver(), exchange(seal(keys.getSender(), 0x16, id, 42)));
         assertThat(ours.received).containsExactly(42);
-        assertThat(ack[0]).isEqualTo((byte) 1);
-        assertThat(Bytes.i32(ack, 5)).as("first missing frame").isEqualTo(1);
-        assertThat(Bytes.i64(ack, 14)).as("bitmap").isEqualTo(1);
+        assertThat(ack[0]).isEqualTo((byte) 2);
+        assertThat(Bytes.u16(ack, 1)).as("newest packet").isZero();
+        assertThat(Bytes.u16(ack, 7)).as("first missing frame").isEqualTo(1);
+        assertThat(ack).as("no bitmap").hasSize(10).endsWith(0);
     }
 
     @Test
@@ -75,7 +76,7 @@ class NoiseInteropTest {
         byte[] reply = open(keys.getReceiver(), exchange(response.toBytes()));
         assertThat(ours.received).containsExactly(42);
         assertThat(reply)
-                .endsWith(new WireWriter().u32(0).blob(Node.frame(7, 4)).toBytes());
+                .endsWith(new WireWriter().u16(0).blob(Node.frame(7, 4)).toBytes());
     }
 
     private static HandshakeState handshake(int role) throws GeneralSecurityException {
@@ -93,24 +94,24 @@ class NoiseInteropTest {
         return network.log.getFirst().bytes();
     }
 
-    /** Packet 0, holding frame 0. */
+    /** Packet 0, holding frame 0, with a clock and a request for an ack at once. */
     private static byte[] seal(CipherState cipher, int type, long id, int content) throws GeneralSecurityException {
-        byte[] header = new WireWriter().u8(type).i64(id).u32(0).toBytes();
+        byte[] header = new WireWriter().u8(type).i64(id).u16(0).toBytes();
         byte[] body = new WireWriter()
-                .u8(0)
+                .u8(1 | 8)
                 .u16(0)
-                .u32(0)
+                .u16(0)
                 .blob(Node.frame(content, 4))
                 .toBytes();
-        byte[] packet = Arrays.copyOf(header, 13 + body.length + 16);
-        cipher.encryptWithAd(header, body, 0, packet, 13, body.length);
+        byte[] packet = Arrays.copyOf(header, 11 + body.length + 16);
+        cipher.encryptWithAd(header, body, 0, packet, 11, body.length);
         return packet;
     }
 
     private static byte[] open(CipherState cipher, byte[] packet) throws GeneralSecurityException {
-        byte[] body = new byte[packet.length - 13 - 16];
-        cipher.setNonce(Bytes.i32(packet, 9));
-        cipher.decryptWithAd(Arrays.copyOf(packet, 13), packet, 13, body, 0, packet.length - 13);
+        byte[] body = new byte[packet.length - 11 - 16];
+        cipher.setNonce(Bytes.u16(packet, 9));
+        cipher.decryptWithAd(Arrays.copyOf(packet, 11), packet, 11, body, 0, packet.length - 11);
         return body;
     }
 }

@@ -19,7 +19,7 @@ class PacingTest {
         Node.send(a.dial(b), 0, 2_000, PROMPT);
         network.run(10_000);
         assertThat(a.counter("bytes_sent") * 8 / 10_000).isBetween(930L, 960L);
-        assertThat(network.overflows).isZero();
+        assertThat(a.uplink.overflows).isZero();
         assertThat(a.counter("link_resends")).isZero();
     }
 
@@ -32,7 +32,7 @@ class PacingTest {
         Node.send(a.dial(c), 0, 1_000, SPARE);
         network.run(5_000);
         assertThat(b.received.size() - c.received.size()).isBetween(-3, 3);
-        assertThat(a.links.backlogMillis()).isLessThan(25);
+        assertThat(a.links.queueDelayMillis(PROMPT)).isLessThan(25);
 
         link.send(Node.frame(-1, 1000));
         assertThat(network.runUntil(() -> b.received.contains(-1))).isLessThan(network.delay + 35);
@@ -43,10 +43,10 @@ class PacingTest {
         Node a = network.add(1_000);
         Link link = a.connect(b);
         Node.send(link, 0, 30, PROMPT);
-        long foretold = a.links.backlogMillis();
+        long foretold = a.links.queueDelayMillis(PROMPT);
         long waited = network.runUntil(() -> b.received.size() == 30) - network.delay;
         assertThat(foretold).isBetween(waited - 30, waited + 30);
-        assertThat(a.links.backlogMillis()).isZero();
+        assertThat(a.links.queueDelayMillis(PROMPT)).isZero();
     }
 
     @ParameterizedTest
@@ -67,11 +67,11 @@ class PacingTest {
     @Test
     void aBottleneckThatThePacerDoesNotKnowOfIsFoundAndNotFlooded() {
         Node a = network.add(100_000);
-        a.lineKbit = 4_000;
+        a.uplink.kbit = 4_000;
         Node.send(a.dial(b), 0, 30_000, PROMPT);
         network.run(60_000);
         int capacity = 60 * 4_000_000 / 8 / 1250;
         assertThat(b.received).hasSizeGreaterThan(capacity * 9 / 10);
-        assertThat(network.overflows).isLessThan(capacity / 50);
+        assertThat(a.uplink.overflows).isLessThan(capacity / 50);
     }
 }

@@ -15,19 +15,22 @@ class WindowsTest {
 
     @Test
     void theReplayWindowTakesWhatIsNewAndAcknowledgesOnlyWhatItTook() {
-        var window = new ReplayWindow();
+        var acks = new AckTracker();
+        acks.frames().admit(1); // A gap, so that acks have a bitmap.
+        ReplayWindow window = acks.packets();
         byte[] ack = new byte[64];
         for (int i = 0; i < 100_000; i++) {
             long number = window.newest() + (i % 50 == 0 ? random.nextInt(400) : random.nextInt(-300, 20));
             boolean fresh = number >= 0 && number > window.newest() - 256 && seen.add(number);
             assertThat(window.isNew(number)).isEqualTo(fresh);
             if (!fresh) continue;
-            window.add(number, 0, 0);
-            window.writeAck(ack, 0, 0, 0);
-            assertThat(ReplayWindow.acknowledges(ack, 0, window.newest() - number))
+            window.add(number);
+            acks.onAckEliciting(number, 0);
+            acks.writeAck(ack, 0, 0);
+            assertThat(AckTracker.acknowledges(ack, 0, window.newest() - number))
                     .isTrue();
             int age = random.nextInt(300);
-            if (ReplayWindow.acknowledges(ack, 0, age)) {
+            if (AckTracker.acknowledges(ack, 0, age)) {
                 assertThat(seen.contains(window.newest() - age)).isTrue();
             }
         }
@@ -46,10 +49,10 @@ class WindowsTest {
 
     @Test
     void numbersSurviveTheWrapOfTheirLowBits() {
-        byte[] field = new byte[4];
-        for (long near : new long[] {5, (1L << 31) - 1, (1L << 32) - 1, 1L << 32, 7L << 32}) {
+        byte[] field = new byte[2];
+        for (long near : new long[] {5, (1L << 15) - 1, 1L << 16, (1L << 31) - 1, (1L << 32) - 1, 1L << 32, 7L << 32}) {
             for (long number = near - 3; number <= near + 3; number++) {
-                Bytes.putI32(field, 0, (int) number);
+                Bytes.putU16(field, 0, (int) number);
                 assertThat(Packets.number(field, 0, near)).isEqualTo(number);
             }
         }

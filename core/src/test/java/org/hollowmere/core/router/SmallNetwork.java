@@ -44,7 +44,7 @@ final class SmallNetwork {
                     self,
                     Internet.TESTNET,
                     i < floodfills ? FloodfillPolicy.ALWAYS : FloodfillPolicy.NEVER,
-                    RouterConfig.DEFAULT_UP_KBIT,
+                    RouterConfig.NO_LIMIT,
                     RouterConfig.DEFAULT_MAX_TUNNELS);
             PacketSink out = (to, packet, length) -> post(self, to, Arrays.copyOf(packet, length));
             var setup = new RouterSetup(

@@ -58,8 +58,8 @@ final class RouterCommand implements Callable<Integer> {
             names = "--up-kbit",
             paramLabel = "N",
             converter = Converters.Positive.class,
-            description = "The most to send, in kbit/s (default: ${DEFAULT-VALUE}).")
-    private int upKbit = RouterConfig.DEFAULT_UP_KBIT;
+            description = "The most to send, in kbit/s (default: what the line is found to carry).")
+    private @Nullable Integer upKbit;
 
     @Option(
             names = "--max-tunnels",
@@ -104,7 +104,7 @@ final class RouterCommand implements Callable<Integer> {
                 bootstrap,
                 testnet,
                 neverFloodfill ? FloodfillPolicy.NEVER : FloodfillPolicy.of(floodfill),
-                upKbit,
+                upKbit == null ? RouterConfig.NO_LIMIT : upKbit,
                 maxTunnels,
                 mailQuotaMib,
                 apps.settings());

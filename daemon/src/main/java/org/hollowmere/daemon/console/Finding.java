@@ -104,7 +104,7 @@ record Finding(Level level, String title, String advice) {
                         new Finding(
                                 Level.NOTE,
                                 title,
-                                "The bandwidth that you gave it is in use. If your line has more, raise `--up-kbit`.");
+                                "Its bandwidth is in use. If you have set a limit and your line has more, raise `--up-kbit`.");
                     case "cpu" ->
                         new Finding(
                                 Level.WARNING,
@@ -123,7 +123,7 @@ record Finding(Level level, String title, String advice) {
         return Optional.of(new Finding(
                 Level.WARNING,
                 "Most of its own tunnels fail to build",
-                "Check that the line is not losing packets, and that `--up-kbit` is no more than it can carry. If many"
+                "Check that the line is not losing packets. If many"
                         + " relays have just left, this passes by itself."));
     }
 }

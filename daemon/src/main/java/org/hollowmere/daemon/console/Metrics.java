@@ -36,6 +36,7 @@ final class Metrics {
                 gauge("known_relays", "Relays that it can choose from.", status.knownRelays()),
                 gauge("known_floodfills", "Floodfills that it knows of.", status.knownFloodfills()),
                 gauge("links", "Open links to other routers.", status.links()),
+                gauge("uplink_kbit", "What its line is estimated to carry, within its limit.", status.uplinkKbit()),
                 gauge("relayed_tunnels", "Tunnels that it carries for others.", status.relayedTunnels()),
                 gauge(
                         "reserved_ratio",

@@ -11,7 +11,7 @@ import org.hollowmere.daemon.console.Chart.Line;
 import org.hollowmere.daemon.console.Finding.Level;
 
 /** The console's one page. It has no script and no form, and holds no text that came from outside the program. */
-record Page(int upKbit, boolean testnet, long startedAt) {
+record Page(boolean testnet, long startedAt) {
     private static final double KBIT_PER_BYTE = 8 / 1000.0;
     private static final int PER_MINUTE = 60;
     private static final List<Chart> CHARTS = List.of(
@@ -50,7 +50,7 @@ record Page(int upKbit, boolean testnet, long startedAt) {
                                     "builds_refused_stale"))));
 
     Page(Settings settings, long startedAt) {
-        this(settings.upKbit(), settings.testnet(), startedAt);
+        this(settings.testnet(), startedAt);
     }
 
     String render(History history, long now) {
@@ -107,7 +107,7 @@ record Page(int upKbit, boolean testnet, long startedAt) {
         double sending = last == 0 ? 0 : history.rate(last, List.of("bytes_sent")) * KBIT_PER_BYTE;
         return figure("tunnels carried for others", grouped(status.relayedTunnels()))
                 + figure("of its room for them is promised", Math.round(100 * status.reservedShare()) + "%")
-                + figure("kbit/s sent, of " + grouped(upKbit) + " allowed", grouped(Math.round(sending)))
+                + figure("kbit/s sent, of " + grouped(status.uplinkKbit()) + " available", grouped(Math.round(sending)))
                 + figure("MB sent since it started", grouped(history.latest().count("bytes_sent") / 1_000_000));
     }
 

@@ -25,7 +25,7 @@ class ExampleConfigTest {
     void theDefaultsThatItShowsAreTheRealOnes(@TempDir Path root) throws Exception {
         Path uncommented = uncomment(DEFAULT, root);
         assertThat(ConfigFile.read(EXAMPLE)).isEmpty();
-        assertThat(ConfigFile.read(uncommented)).containsKey("up-kbit");
+        assertThat(ConfigFile.read(uncommented)).containsKey("listen");
         assertThat(options("router", "--config", uncommented.toString())).isEqualTo(options("router"));
     }
 

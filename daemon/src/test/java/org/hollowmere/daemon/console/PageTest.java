@@ -74,7 +74,7 @@ class PageTest {
     }
 
     private static String render(History history, long now) {
-        return new Page(8000, false, 0).render(history, now);
+        return new Page(false, 0).render(history, now);
     }
 
     private static RouterStatus joining(NetworkSize size) {
@@ -107,6 +107,7 @@ class PageTest {
                 known,
                 ready ? new NetworkSize(known, known) : null,
                 known,
+                8000,
                 0,
                 0,
                 0,

@@ -5,6 +5,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.fuzz.ClearCrypto;
 import org.hollowmere.fuzz.Input;
 import org.hollowmere.fuzz.Target;
+import org.hollowmere.fuzz.Village;
 
 /** A neighbour that has the keys: any packet body, at any stage of the handshake, between our own sends and alarms. */
 public final class LinkTarget implements Target {
@@ -43,7 +44,9 @@ public final class LinkTarget implements Target {
     private void transport(long id, int direction, Input in) {
         var packet =
                 new WireWriter().u8(Packets.TRANSPORT | direction | in.below(2)).i64(id);
-        packet.u32((long) in.u8() << (8 * in.below(4)));
-        pair.receive(packet.bytes(in.chunk(Packets.MAX_SIZE)).zeros(Crypto.TAG).toBytes());
+        packet.u16(in.u8() << (8 * in.below(2)));
+        pair.receive(
+                in.below(8) == 7 ? Village.endpoint(2) : Pair.OTHER,
+                packet.bytes(in.chunk(Packets.MAX_SIZE)).zeros(Crypto.TAG).toBytes());
     }
 }

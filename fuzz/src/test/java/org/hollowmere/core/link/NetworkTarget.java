@@ -82,10 +82,12 @@ public final class NetworkTarget implements Target {
                 ? Packets.INITIATION_SIZE
                 : packet[0] == Packets.RESPONSE ? Packets.RESPONSE_SIZE : 0;
         if (packet.length - start < Packets.MIN_TRANSPORT_SIZE) return;
-        int at = start + Packets.CLEAR_SIZE + Packets.PREAMBLE_SIZE;
-        if ((packet[start + Packets.CLEAR_SIZE] & Packets.ACK) != 0) at += Packets.ackSize(packet, at);
+        int flags = packet[start + Packets.CLEAR_SIZE];
+        if ((flags & Packets.CLOCK) == 0) return; // It has no frames.
+        int at = start + Packets.CLEAR_SIZE + 1 + Packets.CLOCK_SIZE;
+        if ((flags & Packets.ACK) != 0) at += Packets.ackSize(packet, at);
         while (at < packet.length - Crypto.TAG) {
-            int length = Bytes.u16(packet, at + Integer.BYTES);
+            int length = Bytes.u16(packet, at + Short.BYTES);
             at += Packets.FRAME_HEADER_SIZE;
             tamperWith(packet, at, length);
             at += length;

@@ -48,7 +48,11 @@ final class Pair implements LinkListener {
     }
 
     void receive(byte[] packet) {
-        victim.receive(OTHER, packet, packet.length);
+        receive(OTHER, packet);
+    }
+
+    void receive(Endpoint from, byte[] packet) {
+        victim.receive(from, packet, packet.length);
         clock.pass(0);
     }
 

@@ -50,7 +50,7 @@ public final class RouterProcess {
                 home.resolve(BOOTSTRAP),
                 true,
                 FloodfillPolicy.of(board.is(router, Column.FLOODFILL)),
-                board.is(router, Column.TOLD) ? (int) board.get(router, Column.UP_KBIT) : RouterConfig.DEFAULT_UP_KBIT,
+                board.is(router, Column.TOLD) ? (int) board.get(router, Column.UP_KBIT) : RouterConfig.NO_LIMIT,
                 (int) board.get(router, Column.MAX_TUNNELS),
                 Settings.DEFAULT_MAIL_QUOTA_MIB,
                 AppSettings.NONE);

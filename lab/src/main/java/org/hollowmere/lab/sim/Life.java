@@ -101,7 +101,7 @@ final class Life {
                 addresses.listensOn(planned),
                 Internet.PUBLIC,
                 FloodfillPolicy.of(planned.floodfill()),
-                planned.line().told() ? planned.line().upKbit() : RouterConfig.DEFAULT_UP_KBIT,
+                planned.line().told() ? planned.line().upKbit() : RouterConfig.NO_LIMIT,
                 Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * planned.destinations()));
     }
 

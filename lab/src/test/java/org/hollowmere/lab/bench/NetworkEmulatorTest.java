@@ -96,7 +96,7 @@ class NetworkEmulatorTest {
                 .isEqualTo(100_000);
         assertThat(RouterProcess.settings(weather(data, true, "told=false").board(), 0, data)
                         .upKbit())
-                .isEqualTo(RouterConfig.DEFAULT_UP_KBIT);
+                .isEqualTo(RouterConfig.NO_LIMIT);
     }
 
     @Test

@@ -112,7 +112,7 @@ class SimulationTest {
         var addresses = new Addresses(plan);
         for (PlannedRouter router : plan.routers()) {
             assertThat(Life.config(router, addresses).upKbit())
-                    .isEqualTo(router.line().name().equals("server") ? 100_000 : RouterConfig.DEFAULT_UP_KBIT);
+                    .isEqualTo(router.line().name().equals("server") ? 100_000 : RouterConfig.NO_LIMIT);
         }
     }
 

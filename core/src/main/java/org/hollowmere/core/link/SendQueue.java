@@ -1,7 +1,6 @@
 package org.hollowmere.core.link;
 
 import java.util.List;
-import java.util.Objects;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Link.Departure;
 import org.hollowmere.core.link.Link.Priority;
@@ -11,19 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A link's frames from {@link Link#send} until they are acknowledged: waiting, in flight, and waiting again if lost.
+ * Loss is detected by time alone, as in section 6 of RFC 9002 without its packet threshold.
  */
-final class Outbox {
+final class SendQueue {
     private static final int MAX_RTT_MILLIS = 5_000;
     private static final int MAX_ATTEMPTS = 32;
 
-    final LineGauge.Voter voter = new LineGauge.Voter();
-
-    private final Station station;
+    private final LinkContext context;
     private final FrameQueue prompt = new FrameQueue();
     private final FrameQueue spare = new FrameQueue();
     private final FrameQueue inFlight = new FrameQueue();
-    private final RoundTrip roundTrip = new RoundTrip();
-    private final CongestionWindow window = new CongestionWindow();
+    private RttEstimator rtt;
+    private OneWayDelay delay = new OneWayDelay();
+    private CongestionWindow window = CongestionWindow.create();
     private int count;
     private boolean futile;
     private long nextFrame;
@@ -32,8 +31,9 @@ final class Outbox {
     private long newestAcked = -1;
     private long newestAckedAt = Long.MIN_VALUE;
 
-    Outbox(Station station) {
-        this.station = station;
+    SendQueue(LinkContext context) {
+        this.context = context;
+        rtt = new RttEstimator(context.ensemble());
     }
 
     int count() {
@@ -57,29 +57,43 @@ final class Outbox {
         return now - oldest;
     }
 
-    RoundTrip roundTrip() {
-        return roundTrip;
+    RttEstimator rtt() {
+        return rtt;
+    }
+
+    OneWayDelay delay() {
+        return delay;
+    }
+
+    long nextPacket() {
+        return nextPacket;
+    }
+
+    long newestAcked() {
+        return newestAcked;
     }
 
     void add(byte[] bytes, int offset, int length, Priority priority, @Nullable Departure departure) {
-        Frame frame = station.pool().take();
+        Frame frame = context.pool().take();
         System.arraycopy(bytes, offset, frame.bytes, 0, length);
         frame.length = length;
         frame.priority = priority;
         frame.departure = departure;
         frame.attempts = 0;
-        frame.queuedAt = station.timers().now();
+        frame.queuedAt = context.timers().now();
         waiting(priority).add(frame);
         count++;
     }
 
-    /** The frame that goes next, if the windows let one of at least this priority go. */
+    /** The frame that goes next, if the windows let one of at least this priority go, and it is no longer than this. */
     @Nullable
-    Frame next(Priority least) {
+    Frame next(Priority least, int maxLength) {
         Frame frame = prompt.first();
-        if (frame != null && mayGo(frame)) return frame;
-        frame = least == Priority.SPARE ? spare.first() : null;
-        return frame != null && mayGo(frame) ? frame : null;
+        if (frame == null && least == Priority.SPARE) frame = spare.first();
+        if (frame == null || frame.length > maxLength || inFlight.cost() >= window.size(frame.priority)) return null;
+        if (frame.attempts > 0 || nextFrame - firstMissing < FrameFilter.WINDOW) return frame;
+        frame = least == Priority.SPARE ? spare.first() : null; // It may be the resend that the neighbour waits for.
+        return frame != null && frame.attempts > 0 && frame.length <= maxLength ? frame : null;
     }
 
     /** The cost of the frames of this class that wait for nothing but the uplink. */
@@ -90,12 +104,6 @@ final class Outbox {
                 waiting(priority).cost());
     }
 
-    long sojournMillis(Priority priority, long now) {
-        Frame oldest = waiting(priority).first();
-        while (oldest != null && oldest.attempts > 0) oldest = oldest.next;
-        return oldest == null ? 0 : now - oldest.queuedAt;
-    }
-
     long takePacketNumber() {
         return nextPacket++;
     }
@@ -103,87 +111,84 @@ final class Outbox {
     /** Packs as many frames as fit into packet {@code number}, and says where they end. */
     int fill(byte[] packet, int start, long number, Priority least, long now) {
         int at = start;
-        for (Frame frame = next(least); frame != null; frame = next(least)) {
-            int end = at + Packets.FRAME_HEADER_SIZE + frame.length;
-            if (end + Crypto.TAG > Packets.MAX_SIZE) break;
+        for (int packed = 0; packed < Packets.MAX_FRAMES; packed++) {
+            Frame frame = next(least, Packets.MAX_SIZE - Crypto.TAG - Packets.FRAME_HEADER_SIZE - at);
+            if (frame == null) break;
             waiting(frame.priority).remove(null, frame);
             if (frame.attempts++ == 0) {
                 frame.number = nextFrame++;
-                frame.firstPacket = number;
                 frame.firstSentAt = now;
+                frame.overtaken = false;
             } else {
-                station.counters().resends++;
+                context.counters().resends++;
             }
             frame.packet = number;
             frame.sentAt = now;
             inFlight.add(frame);
             depart(frame);
-            Bytes.putI32(packet, at, (int) frame.number);
-            Bytes.putU16(packet, at + Integer.BYTES, frame.length);
+            Bytes.putU16(packet, at, (int) frame.number);
+            Bytes.putU16(packet, at + Short.BYTES, frame.length);
             System.arraycopy(frame.bytes, 0, packet, at + Packets.FRAME_HEADER_SIZE, frame.length);
-            at = end;
+            at += Packets.FRAME_HEADER_SIZE + frame.length;
         }
+        window.onSent(inFlight.cost());
         return at;
     }
 
     /** Takes in the ack at {@code at}, and says whether it names a newer packet than any before. */
-    boolean onAck(byte[] packet, int at, long now) {
-        long newest = Packets.number(packet, at + Packets.ACK_PACKET_AT, nextPacket);
+    boolean onAck(byte[] packet, int at, int clock, long now) {
+        long newest = Packets.number(packet, at, nextPacket);
         long missing = Packets.number(packet, at + Packets.ACK_FRAME_AT, nextFrame);
         if (newest >= nextPacket || missing > nextFrame) return false;
         firstMissing = Math.max(firstMissing, missing);
-        boolean fresh = newest > newestAcked;
-        if (fresh) {
-            newestAcked = newest;
-            newestAckedAt = now;
-            int rtt = (short) (now - Bytes.u16(packet, at));
-            if (rtt >= 0 && rtt <= MAX_RTT_MILLIS) {
-                roundTrip.sample(rtt);
-                window.onRtt(rtt, now);
-            }
-        }
-        int flying = inFlight.cost();
         Frame before = null;
         Frame frame = inFlight.first();
         while (frame != null && (frame.packet <= newest || frame.number < firstMissing)) {
             Frame after = frame.next;
-            if (frame.number < firstMissing || ReplayWindow.acknowledges(packet, at, newest - frame.packet)) {
+            if (frame.number < firstMissing || AckTracker.acknowledges(packet, at, newest - frame.packet)) {
                 inFlight.remove(before, frame);
-                window.onAcked(frame.cost(), flying);
-                boolean lost = frame.attempts > 1 && !ReplayWindow.acknowledges(packet, at, newest - frame.firstPacket);
-                station.uplink().gauge().onArrived(this, frame, lost);
-                release(frame, now);
+                onDelivered(frame, frame.attempts == 1 || frame.packet > newest, now);
             } else {
+                frame.overtaken = true;
                 before = frame;
             }
             frame = after;
         }
-        resendOvertaken(now);
-        if (fresh) window.onNewestAcked(newest, nextPacket);
+        cancelNeedlessResends(prompt, now);
+        cancelNeedlessResends(spare, now);
+        boolean fresh = newest > newestAcked;
+        if (fresh) {
+            newestAcked = newest;
+            newestAckedAt = now;
+            int sample = (short) (clock - Bytes.u16(packet, at + Packets.ACK_ECHO_AT));
+            if (sample >= 0 && sample <= MAX_RTT_MILLIS) rtt.sample(sample);
+            delay.sample(Bytes.u16(packet, at + Packets.ACK_TRANSIT_AT), now);
+            window.onSample(newest, nextPacket, rtt.smoothed(), delay, now);
+        }
+        detectLosses(now);
         return fresh;
     }
 
     /** When the oldest frame in flight counts as lost because a later one was acknowledged. */
-    long overtakenAt() {
+    long lossAt() {
         Frame oldest = inFlight.first();
-        return oldest == null || oldest.packet >= newestAcked
-                ? Timers.NEVER
-                : oldest.sentAt + roundTrip.overtakenTimeout();
+        return oldest == null || oldest.packet >= newestAcked ? Timers.NEVER : oldest.sentAt + rtt.lossTimeout();
     }
 
-    void resendOvertaken(long now) {
-        while (overtakenAt() <= now) {
-            station.uplink().gauge().onFate(this, Objects.requireNonNull(inFlight.first()), true);
-            window.onLost(resendOldest());
+    void detectLosses(long now) {
+        while (lossAt() <= now) {
+            int cost = resendOldest();
+            window.onLost(cost);
+            context.capacity().onLost(cost);
         }
     }
 
     /** When the oldest frame in flight has waited too long, unless acks are still coming in. */
     long overdueAt() {
         Frame oldest = inFlight.first();
-        return oldest == null
-                ? Timers.NEVER
-                : Math.max(oldest.sentAt + roundTrip.timeout(), newestAckedAt + RoundTrip.MARGIN_MILLIS);
+        if (oldest == null) return Timers.NEVER;
+        int timeout = rtt.probeTimeout();
+        return Math.max(oldest.sentAt + timeout, newestAckedAt + timeout - rtt.smoothed());
     }
 
     /** Queues the oldest frame in flight again, and says what it costs. */
@@ -200,6 +205,14 @@ final class Outbox {
         while (inFlight.first() != null) resendOldest();
     }
 
+    /** The neighbour has moved: what was in flight went to its old address, and nothing is known of the new path. */
+    void onNewPath() {
+        resendAll();
+        rtt = new RttEstimator(context.ensemble());
+        delay = new OneWayDelay();
+        window = CongestionWindow.create();
+    }
+
     void discard(long now) {
         resendAll();
         for (Priority priority : Priority.values()) {
@@ -212,9 +225,21 @@ final class Outbox {
         }
     }
 
-    private boolean mayGo(Frame frame) {
-        return inFlight.cost() < window.size(frame.priority)
-                && (frame.attempts > 0 || nextFrame - firstMissing < FrameFilter.WINDOW);
+    private void cancelNeedlessResends(FrameQueue queue, long now) {
+        for (Frame frame = queue.first(); frame != null; frame = queue.first()) {
+            if (frame.attempts == 0 || frame.number >= firstMissing) return;
+            queue.remove(null, frame);
+            onDelivered(frame, true, now);
+        }
+    }
+
+    /** {@code byEarlierTry} is false if it may have been a resend that arrived. */
+    private void onDelivered(Frame frame, boolean byEarlierTry, long now) {
+        if (!byEarlierTry) rtt.onLost();
+        else if (frame.overtaken && frame.attempts <= 2) rtt.onReordered(now - frame.firstSentAt);
+        window.onAcked(frame.cost());
+        context.capacity().onAcked(frame.cost());
+        release(frame, now);
     }
 
     private FrameQueue waiting(Priority priority) {
@@ -222,12 +247,12 @@ final class Outbox {
     }
 
     private void depart(Frame frame) {
-        if (frame.departure != null) station.uplink().announce(frame.departure);
+        if (frame.departure != null) context.uplink().announce(frame.departure);
         frame.departure = null;
     }
 
     private void release(Frame frame, long now) {
-        station.pool().give(frame, now);
+        context.pool().give(frame, now);
         count--;
     }
 }

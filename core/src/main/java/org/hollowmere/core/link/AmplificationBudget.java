@@ -5,17 +5,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a dial that strangers asked for may send before it is answered: as many bytes as they sent us, and what its
- * subnet's {@link Overdrafts overdraft} allows. So nobody can use a router to flood a bystander with more than they sent it.
+ * subnet's {@link SubnetDialBudget overdraft} allows. So nobody can use a router to flood a bystander with more than they sent it.
  */
-final class Postage {
-    private final Overdrafts overdrafts;
+final class AmplificationBudget {
+    private final SubnetDialBudget subnetBudget;
     private final Endpoint to;
     private int paid;
-    private Overdrafts.@Nullable Debt debt;
+    private SubnetDialBudget.@Nullable Debt debt;
     private int borrowed;
 
-    Postage(Overdrafts overdrafts, Endpoint to) {
-        this.overdrafts = overdrafts;
+    AmplificationBudget(SubnetDialBudget subnetBudget, Endpoint to) {
+        this.subnetBudget = subnetBudget;
         this.to = to;
     }
 
@@ -25,7 +25,7 @@ final class Postage {
 
     boolean covers(int payload) {
         int size = Packets.onTheWire(to, payload);
-        return size <= paid || size <= paid + overdrafts.room(to);
+        return size <= paid || size <= paid + subnetBudget.room(to);
     }
 
     void spend(int payload) {
@@ -33,18 +33,18 @@ final class Postage {
         int own = Math.min(paid, size);
         paid -= own;
         if (own == size) return;
-        Overdrafts.Debt current = overdrafts.borrow(to, size - own);
+        SubnetDialBudget.Debt current = subnetBudget.borrow(to, size - own);
         borrowed = (current.equals(debt) ? borrowed : 0) + size - own;
         debt = current;
     }
 
     /** It was no bystander. */
     void onAnswered() {
-        overdrafts.forgive(to, debt, borrowed);
-        overdrafts.repay(to, paid);
+        subnetBudget.forgive(to, debt, borrowed);
+        subnetBudget.repay(to, paid);
     }
 
     void onGivenUp() {
-        overdrafts.repay(to, paid);
+        subnetBudget.repay(to, paid);
     }
 }

@@ -5,29 +5,33 @@ import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a link's packets are wrapped, which changes as its handshake goes on. A dialler puts its initiation in front of
+ * How a link's packets are protected, which changes as its handshake goes on. A dialler puts its initiation in front of
  * packets under the early key, until it is answered. A responder puts its response in front, until it is confirmed.
  */
-final class Wrapping {
+final class HandshakeState {
     /** Credit that frames leave alone, so that a responder can still ask a few times for the proof that it lacks. */
     private static final int PROBE_RESERVE = 512;
 
     private static final int BARE_RESPONSE_SIZE =
-            Packets.RESPONSE_SIZE + Packets.MIN_TRANSPORT_SIZE + Packets.ACK_BITMAP_AT + ReplayWindow.MAX_BITMAP_SIZE;
+            Packets.RESPONSE_SIZE + Packets.BARE_SIZE + ReplayWindow.SIZE / Byte.SIZE;
 
-    private @Nullable Dialling dialling;
+    private static final int ROOM =
+            Packets.MAX_SIZE - Packets.MIN_TRANSPORT_SIZE - Packets.CLOCK_SIZE - Packets.FRAME_HEADER_SIZE;
+    private static final int NO_FRAME = -1;
+
+    private @Nullable InitiatorHandshake dialling;
     /** Only while we dial for strangers. */
-    private @Nullable Postage postage;
+    private @Nullable AmplificationBudget budget;
 
-    private @Nullable Answering answering;
+    private @Nullable ResponderHandshake answering;
     private @Nullable PacketKeys keys;
 
-    Wrapping(Dialling dialling, @Nullable Postage postage) {
-        this.postage = postage;
+    HandshakeState(InitiatorHandshake dialling, @Nullable AmplificationBudget budget) {
+        this.budget = budget;
         this.dialling = dialling;
     }
 
-    Wrapping(Answering answering, PacketKeys keys) {
+    HandshakeState(ResponderHandshake answering, PacketKeys keys) {
         this.answering = answering;
         this.keys = keys;
     }
@@ -40,23 +44,26 @@ final class Wrapping {
         return dialling == null && answering == null;
     }
 
-    void addPostage(int bytes) {
-        if (postage != null) postage.add(bytes);
+    void addCredit(int bytes) {
+        if (budget != null) budget.add(bytes);
     }
 
-    void waivePostage() {
-        postage = null;
+    void liftBudget() {
+        budget = null;
     }
 
     boolean maySend() {
-        if (postage != null) return postage.covers(Packets.INITIATION_SIZE + Packets.MIN_TRANSPORT_SIZE);
+        if (budget != null)
+            return budget.covers(Packets.INITIATION_SIZE + Packets.MIN_TRANSPORT_SIZE + Packets.CLOCK_SIZE);
         return answering == null || answering.mayAfford(BARE_RESPONSE_SIZE);
     }
 
-    boolean mayCarryFrames() {
-        if (postage != null && !postage.covers(Packets.MAX_SIZE)) return false;
-        if (dialling != null) return dialling.earlyKey() != null;
-        return answering == null || answering.mayAfford(Packets.MAX_SIZE + PROBE_RESERVE);
+    /** The longest frame that may be sent now. One that does not fit behind a handshake message waits for the next. */
+    int maxFrame() {
+        if (budget != null && !budget.covers(Packets.MAX_SIZE)) return NO_FRAME;
+        if (dialling != null) return dialling.earlyKey() == null ? NO_FRAME : ROOM - Packets.INITIATION_SIZE;
+        if (answering == null) return Link.MAX_FRAME;
+        return answering.mayAfford(Packets.MAX_SIZE + PROBE_RESERVE) ? ROOM - Packets.RESPONSE_SIZE : NO_FRAME;
     }
 
     boolean takeCookie(byte[] packet) {
@@ -70,10 +77,10 @@ final class Wrapping {
     /** Ends a dial, and says whether the responder takes early frames. */
     boolean takeResponse(byte[] packet, long now) throws Malformed {
         if (dialling == null) throw new Malformed("a response to nothing");
-        Dialling.Outcome outcome = dialling.finish(packet, now);
+        InitiatorHandshake.Outcome outcome = dialling.finish(packet, now);
         dialling = null;
-        if (postage != null) postage.onAnswered();
-        postage = null;
+        if (budget != null) budget.onAnswered();
+        budget = null;
         keys = outcome.keys();
         return outcome.earlyTaken();
     }
@@ -93,7 +100,7 @@ final class Wrapping {
             keys.seal(crypto, number, packet, start, length, now);
         } else {
             byte[] earlyKey = dialling == null ? null : dialling.earlyKey();
-            if (postage != null) postage.spend(earlyKey == null ? start : end + Crypto.TAG);
+            if (budget != null) budget.spend(earlyKey == null ? start : end + Crypto.TAG);
             if (earlyKey == null) return start;
             crypto.seal(earlyKey, number, packet, start, Packets.CLEAR_SIZE, length);
         }
@@ -117,7 +124,7 @@ final class Wrapping {
     }
 
     void erase() {
-        if (postage != null) postage.onGivenUp();
+        if (budget != null) budget.onGivenUp();
         if (dialling != null) dialling.erase();
         if (answering != null) answering.erase();
         if (keys != null) keys.erase();

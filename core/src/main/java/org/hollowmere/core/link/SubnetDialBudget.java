@@ -7,17 +7,17 @@ import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For each subnet, what was sent to it beyond the {@link Postage}, and never answered. Most silence is loss, so a dial
+ * For each subnet, what was sent to it beyond the {@link AmplificationBudget}, and never answered. Most silence is loss, so a dial
  * must be repeated before anyone has paid for that; and an honest one is answered, which clears its debt.
  */
-final class Overdrafts {
+final class SubnetDialBudget {
     /** One whole dial, with a full frame in its first five packets. */
     private static final int LIMIT = 10_000;
 
     private static final long REMEMBER_MILLIS = 600_000;
 
     /** Past this, no other subnet may borrow, so spreading a flood over many gains 35 KB a second at most. */
-    static final int MOST_SUBNETS = 2048;
+    static final int MAX_SUBNETS = 2048;
 
     static final class Debt {
         private int bytes;
@@ -29,9 +29,9 @@ final class Overdrafts {
     private final Internet internet;
     private final Expiring<Long, Debt> bySubnet;
 
-    Overdrafts(Timers timers, Internet internet) {
+    SubnetDialBudget(Timers timers, Internet internet) {
         this.internet = internet;
-        bySubnet = new Expiring<>(timers, REMEMBER_MILLIS, MOST_SUBNETS);
+        bySubnet = new Expiring<>(timers, REMEMBER_MILLIS, MAX_SUBNETS);
     }
 
     int room(Endpoint to) {

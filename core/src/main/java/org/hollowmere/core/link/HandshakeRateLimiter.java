@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Decides which initiations are worth a key agreement. In quiet times, all that bear our MAC. Past a rate, only those
  * that bring a cookie back, which shows that the address is real and so can be held to its subnet's share.
  */
-final class Doorman {
+final class HandshakeRateLimiter {
     static final int OPEN_PER_SECOND = 1_000;
     static final int SUBNET_PER_SECOND = 20;
     private static final int COOKIED_PER_SECOND = 1_500;
@@ -22,7 +22,7 @@ final class Doorman {
     /** Cookies take at most about a tenth of the uplink. */
     private static final int KBIT_PER_COOKIE = 6;
 
-    private final Station station;
+    private final LinkContext context;
     private final Internet internet;
     private final byte[] macKey;
     private final byte[] cookieKey;
@@ -32,10 +32,10 @@ final class Doorman {
     private final Rate cookies;
     private @Nullable Rate subnets;
 
-    Doorman(Station station, RandomGenerator random, Internet internet, RouterId self, int upKbit) {
-        this.station = station;
+    HandshakeRateLimiter(LinkContext context, RandomGenerator random, Internet internet, RouterId self, int upKbit) {
+        this.context = context;
         this.internet = internet;
-        macKey = Packets.macKey(station.crypto(), self);
+        macKey = Packets.macKey(context.crypto(), self);
         cookieKey = Bytes.random(random, Crypto.KEY);
         salt = random.nextLong() | 1;
         int perSecond = Math.clamp(upKbit / KBIT_PER_COOKIE, 10, 100_000);
@@ -43,11 +43,11 @@ final class Doorman {
     }
 
     boolean isForUs(byte[] initiation) {
-        return station.crypto().open(macKey, Packets.id(initiation), initiation, 0, Packets.MAC_AT, 0);
+        return context.crypto().open(macKey, Packets.id(initiation), initiation, 0, Packets.MAC_AT, 0);
     }
 
     boolean admit(Endpoint from, byte[] initiation) {
-        long now = station.timers().now();
+        long now = context.timers().now();
         if (open.take(now)) return true;
         long id = Packets.id(initiation);
         long period = Math.floorDiv(now, COOKIE_PERIOD_MILLIS);
@@ -58,15 +58,15 @@ final class Doorman {
             if (subnets.take(bucket, now) && cookied.take(now)) return true;
         } else if (cookies.take(now)) {
             var reply = new WireWriter().u8(Packets.COOKIE).i64(id).bytes(cookie, 0, Packets.COOKIE_SIZE);
-            station.uplink().emit(from, reply.toBytes(), reply.length());
-            station.counters().cookiesSent++;
+            context.uplink().emit(from, reply.toBytes(), reply.length());
+            context.counters().cookiesSent++;
         }
-        station.counters().handshakesRefused++;
+        context.counters().handshakesRefused++;
         return false;
     }
 
     private byte[] cookie(Endpoint from, long id, long period) {
-        return station.crypto()
+        return context.crypto()
                 .hmac(
                         cookieKey,
                         from.write(new WireWriter().i64(period).i64(id)).toBytes());

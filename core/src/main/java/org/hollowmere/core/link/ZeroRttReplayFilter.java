@@ -8,7 +8,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the early keys, and sees to it that the frames behind one initiation are never delivered twice. */
-final class EarlyGate {
+final class ZeroRttReplayFilter {
     private static final long STAMP_MILLIS = 4_000;
     private static final int FRESH_STAMPS = 7;
 
@@ -30,7 +30,7 @@ final class EarlyGate {
 
     private record Pair(EarlyKey key, byte[] secret) {}
 
-    EarlyGate(Crypto crypto, RandomGenerator random, NetworkTime time, long now) {
+    ZeroRttReplayFilter(Crypto crypto, RandomGenerator random, NetworkTime time, long now) {
         this.crypto = crypto;
         this.random = random;
         this.time = time;
@@ -57,7 +57,7 @@ final class EarlyGate {
         current = generate(crypto, random);
     }
 
-    /** Whether a link of this id has taken early frames. Answering it afresh would have them sent again. */
+    /** Whether a link of this id has taken early frames. ResponderHandshake it afresh would have them sent again. */
     boolean remembers(long id) {
         return recent.contains(id * salt) || older.contains(id * salt);
     }

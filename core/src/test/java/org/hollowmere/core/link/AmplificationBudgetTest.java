@@ -9,7 +9,7 @@ import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 
 /** What the limit on dials for strangers costs those who are honest. */
-class PostageTest {
+class AmplificationBudgetTest {
     private static final int CELL = 1132;
 
     private final Network network = new Network();
@@ -21,7 +21,7 @@ class PostageTest {
     }
 
     @Test
-    void aRouterThatWasDownIsReachedOnThePostageAloneAndThenAsQuicklyAsEver() {
+    void aRouterThatWasDownIsReachedOnTheBytesReceivedAloneAndThenAsQuicklyAsEver() {
         Node gateway = network.add();
         gateway.frozen = true;
         for (int dial = 0; dial < 5; dial++) {
@@ -42,7 +42,7 @@ class PostageTest {
             relay.links.dialFor(new Contact(someone.id(), Endpoint.ipv4(0x0a010000 + host, 53), null), 0);
             network.run(1);
         }
-        assertThat(network.log.stream().map(Network.Packet::to).distinct()).hasSize(Overdrafts.MOST_SUBNETS);
+        assertThat(network.log.stream().map(Network.Packet::to).distinct()).hasSize(SubnetDialBudget.MAX_SUBNETS);
     }
 
     private static List<Long> waitsUnderLoss(boolean forStranger) {
@@ -61,8 +61,8 @@ class PostageTest {
     }
 
     private static Link send(Node from, Node to, boolean forStranger) {
-        Link link =
-                requireNonNull(forStranger ? from.links.dialFor(to.contact(), CELL) : from.links.dial(to.contact()));
+        Link link = requireNonNull(
+                forStranger ? from.links.dialFor(to.contact(), CELL) : from.links.dialPrompted(to.contact()));
         link.send(Node.frame(1, 985));
         return link;
     }

@@ -10,7 +10,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** The dialler's half of a handshake, from the initiation until a response is believed. */
-final class Dialling {
+final class InitiatorHandshake {
     /** A dial that its own router slept through is given up, long before the responder forgets its early frames. */
     static final long MAX_AGE_MILLIS = 20_000;
 
@@ -22,12 +22,12 @@ final class Dialling {
 
     record Outcome(PacketKeys keys, boolean earlyTaken) {}
 
-    Dialling(Crypto crypto, RandomGenerator random, NetworkTime time, Contact to) throws Malformed {
+    InitiatorHandshake(Crypto crypto, RandomGenerator random, NetworkTime time, Contact to) throws Malformed {
         byte[] responder = crypto.agreementPublicOf(to.id().reveal());
         EarlyKey early = time.isSure() ? to.earlyKey() : null;
         var payload = new WireWriter()
-                .u32(early == null ? 0 : EarlyGate.stamp(time))
-                .u32(early == null ? 0 : EarlyGate.name(early));
+                .u32(early == null ? 0 : ZeroRttReplayFilter.stamp(time))
+                .u32(early == null ? 0 : ZeroRttReplayFilter.name(early));
         secret = Bytes.random(random, Crypto.KEY);
         Noise.Step step = Noise.start(crypto, responder).write(secret, responder, payload.toBytes());
         noise = step.next();

@@ -1,13 +1,18 @@
 package org.hollowmere.core.link;
 
+import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.time.Timers;
 
 /** What all of one router's links share, behind one pointer to keep each link small. */
-record Station(
+record LinkContext(
         Crypto crypto,
+        RandomGenerator random,
         Timers timers,
         Uplink uplink,
+        DelayedAcks delayedAcks,
+        CapacityEstimator capacity,
+        RttEstimator.Ensemble ensemble,
         FramePool pool,
         LinkTable table,
         LinkListener listener,

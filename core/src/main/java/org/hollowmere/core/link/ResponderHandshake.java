@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The responder's half of a handshake, from the initiation until the dialler proves that it got the response. */
-final class Answering {
+final class ResponderHandshake {
     /** So that a forged source address cannot turn this router into a much louder voice. */
     private static final int AMPLIFICATION = 3;
 
@@ -13,7 +13,7 @@ final class Answering {
     private final byte @Nullable [] earlyKey;
     private long credit;
 
-    Answering(byte[] packet, byte[] response, byte @Nullable [] earlyKey) {
+    ResponderHandshake(byte[] packet, byte[] response, byte @Nullable [] earlyKey) {
         this.initiation = Arrays.copyOf(packet, Packets.COOKIE_AT);
         this.response = response;
         this.earlyKey = earlyKey;

@@ -1,0 +1,90 @@
+package org.hollowmere.core.link;
+
+import org.hollowmere.core.wire.Bytes;
+
+/** The receiving half of a link's loss recovery: what has arrived, when to say so, and the ack that says it. */
+final class AckTracker {
+    /** How long an ack may wait for a packet to ride in, or for more to acknowledge. The sender allows for it. */
+    static final int MAX_ACK_DELAY_MILLIS = 20;
+
+    /** At a high rate the timer alone would make the sender's window move in lurches. */
+    private static final int PACKETS_PER_ACK = 16;
+
+    /** An ack rides in this many packets, and reaches this far past its oldest news, in case others were lost. */
+    private static final int COPIES = 3;
+
+    private static final int OVERLAP = 32;
+
+    private final ReplayWindow packets = new ReplayWindow();
+    private final FrameFilter frames = new FrameFilter();
+
+    /** The newest packet that asked for an ack, and its sender's clock less ours when it arrived. */
+    private long newest = -1;
+
+    private short clockOffset;
+    private long oldestUnreported;
+    private int unreported;
+    private int copiesLeft;
+
+    ReplayWindow packets() {
+        return packets;
+    }
+
+    FrameFilter frames() {
+        return frames;
+    }
+
+    boolean hasNews() {
+        return unreported > 0;
+    }
+
+    boolean isUrgent() {
+        return unreported >= PACKETS_PER_ACK;
+    }
+
+    /** Whether so much is news that an ack cannot wait for the end of the turn. */
+    boolean isNearlyFull() {
+        return unreported > 0 && newest - oldestUnreported >= ReplayWindow.SIZE / 2;
+    }
+
+    /** A packet that asks for an ack has arrived. {@code clockOffset} is its clock less ours. */
+    void onAckEliciting(long number, int clockOffset) {
+        if (number > newest) {
+            newest = number;
+            this.clockOffset = (short) clockOffset;
+        }
+        oldestUnreported = unreported++ == 0 ? number : Math.min(oldestUnreported, number);
+        copiesLeft = COPIES;
+    }
+
+    boolean hasAck() {
+        return copiesLeft > 0;
+    }
+
+    /** Writes an ack, and says where it ends. While no frame is missing, the first missing one says all. */
+    int writeAck(byte[] packet, int at, int clock) {
+        long span = unreported == 0 ? 0 : newest - oldestUnreported;
+        int length = frames.hasGap() ? (int) Math.min(span + OVERLAP, ReplayWindow.SIZE) / Byte.SIZE : 0;
+        Bytes.putU16(packet, at, (int) newest);
+        Bytes.putU16(packet, at + Packets.ACK_ECHO_AT, clock + clockOffset);
+        Bytes.putU16(packet, at + Packets.ACK_TRANSIT_AT, -clockOffset);
+        Bytes.putU16(packet, at + Packets.ACK_FRAME_AT, (int) frames.firstMissing());
+        packet[at + Packets.ACK_LENGTH_AT] = (byte) length;
+        for (int i = 0; i < length; i++) {
+            int bits = 0;
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                if (packets.has(newest - (long) i * Byte.SIZE - bit)) bits |= 1 << bit;
+            }
+            packet[at + Packets.ACK_BITMAP_AT + i] = (byte) bits;
+        }
+        unreported = 0;
+        copiesLeft--;
+        return at + Packets.ACK_BITMAP_AT + length;
+    }
+
+    /** Whether the ack at {@code at} has the packet that is {@code age} older than its newest. */
+    static boolean acknowledges(byte[] packet, int at, long age) {
+        if (age < 0 || age / Byte.SIZE >= Byte.toUnsignedInt(packet[at + Packets.ACK_LENGTH_AT])) return false;
+        return (packet[at + Packets.ACK_BITMAP_AT + (int) age / Byte.SIZE] >> age % Byte.SIZE & 1) != 0;
+    }
+}

@@ -1,0 +1,208 @@
+package org.hollowmere.core.link;
+
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Internet;
+
+/**
+ * Finds out what the uplink carries, from the delay in its queue, in the manner of Google's congestion control for
+ * WebRTC. While the queue grows, the line is sending flat out, so the rate at which it drains is its capacity. While
+ * there is no queue and the estimate is in use, it is raised. A delay that merely stands may be a new route, so it
+ * counts only if it falls when we send less.
+ */
+final class CapacityEstimator implements Reflectors.Listener {
+    /** A queue that the household does not notice. The pacer's own bursts make half of it. */
+    static final int TARGET_MILLIS = 40;
+
+    /** Assumed of a line that the operator has said nothing about. */
+    private static final int INITIAL_KBIT = 8_000;
+
+    private static final double MIN_KBIT = 200;
+    private static final double PACING_GAIN = 0.95;
+    private static final double TRIAL_GAIN = 0.7;
+    private static final long RETRIAL_MILLIS = 10_000;
+    private static final long INTERVAL_MILLIS = 200;
+
+    /** The pace is lowered so as to drain a queue in this time, but by no more than half. */
+    private static final double DRAIN_MILLIS = 1_000;
+
+    /** Growth starts slowly near a rate that made a queue, and speeds up with each measurement that finds none. */
+    private static final double MIN_GROWTH = 0.005;
+
+    private static final double ACCELERATION = 1.2;
+    private static final double MAX_GROWTH = 0.5;
+
+    /** A full queue cannot grow. It shows by losing more than a bad line does at random. */
+    private static final double OVERFLOW_LOSS = 0.25;
+
+    /** An estimate that nothing tests drifts back up: quickly to what the operator said, and slowly to a guess. */
+    private static final double STATED_DOUBLES_IN_MILLIS = 10_000;
+
+    private static final double GUESS_DOUBLES_IN_MILLIS = 300_000;
+
+    /** The uplink's state when a measurement began. */
+    private record Point(long at, long sentBytes, long ackedBytes, long lostBytes) {}
+
+    private final Timers timers;
+    private final Reflectors reflectors;
+    private final int limitKbit;
+    private double kbit;
+    private double drainGain = 1;
+    private double growth = MAX_GROWTH;
+
+    private long sentBytes;
+    private long ackedBytes;
+    private long lostBytes;
+    private long intervalStartedAt;
+    private long sentBeforeInterval;
+    /** Acks in this interval that showed a queue, less those that did not. */
+    private int delayedMajority;
+
+    private double intervalKbit;
+
+    private Point current;
+    private Point previous;
+    /** What the previous measurement found, or 0 if that was no queue. */
+    private int previousDelayMillis;
+
+    /** A trial paces below what the line carried for one measurement, to see whether a standing delay is our doing. */
+    private long trialStartedAt = Timers.NEVER;
+
+    private double carriedKbit;
+    private boolean overflowed;
+
+    /** Delay that did not fall when we sent less. */
+    private int foreignMillis;
+
+    private long foreignUntil;
+
+    CapacityEstimator(Timers timers, Internet internet, int limitKbit) {
+        if (limitKbit <= 0) throw new IllegalArgumentException("the uplink needs a rate");
+        this.timers = timers;
+        this.limitKbit = limitKbit;
+        reflectors = new Reflectors(timers, internet, this);
+        kbit = initialKbit(limitKbit);
+        intervalStartedAt = timers.now();
+        previous = current = new Point(timers.now(), 0, 0, 0);
+    }
+
+    static int initialKbit(int limitKbit) {
+        return limitKbit == Links.NO_LIMIT ? INITIAL_KBIT : limitKbit;
+    }
+
+    int kbit() {
+        return (int) kbit;
+    }
+
+    boolean isBelowInitial() {
+        return 2 * kbit < initialKbit(limitKbit);
+    }
+
+    double pacingKbit() {
+        double pace = PACING_GAIN * drainGain * kbit;
+        return trialStartedAt == Timers.NEVER ? pace : Math.min(pace, TRIAL_GAIN * carriedKbit);
+    }
+
+    /** A link that first met a queue would take it for part of its path. */
+    void offerReflector(LinkEnd link) {
+        if (previousDelayMillis == 0) reflectors.offer(link);
+    }
+
+    void onSent(int bytes) {
+        sentBytes += bytes;
+    }
+
+    void onAcked(int bytes) {
+        ackedBytes += bytes;
+    }
+
+    void onLost(int bytes) {
+        lostBytes += bytes;
+    }
+
+    /** What any neighbour says of our packets' delay only decides whether the reflectors are asked. */
+    void onSample(LinkEnd link, long packet, OneWayDelay delay) {
+        reflectors.onSample(link, packet, delay);
+        delayedMajority += delay.excessMillis() > TARGET_MILLIS + delay.jitterMillis() ? 1 : -1;
+        long lasted = timers.now() - intervalStartedAt;
+        if (lasted < INTERVAL_MILLIS || reflectors.isMeasuring()) return;
+        intervalKbit = 8.0 * (sentBytes - sentBeforeInterval) / lasted;
+        boolean inUse = intervalKbit > kbit / 2;
+        if (previousDelayMillis > 0 || delayedMajority > 1 || (inUse && kbit < limitKbit)) {
+            current = new Point(timers.now(), sentBytes, ackedBytes, lostBytes);
+            reflectors.measure();
+        } else if (kbit < initialKbit(limitKbit)) {
+            double doublesIn = limitKbit == Links.NO_LIMIT ? GUESS_DOUBLES_IN_MILLIS : STATED_DOUBLES_IN_MILLIS;
+            kbit = Math.min(initialKbit(limitKbit), kbit * StrictMath.pow(2, lasted / doublesIn));
+        }
+        intervalStartedAt = timers.now();
+        sentBeforeInterval = sentBytes;
+        delayedMajority = 0;
+    }
+
+    @Override
+    public void onMeasured(int delayMillis, int jitterMillis) {
+        foreignMillis = timers.now() < foreignUntil ? Math.min(foreignMillis, delayMillis) : 0;
+        int queueMillis = delayMillis - foreignMillis - jitterMillis;
+        if (queueMillis <= TARGET_MILLIS) {
+            if (trialStartedAt != Timers.NEVER && overflowed) lower(carriedKbit);
+            if (previousDelayMillis == 0 && queueMillis <= TARGET_MILLIS / 2) raise();
+            endEpisode();
+            return;
+        }
+        growth = MIN_GROWTH;
+        drainGain = Math.clamp(1 - queueMillis / DRAIN_MILLIS, 0.5, 1);
+        if (previousDelayMillis > 0 && !judgeQueue(delayMillis - previousDelayMillis, jitterMillis)) {
+            foreignMillis = delayMillis;
+            foreignUntil = timers.now() + RETRIAL_MILLIS;
+            endEpisode();
+            return;
+        }
+        previous = current;
+        previousDelayMillis = delayMillis;
+    }
+
+    @Override
+    public void onNotMeasured() {
+        endEpisode();
+    }
+
+    /** Never beyond twice what was shown: a line that is not used says nothing about what it could carry. */
+    private void raise() {
+        if (2 * intervalKbit <= kbit) return;
+        kbit = Math.min(Math.min(limitKbit, 2 * intervalKbit), kbit * (1 + growth));
+        growth = Math.min(MAX_GROWTH, ACCELERATION * growth);
+    }
+
+    /**
+     * Two pings in a row were late. If they met our queue, the line was busy from when it sent the first until it sent the
+     * second, which gives its rate. False if the delay has proved not to depend on what we send.
+     */
+    private boolean judgeQueue(int grewMillis, int jitterMillis) {
+        long apart = current.at - previous.at;
+        if (apart + grewMillis < INTERVAL_MILLIS / 2) return true; // A stall has ended.
+        double drainKbit = 8.0 * (current.sentBytes - previous.sentBytes) / (apart + grewMillis);
+        long lost = current.lostBytes - previous.lostBytes;
+        long acked = current.ackedBytes - previous.ackedBytes;
+        boolean overflowing = lost > OVERFLOW_LOSS * (lost + acked);
+        if (overflowing) drainKbit = Math.min(drainKbit, 8.0 * acked / apart);
+        if (Math.abs(grewMillis) > TARGET_MILLIS / 4 + jitterMillis) {
+            lower(drainKbit);
+        } else if (trialStartedAt == Timers.NEVER) {
+            trialStartedAt = timers.now();
+            overflowed = overflowing;
+            carriedKbit = Math.max(MIN_KBIT, drainKbit);
+        }
+        return previous.at < trialStartedAt;
+    }
+
+    private void lower(double drainKbit) {
+        kbit = Math.min(kbit, Math.max(MIN_KBIT, drainKbit));
+        trialStartedAt = Timers.NEVER;
+    }
+
+    private void endEpisode() {
+        drainGain = 1;
+        trialStartedAt = Timers.NEVER;
+        previousDelayMillis = 0;
+    }
+}

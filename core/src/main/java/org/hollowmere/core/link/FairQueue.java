@@ -1,0 +1,63 @@
+package org.hollowmere.core.link;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which flow sends next: deficit round robin, in which a flow that has just become active goes first (RFC 8290).
+ * So a sparse flow passes a flood. The flows keep their own packets, and taking a turn allocates nothing.
+ */
+public final class FairQueue<T> {
+    /** One flow's place in one queue. */
+    public static final class Flow<T> {
+        private final T owner;
+        private int deficit;
+        private boolean active;
+        private boolean listed;
+
+        public Flow(T owner) {
+            this.owner = owner;
+        }
+
+        public T owner() {
+            return owner;
+        }
+    }
+
+    private final int quantum;
+    private final ArrayDeque<Flow<T>> newFlows = new ArrayDeque<>(2);
+    private final ArrayDeque<Flow<T>> oldFlows = new ArrayDeque<>(2);
+
+    /** {@code quantum} is the bytes that a flow may send in one turn. */
+    public FairQueue(int quantum) {
+        this.quantum = quantum;
+    }
+
+    /** Says whether the flow has something to send. An idle one stays listed for a round, or it would always be new. */
+    public void setActive(Flow<T> flow, boolean active) {
+        flow.active = active;
+        if (!active || flow.listed) return;
+        flow.listed = true;
+        flow.deficit = quantum;
+        newFlows.add(flow);
+    }
+
+    /** The active flow whose turn it is. */
+    public @Nullable Flow<T> next() {
+        while (!newFlows.isEmpty() || !oldFlows.isEmpty()) {
+            boolean isNew = !newFlows.isEmpty();
+            ArrayDeque<Flow<T>> list = isNew ? newFlows : oldFlows;
+            Flow<T> flow = list.element();
+            if (flow.active && flow.deficit > 0) return flow;
+            list.remove();
+            if (flow.deficit <= 0) flow.deficit += quantum;
+            flow.listed = flow.active || (isNew && !oldFlows.isEmpty());
+            if (flow.listed) oldFlows.add(flow);
+        }
+        return null;
+    }
+
+    public void onSent(Flow<T> flow, int bytes) {
+        flow.deficit -= bytes;
+    }
+}

@@ -1,0 +1,51 @@
+package org.hollowmere.core.link;
+
+/**
+ * How long our packets queue on their way to the neighbour: their transit time, less the least of the last minute or two
+ * (RFC 6817), less what jitter explains. The offset between the two clocks cancels, and the way back plays no part.
+ */
+final class OneWayDelay {
+    /** Short enough that clocks which drift by 100 ppm add 12 ms at most. */
+    private static final long BASE_PERIOD_MILLIS = 60_000;
+
+    /** A larger step between two samples is a stall or a new route, and not jitter. */
+    private static final int MAX_STEP_MILLIS = 100;
+
+    private long periodEndsAt = Long.MIN_VALUE;
+    /** Transit times have 16 bits and wrap, so only their differences mean anything. */
+    private short least;
+
+    private short leastBefore;
+    private short latest;
+
+    private short latestStep;
+
+    /** The mean step between successive samples (RFC 3550), but only where they turn: a queue moves steadily. */
+    private float jitter;
+
+    void sample(int transit, long now) {
+        if (periodEndsAt == Long.MIN_VALUE) least = latest = (short) transit;
+        if (now >= periodEndsAt) {
+            leastBefore = least;
+            least = (short) transit;
+            periodEndsAt = now + BASE_PERIOD_MILLIS;
+        }
+        if ((short) (transit - least) < 0) least = (short) transit;
+        short step = (short) (transit - latest);
+        if (step * latestStep <= 0) {
+            jitter += (Math.min(Math.min(Math.abs(step), Math.abs(latestStep)), MAX_STEP_MILLIS) - jitter) / 16;
+        }
+        latestStep = step;
+        latest = (short) transit;
+    }
+
+    /** Of the latest sample. */
+    int excessMillis() {
+        return Math.max((short) (latest - least), (short) (latest - leastBefore));
+    }
+
+    /** How much of an excess may be jitter. For uniform jitter this is about two thirds of its range. */
+    int jitterMillis() {
+        return (int) (2.5 * jitter);
+    }
+}

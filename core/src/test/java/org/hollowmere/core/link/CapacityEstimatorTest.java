@@ -1,0 +1,154 @@
+package org.hollowmere.core.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.core.link.Link.Priority.PROMPT;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A router that spreads its frames over twenty neighbours. Rates are in virtual time. */
+class CapacityEstimatorTest {
+    private static final int FRAME_BITS = 8 * (Node.EARLY_FRAME + 62);
+
+    private final Network network = new Network();
+    private final List<Node> neighbours =
+            Stream.generate(network::add).limit(20).toList();
+    private Node router = network.add(100_000);
+    private int sent;
+
+    @ParameterizedTest
+    @CsvSource({"256,1500,0,0", "1500,1500,70,0.015", "4000,600,40,0.01", "4000,200,0,0.1", "40000,600,8,0"})
+    void aLineThatNobodyStatedIsFilledAndItsBufferIsNot(int kbit, int bufferMillis, int jitterMillis, double loss) {
+        router = network.add(Links.NO_LIMIT);
+        router.uplink.kbit = kbit;
+        router.uplink.bufferMillis = bufferMillis;
+        router.uplink.jitterMillis = jitterMillis;
+        network.loss = loss;
+        work(20, 50);
+        work(10, 2 * kbit);
+        long before = router.counter("bytes_sent");
+        var queues = new ArrayList<Double>();
+        for (int i = 0; i < 300; i++) {
+            work(0.1, 2 * kbit);
+            queues.add(router.uplink.queueMillis(network.now));
+        }
+        queues.sort(null);
+        double used = (router.counter("bytes_sent") - before) * 8 / 30_000.0 / kbit;
+        System.out.printf(
+                "%d kbit/s: used %.2f, median queue %.0f ms, p90 %.0f, most %.0f%n",
+                kbit, used, queues.get(150), queues.get(270), queues.getLast());
+        assertThat(used).isBetween(0.85, 1.05);
+        assertThat(queues.get(270)).as("90th percentile of the modem's queue").isLessThan(250);
+        assertThat(router.links.capacityKbit()).isBetween(kbit * 7 / 10, kbit * 3 / 2);
+    }
+
+    @Test
+    void aLineThatHasNarrowedIsFoundOutAndThenFoundToBeBack() {
+        work(2, 2_000);
+        router.uplink.kbit = 500;
+        work(6, 2_000);
+        assertThat(router.links.capacityKbit()).isBetween(400, 800);
+
+        long resends = router.counter("link_resends");
+        work(10, 2_000);
+        assertThat(router.counter("link_resends") - resends).isLessThan(400);
+
+        router.uplink.kbit = 100_000;
+        work(60, 2_000);
+        assertThat(router.links.capacityKbit()).isEqualTo(100_000);
+    }
+
+    @Test
+    void randomLossIsNoReasonToSlowDown() {
+        network.loss = 0.2;
+        assertNeverLowered(30, () -> {});
+    }
+
+    @Test
+    void norIsJitter() {
+        network.jitter = 100;
+        router.uplink.jitterMillis = 100;
+        assertNeverLowered(120, () -> {});
+    }
+
+    @Test
+    void norAreStalls() {
+        router.uplink.jitterMillis = 40;
+        assertNeverLowered(120, () -> {
+            if (network.random.nextInt(3) == 0)
+                router.uplink.stalledUntil = network.now + network.random.nextInt(200, 1_000);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.3})
+    void norIsALongerRoute(double loss) {
+        work(5, 2_000);
+        network.loss = loss;
+        network.delay += 150;
+        assertNeverLowered(30, () -> {});
+    }
+
+    @Test
+    void norAreNeighboursThatMissMostOfWhatTheyAreSent() {
+        var deaf = neighbours.stream().limit(6).map(node -> node.endpoint).toList();
+        network.drop = packet -> deaf.contains(packet.to()) && network.random.nextDouble() < 0.7;
+        assertNeverLowered(30, () -> {});
+    }
+
+    @Test
+    void norIsACrowdOfStrangersThatSaysSo() {
+        List<Node> liars = Stream.generate(network::add).limit(40).toList();
+        var links = new ArrayList<Link>();
+        for (Node liar : liars) {
+            liar.dial(router).send(Node.frame(1, 8));
+            network.run(200);
+            links.add(router.lastHeardOn());
+        }
+        var deaf = liars.stream().map(node -> node.endpoint).toList();
+        network.drop = packet -> deaf.contains(packet.to()) && network.random.nextDouble() < 0.75;
+        assertNeverLowered(20, () -> links.forEach(link -> Node.send(link, 0, 8, PROMPT)));
+    }
+
+    /** They carry all of the traffic, and their own narrow lines make a real queue that grows and overflows. */
+    @Test
+    void norAreAllNeighboursButOneReflector() {
+        router.choose(network.add());
+        work(2, 2_000);
+        for (Node liar : neighbours) {
+            liar.downlink.kbit = 50;
+            liar.downlink.bufferMillis = 1_000;
+        }
+        assertNeverLowered(60, () -> {});
+    }
+
+    @Test
+    void norAreNeighboursThatAreAllLate() {
+        work(2, 2_000);
+        assertNeverLowered(20, () -> neighbours.forEach(node -> node.frozen = !node.frozen));
+    }
+
+    private void assertNeverLowered(int seconds, Runnable eachSecond) {
+        for (int second = 0; second < seconds; second++) {
+            eachSecond.run();
+            work(1, 2_000);
+            assertThat(router.links.capacityKbit()).as("after %d s", second).isEqualTo(100_000);
+        }
+    }
+
+    private void work(double seconds, int offeredKbit) {
+        for (long end = network.now + (long) (1_000 * seconds); network.now < end; network.run(1)) {
+            long frames = (network.now + 1) * offeredKbit / FRAME_BITS - network.now * offeredKbit / FRAME_BITS;
+            for (; frames > 0; frames--, sent++) {
+                Link link = router.choose(neighbours.get(sent % neighbours.size()));
+                if (link.queued() < 64) Node.send(link, sent, sent + 1, PROMPT);
+            }
+            network.log.clear();
+        }
+    }
+}
