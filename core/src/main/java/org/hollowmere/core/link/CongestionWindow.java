@@ -2,15 +2,21 @@ package org.hollowmere.core.link;
 
 import org.hollowmere.core.link.Link.Priority;
 
-/** How many bytes a link may have in flight. It gathers what each round trip showed, for a controller to judge. */
-abstract class CongestionWindow {
-    static final int PACKET = 1200;
+/**
+ * How many bytes a link may have in flight. Once a round trip it steers toward a small standing queue on the way to the
+ * neighbour, as Copa and LEDBAT do. Only a round's least delay counts, so jitter and stalls are not taken for a queue.
+ */
+final class CongestionWindow {
+    private static final int PACKET = 1200;
 
     /** A message of 32 KiB leaves in one flight. */
-    static final int INITIAL = 40 * PACKET;
+    private static final int INITIAL = 40 * PACKET;
 
     private static final int MIN = 4 * PACKET;
     private static final int MAX = 4096 * PACKET;
+
+    private static final int TARGET_MILLIS = 50;
+    private static final double MAX_GROWTH = 0.25;
 
     /** Above the random loss of two bad access lines together, so only a queue that overflows loses so much. */
     private static final double CONGESTION_LOSS = 0.25;
@@ -20,21 +26,15 @@ abstract class CongestionWindow {
 
     private static final double BACKOFF = 0.7;
 
-    int size = INITIAL;
-    boolean slowStart = true;
-    boolean wasFull;
-    int acked;
-    int minRtt = Integer.MAX_VALUE;
-    int minQueue = Integer.MAX_VALUE;
-    int jitter;
-    long roundStartedAt;
+    private int size = INITIAL;
+    private boolean slowStart = true;
 
+    // What this round has shown.
     private long roundEndsAtPacket;
+    private boolean wasFull;
+    private int acked;
     private int lost;
-
-    static CongestionWindow create() {
-        return new QueueDelayWindow();
-    }
+    private int queueMillis = Integer.MAX_VALUE;
 
     /** Spare traffic leaves a quarter free, so that a prompt frame need not wait for an ack. */
     int size(Priority priority) {
@@ -54,27 +54,33 @@ abstract class CongestionWindow {
     }
 
     /** A round ends when a packet that was sent after its start is acknowledged. */
-    void onSample(long packet, long nextPacket, int rtt, OneWayDelay delay, long now) {
-        minRtt = Math.min(minRtt, rtt);
-        jitter = delay.jitterMillis();
-        minQueue = Math.min(minQueue, Math.max(0, delay.excessMillis() - jitter));
+    void onSample(long packet, long nextPacket, int rtt, OneWayDelay delay) {
+        int latestMillis = delay.excessMillis() - delay.jitterMillis();
+        queueMillis = Math.clamp(latestMillis, 0, queueMillis);
         if (packet < roundEndsAtPacket) return;
-        double next = nextSize(now);
+        // The least delay is a round old, which is one doubling too late.
+        slowStart &= !wasFull || latestMillis < TARGET_MILLIS;
+        // A link that does not fill its window is not what fills a queue, and has not shown that it could use more.
+        double next = wasFull ? sizeForDelay(rtt) : size;
         double loss = lost / (double) Math.max(acked + lost, Math.max(MIN_LOSS_SAMPLE, size / 2));
-        if (next > size) next -= (next - size) * Math.min(1, loss / CONGESTION_LOSS);
         if (loss > CONGESTION_LOSS) {
             next = Math.min(next, BACKOFF * size);
             slowStart = false;
+        } else if (next > size) {
+            next -= (next - size) * loss / CONGESTION_LOSS;
         }
         size = (int) Math.clamp(next, MIN, MAX);
         roundEndsAtPacket = nextPacket;
-        roundStartedAt = now;
         wasFull = false;
         acked = 0;
         lost = 0;
-        minRtt = Integer.MAX_VALUE;
-        minQueue = Integer.MAX_VALUE;
+        queueMillis = Integer.MAX_VALUE;
     }
 
-    abstract double nextSize(long now);
+    private double sizeForDelay(int rtt) {
+        if (slowStart) return 2.0 * size;
+        double offTarget = TARGET_MILLIS - queueMillis;
+        if (offTarget >= 0) return size + PACKET + MAX_GROWTH * size * offTarget / TARGET_MILLIS;
+        return size + size * offTarget / (2.0 * Math.max(rtt, queueMillis));
+    }
 }

@@ -159,8 +159,8 @@ public final class Links {
     }
 
     public Crowding crowding() {
-        if (busyMillis() < 500 || backlogMillis() < 250) return Crowding.NONE;
-        return backlogMillis() < 500 ? Crowding.BRIEF : Crowding.LASTING;
+        if (busyMillis() < 500 || context.uplink().waitingLinks() < 6) return Crowding.NONE;
+        return backlogMillis() < 500 && busyMillis() < 2_000 ? Crowding.BRIEF : Crowding.LASTING;
     }
 
     /** What the operator said, or less while the line proves narrower. */

@@ -22,7 +22,7 @@ final class SendQueue {
     private final FrameQueue inFlight = new FrameQueue();
     private RttEstimator rtt;
     private OneWayDelay delay = new OneWayDelay();
-    private CongestionWindow window = CongestionWindow.create();
+    private CongestionWindow window = new CongestionWindow();
     private int count;
     private boolean futile;
     private long nextFrame;
@@ -163,7 +163,7 @@ final class SendQueue {
             int sample = (short) (clock - Bytes.u16(packet, at + Packets.ACK_ECHO_AT));
             if (sample >= 0 && sample <= MAX_RTT_MILLIS) rtt.sample(sample);
             delay.sample(Bytes.u16(packet, at + Packets.ACK_TRANSIT_AT), now);
-            window.onSample(newest, nextPacket, rtt.smoothed(), delay, now);
+            window.onSample(newest, nextPacket, rtt.smoothed(), delay);
         }
         detectLosses(now);
         return fresh;
@@ -210,7 +210,7 @@ final class SendQueue {
         resendAll();
         rtt = new RttEstimator(context.ensemble());
         delay = new OneWayDelay();
-        window = CongestionWindow.create();
+        window = new CongestionWindow();
     }
 
     void discard(long now) {
