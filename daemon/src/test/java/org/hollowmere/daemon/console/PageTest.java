@@ -88,6 +88,7 @@ class PageTest {
                 size.floodfills(),
                 size,
                 4,
+                8000,
                 0,
                 0,
                 0,
