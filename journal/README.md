@@ -81,6 +81,7 @@ then cost more. [Now there is one set](router-cpu-and-memory.md).
 - [Real lines](lab-real-lines.md): their model, computing time, and the calm search.
 - [The history](lab-history.md): small enough to keep, carry and check.
 - [The checker](lab-checker.md): showing that it can fail.
+- [Cost by purpose](lab-cost-by-purpose.md): where bytes, packets and time go.
 - [Real against simulated](lab-bench-against-sim.md): the first figures from real processes.
 - [Fuzzing](fuzzing.md): reaching the parsers behind the cryptography.
 - [The newsroom format](newsroom-format.md): items, tombstones, boxes and prekeys.
