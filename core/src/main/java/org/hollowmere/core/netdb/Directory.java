@@ -97,7 +97,7 @@ final class Directory {
         this.silent = new Expiring<>(essentials.timers(), SILENCE_COUNTS_MILLIS, 128);
         this.alarms = new Allowance(essentials.timers(), 1.0 / INTERVAL_MILLIS * 1000, 1);
         this.afterChange = essentials.timers().timer(onProgress);
-        this.listRefresh = essentials.timers().timer(this::askForRelays);
+        this.listRefresh = essentials.timers().timer(this::refreshLists);
         unfilled.set(0, SLICES);
         table.onChanged(this::onTableChanged);
     }
@@ -188,7 +188,15 @@ final class Directory {
         relays.reconsider();
         if (!isCaughtUp()) return;
         afterChange.noLaterThan(essentials.now());
+        refreshListsSoon();
+    }
+
+    private void refreshListsSoon() {
         listRefresh.noLaterThan(essentials.now() + essentials.jitter(FLOODFILL_INTERVAL_MILLIS));
+    }
+
+    private void refreshLists() {
+        if (table.isSmall() || relays.isThin()) askForRelays(RelaySample.MOST_LISTS);
     }
 
     private void round() {
@@ -361,8 +369,11 @@ final class Directory {
         if (!isCaughtUp()) introduce(peer);
         unanswered = 0;
         obituaries.onAlive(peer.id());
+        int known = relays.all().size();
         relays.put(peer.withoutEarlyKey(), answer.relays());
         if (isCaughtUp()) {
+            // Much was new, so the other lists are probably out of date too.
+            if (relays.isThin() && relays.all().size() > known + known / 10) refreshListsSoon();
             hearsay.weigh(peer.id(), question, answer, this::onWeighed);
             return;
         }
@@ -371,14 +382,17 @@ final class Directory {
         if (answer.caughtUp() || essentials.now() - startedAt > COLD_START_MILLIS) {
             unfilled.clear(question.firstBucket() * SLICES / FloodfillTable.BUCKETS);
         }
-        if (isCaughtUp() && (table.isSmall() || !relays.isWide())) askForRelays();
+        if (isCaughtUp()) {
+            if (table.isSmall()) askForRelays(RelaySample.MOST_LISTS);
+            else if (!relays.isWide()) askForRelays(RelaySample.ENOUGH_LISTS);
+            if (!table.isSmall()) refreshListsSoon();
+        }
         onProgress.run();
     }
 
     /** Saved peers may be plain relays, which list no others; a round for each list would double a restart's time. */
-    private void askForRelays() {
-        for (RouterCard card :
-                table.any(table.isSmall() ? RelaySample.MOST_LISTS : RelaySample.ENOUGH_LISTS, essentials)) {
+    private void askForRelays(int lists) {
+        for (RouterCard card : table.any(lists, essentials)) {
             if (!card.id().equals(presence.id())) {
                 ask(card.contact(), essentials.random().nextInt(FloodfillTable.BUCKETS), 1, false);
             }

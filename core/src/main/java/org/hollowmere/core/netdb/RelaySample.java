@@ -29,6 +29,9 @@ final class RelaySample implements RelayList {
 
     static final int ENOUGH_LISTS = 4;
 
+    /** Among this many, too few far ends are so unlikely that the bounds between relays' roles are the usual ones. */
+    private static final int PLENTY = 80;
+
     private final Timers timers;
     private final FloodfillTable floodfills;
     private final Predicate<Contact> usable;
@@ -95,6 +98,14 @@ final class RelaySample implements RelayList {
         return !all().isEmpty() && wide;
     }
 
+    /**
+     * Whether the bounds between roles may depend on which relays it holds. It must then hold most of those that there
+     * are, or its gateways could be what other routers take for guards.
+     */
+    boolean isThin() {
+        return all().size() < PLENTY;
+    }
+
     List<Entry> all() {
         if (changed) merge();
         return candidates;
@@ -121,9 +132,9 @@ final class RelaySample implements RelayList {
                 byPlace.put(place, relay);
             }
         });
-        if (floodfills.isSmall()) {
-            // Floodfills may be all the relays that there are, and the table learns of a death long before the lists
-            // do.
+        if (floodfills.isSmall() || (byPlace.size() < PLENTY && floodfills.size() < 2 * PLENTY)) {
+            // Floodfills may be most of the relays that there are. Every router knows them all, and the table learns of
+            // a death long before the lists do.
             byPlace.values().removeIf(RouterCard::isFloodfill);
             for (RouterCard floodfill : floodfills.all()) {
                 if (usable.test(floodfill.contact())) byPlace.put(floodfills.place(floodfill), floodfill);
