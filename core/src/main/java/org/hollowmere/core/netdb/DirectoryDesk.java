@@ -97,6 +97,7 @@ final class DirectoryDesk {
     }
 
     void onProbe(Link link, Contact subject) {
+        if (presence.isClient()) return; // It would show its address to whoever a floodfill named.
         if (link.dialled() != null && probes.take()) calls.visit(subject.withoutEarlyKey(), SHORTEST_PROBE);
     }
 

@@ -26,7 +26,7 @@ public final class NetDb {
     private static final int SAVED_PEERS = 255;
 
     /** What the operator has chosen to offer the network. */
-    public record Offer(Endpoint endpoint, Internet internet, FloodfillPolicy floodfill) {}
+    public record Offer(Endpoint endpoint, Internet internet, FloodfillPolicy floodfill, boolean client) {}
 
     private final Essentials essentials;
     private final NetworkClock clock;

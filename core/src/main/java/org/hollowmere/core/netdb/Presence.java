@@ -27,7 +27,10 @@ final class Presence {
     private final Timer registration;
     private final boolean listensOnItsAddress;
     private List<RouterCard> registrars = List.of();
+
+    /** A client-only router never has one, and so has no card to show or register, and asks for no probe. */
     private @Nullable Endpoint address;
+
     private @Nullable Endpoint lastSeenAs;
     private @Nullable RouterCard card;
     private boolean promoted;
@@ -49,12 +52,16 @@ final class Presence {
         this.reachability = reachability;
         this.registration = essentials.timers().timer(this::register);
         listensOnItsAddress = !offer.endpoint().isWildcard() && offer.internet().mayDial(offer.endpoint());
-        if (listensOnItsAddress) address = offer.endpoint();
+        if (listensOnItsAddress && !offer.client()) address = offer.endpoint();
         essentials.timers().after(essentials.jitter(EARLY_KEY_MILLIS), this::rotateEarlyKey);
     }
 
     RouterId id() {
         return links.id();
+    }
+
+    boolean isClient() {
+        return offer.client();
     }
 
     /** A floodfill serves before its test is over, or a new network could never start. */
@@ -109,7 +116,7 @@ final class Presence {
 
     /** Two peers in a row must agree before a known address is given up. */
     void onSeenAs(Endpoint seenAs) {
-        if (listensOnItsAddress) return;
+        if (listensOnItsAddress || offer.client()) return;
         if (address == null || seenAs.equals(lastSeenAs)) address = seenAs;
         lastSeenAs = seenAs;
         refresh();

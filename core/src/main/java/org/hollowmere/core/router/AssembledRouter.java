@@ -77,9 +77,10 @@ final class AssembledRouter implements Router, LinkListener {
                 ferry,
                 this::otherRelays,
                 setup.instruments());
+        if (config.client()) relay.drain();
         var introducers = new LinkedHashSet<>(saved.peers());
         for (RouterCard card : setup.bootstrap()) introducers.add(card.contact().withoutEarlyKey());
-        var offer = new NetDb.Offer(config.endpoint(), config.internet(), config.floodfill());
+        var offer = new NetDb.Offer(config.endpoint(), config.internet(), config.floodfill(), config.client());
         netDb = new NetDb(
                 essentials,
                 clock,
