@@ -2,6 +2,7 @@ package org.hollowmere.daemon;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -17,14 +19,18 @@ import org.hollowmere.core.netdb.FloodfillPolicy;
 import org.hollowmere.core.netdb.RouterCard;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.router.RouterSetup;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.daemon.api.ApiServer;
 import org.hollowmere.daemon.api.Services;
+import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.config.BootstrapFile;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.console.Console;
 import org.hollowmere.daemon.drop.Drops;
 import org.hollowmere.daemon.mail.Mailboxes;
+import org.hollowmere.daemon.newsroom.host.Host;
+import org.hollowmere.daemon.newsroom.host.HostedNewsroom;
 import org.hollowmere.daemon.node.Harness;
 import org.hollowmere.daemon.node.KeystreamRandom;
 import org.hollowmere.daemon.node.RouterLoop;
@@ -65,7 +71,9 @@ public final class Daemon implements AutoCloseable {
         mailboxes.restore();
         Sites sites = Apps.start(settings.apps(), loop, directory, crypto);
         var drops = new Drops(directory, (long) settings.mailQuotaMib() << 20);
-        parts.push(ApiServer.open(new Services(loop, directory, disk, mailboxes, sites, drops, settings.testnet())));
+        Supplier<List<String>> hostWarnings = openNewsroomHost(settings.apps());
+        parts.push(ApiServer.open(
+                new Services(loop, directory, disk, mailboxes, sites, drops, hostWarnings, settings.testnet())));
         parts.push(drops);
         Integer consolePort = settings.apps().consolePort();
         if (consolePort != null) openConsole(consolePort, settings);
@@ -144,6 +152,13 @@ public final class Daemon implements AutoCloseable {
         loop.after((carried > 0 ? DRAIN : FAREWELL).toMillis(), loop::stop);
     }
 
+    private Supplier<List<String>> openNewsroomHost(AppSettings apps) throws Problem {
+        if (apps.newsroomHost() == null) return List::of;
+        Host host = HostedNewsroom.open(apps.newsroomHost(), (long) apps.newsroomQuotaMib() << 20, directory, loop);
+        parts.push(host);
+        return host::warnings;
+    }
+
     private void openConsole(int port, Settings settings) throws Problem {
         try {
             parts.push(
@@ -155,12 +170,14 @@ public final class Daemon implements AutoCloseable {
     }
 
     private RouterLoop newLoop(Settings settings, Harness harness, Crypto crypto) throws Problem {
-        Seed identity = directory.routerIdentity();
+        Seed identity = settings.client() ? Seed.generate(new SecureRandom()) : directory.routerIdentity();
         byte[] savedPeers = directory.savedPeers();
         InetSocketAddress listen = settings.listen();
         Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
-        var config = new RouterConfig(
-                UdpSocket.endpointOf(listen), internet, settings.floodfill(), settings.upKbit(), settings.maxTunnels());
+        Endpoint endpoint = UdpSocket.endpointOf(listen);
+        RouterConfig config = settings.client()
+                ? RouterConfig.client(endpoint, internet, settings.upKbit(), settings.maxTunnels())
+                : new RouterConfig(endpoint, internet, settings.floodfill(), settings.upKbit(), settings.maxTunnels());
         try {
             UdpSocket socket = UdpSocket.bind(listen);
             parts.push(socket);
@@ -203,7 +220,9 @@ public final class Daemon implements AutoCloseable {
                     "For a private network, add --testnet.");
         }
         String what = "This router knows no other: the bootstrap list is empty, and no peers are saved.";
-        if (settings.floodfill() != FloodfillPolicy.ALWAYS) throw new Problem(what, BootstrapFile.HOW_TO_GET_CARDS);
+        if (settings.client() || settings.floodfill() != FloodfillPolicy.ALWAYS) {
+            throw new Problem(what, BootstrapFile.HOW_TO_GET_CARDS);
+        }
         LOG.warn("{} It will wait for others to call, as the first floodfill of a new network.", what);
         return cards;
     }

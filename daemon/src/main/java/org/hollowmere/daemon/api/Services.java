@@ -1,5 +1,7 @@
 package org.hollowmere.daemon.api;
 
+import java.util.List;
+import java.util.function.Supplier;
 import org.hollowmere.daemon.drop.Drops;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.node.RouterLoop;
@@ -15,4 +17,5 @@ public record Services(
         Mailboxes mailboxes,
         Sites sites,
         Drops drops,
+        Supplier<List<String>> hostWarnings,
         boolean testnet) {}

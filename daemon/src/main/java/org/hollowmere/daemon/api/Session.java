@@ -56,7 +56,7 @@ final class Session {
                 case "lookup" ->
                     errands.lookup(request.address("address"), tenant == null ? null : tenant.destination(), reply);
                 case "ping" -> errands.ping(request.address("address"), reply);
-                case "status" -> reply.ok(StatusReport.of(services.loop(), services.mailboxes()));
+                case "status" -> reply.ok(StatusReport.of(services));
                 case "relay_records" -> relayRecords(reply);
                 default ->
                     throw Rejection.badRequest(

@@ -14,13 +14,16 @@ import org.hollowmere.daemon.node.RouterLoop;
 final class StatusReport {
     private StatusReport() {}
 
-    static Map<String, Object> of(RouterLoop loop, Mailboxes mailboxes) {
+    static Map<String, Object> of(Services services) {
+        RouterLoop loop = services.loop();
+        Mailboxes mailboxes = services.mailboxes();
         RouterStatus status = loop.router().status();
         List<RouterStatus.OfDestination> destinations = status.destinations();
         var counters = new TreeMap<>(status.counters());
         counters.putAll(loop.counters());
         var warnings = new ArrayList<>(Advice.on(status));
         warnings.addAll(mailboxes.warnings());
+        warnings.addAll(services.hostWarnings().get());
 
         Map<String, Object> report = Json.object("ready", status.ready());
         report.put("reachability", status.reachability().name().toLowerCase(Locale.ROOT));

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.cli;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.daemon.config.AppSettings;
@@ -10,7 +11,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
-/** The router's options for programs that know nothing of Hollowmere. */
+/** The router's options for programs that know nothing of Hollowmere, and for a newsroom. */
 final class AppOptions {
     @Option(
             names = "--socks",
@@ -41,8 +42,21 @@ final class AppOptions {
             description = "Keep a TCP service online, as the serve command does. May be repeated.")
     private List<Service> services = new ArrayList<>();
 
+    @Option(
+            names = "--newsroom-host",
+            paramLabel = "FILE",
+            description = "Be one of a newsroom's hosts, with a key file from `hollowmere newsroom init`.")
+    private @Nullable Path newsroomHost;
+
+    @Option(
+            names = "--newsroom-quota-mib",
+            paramLabel = "N",
+            converter = Converters.Positive.class,
+            description = "The most disk that the newsroom's mail may fill, in MiB (default: ${DEFAULT-VALUE}).")
+    private int newsroomQuotaMib = AppSettings.DEFAULT_NEWSROOM_QUOTA_MIB;
+
     AppSettings settings() {
-        return new AppSettings(socks, sam, console, List.copyOf(services));
+        return new AppSettings(socks, sam, console, List.copyOf(services), newsroomHost, newsroomQuotaMib);
     }
 
     static final class Port implements ITypeConverter<Integer> {

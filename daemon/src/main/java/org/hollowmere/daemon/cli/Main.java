@@ -28,6 +28,9 @@ public final class Main {
     /** In the order of the help. */
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
+            TipCommand.class,
+            DeskCommand.class,
+            NewsroomCommand.class,
             RouterCommand.class,
             CardCommand.class,
             TestnetCommand.class,

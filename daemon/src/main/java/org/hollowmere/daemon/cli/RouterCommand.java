@@ -55,6 +55,13 @@ final class RouterCommand implements Callable<Integer> {
     private boolean neverFloodfill;
 
     @Option(
+            names = "--client",
+            description =
+                    "Only dial out: relay nothing, be listed nowhere, and use a new identity and port at each start."
+                            + " Overrides --floodfill.")
+    private boolean client;
+
+    @Option(
             names = "--up-kbit",
             paramLabel = "N",
             converter = Converters.Positive.class,
@@ -100,9 +107,10 @@ final class RouterCommand implements Callable<Integer> {
     Settings settings() {
         return new Settings(
                 data.directory().root(),
-                listen,
+                client && listen.getPort() == DEFAULT_PORT ? new InetSocketAddress(listen.getAddress(), 0) : listen,
                 bootstrap,
                 testnet,
+                client,
                 neverFloodfill ? FloodfillPolicy.NEVER : FloodfillPolicy.of(floodfill),
                 upKbit == null ? RouterConfig.NO_LIMIT : upKbit,
                 maxTunnels,

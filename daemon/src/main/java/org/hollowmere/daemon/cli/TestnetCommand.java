@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.client.Json;
+import org.hollowmere.daemon.newsroom.admin.TestnetNewsroom;
 import org.hollowmere.daemon.problem.Problem;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
@@ -34,12 +35,20 @@ final class TestnetCommand {
             @Option(names = "--routers", paramLabel = "N", defaultValue = "20", description = "How many (default: 20).")
                     int size,
             @Option(names = "--ipv6", description = "Listen on [::1].") boolean ipv6,
+            @Option(
+                            names = "--newsroom",
+                            description =
+                                    "Also set up a newsroom: hosts on the last two routers, DIR/invitation, and DIR/desk with the passphrase 'testnet'.")
+                    boolean withNewsroom,
             @Mixin Options options)
             throws Problem {
         Testnet network =
                 ipv6 ? Testnet.plan(directory, size, InetAddress.ofLiteral("::1")) : Testnet.plan(directory, size);
         System.err.println("Starting " + size + " routers...");
+        var newsroom = new TestnetNewsroom(network);
+        if (withNewsroom) newsroom.plan();
         network.up(options.forRouters(), _ -> {});
+        if (withNewsroom) newsroom.open();
         System.out.printf(
                 "%d routers are up. Try: hollowmere status --data %s%n",
                 size, network.routers().getLast().data());

@@ -1,14 +1,23 @@
 package org.hollowmere.daemon.config;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.hollowmere.daemon.serve.Service;
 import org.jspecify.annotations.Nullable;
 
-/** What a router offers to programs that know nothing of Hollowmere. A port that is null stays shut. */
+/**
+ * What a router offers to programs that know nothing of Hollowmere, and to a newsroom. A port that is null stays shut.
+ *
+ * @param newsroomHost the file with the host key, if the router is one of a newsroom's hosts
+ */
 public record AppSettings(
         @Nullable Integer socksPort,
         @Nullable Integer samPort,
         @Nullable Integer consolePort,
-        List<Service> services) {
-    public static final AppSettings NONE = new AppSettings(null, null, null, List.of());
+        List<Service> services,
+        @Nullable Path newsroomHost,
+        int newsroomQuotaMib) {
+    public static final int DEFAULT_NEWSROOM_QUOTA_MIB = 51_200;
+    public static final AppSettings NONE =
+            new AppSettings(null, null, null, List.of(), null, DEFAULT_NEWSROOM_QUOTA_MIB);
 }

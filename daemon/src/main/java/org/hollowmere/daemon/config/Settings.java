@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What the operator chose for one router, from options and the configuration file.
  *
  * @param bootstrap a file of contact cards; a router that has saved peers needs none
+ * @param client whether it only dials out, under a new identity at each start
  * @param mailQuotaMib the most disk that each mailbox may fill
  */
 public record Settings(
@@ -17,6 +18,7 @@ public record Settings(
         InetSocketAddress listen,
         @Nullable Path bootstrap,
         boolean testnet,
+        boolean client,
         FloodfillPolicy floodfill,
         int upKbit,
         int maxTunnels,
@@ -31,6 +33,7 @@ public record Settings(
                 listen,
                 bootstrap,
                 true,
+                false,
                 FloodfillPolicy.of(floodfill),
                 upKbit,
                 RouterConfig.DEFAULT_MAX_TUNNELS,

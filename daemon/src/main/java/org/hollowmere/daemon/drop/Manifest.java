@@ -7,6 +7,7 @@ import java.util.List;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.newsroom.desk.FileNames;
 
 /** What a submission holds. Its content is these files, one after another. */
 public record Manifest(List<Entry> files) {

@@ -34,7 +34,8 @@ public final class Problem extends Exception {
         return hint;
     }
 
-    private static String describe(IOException cause) {
+    /** What went wrong, to follow a colon. */
+    public static String describe(IOException cause) {
         return switch (cause) {
             case NoSuchFileException _ -> "there is no such file or directory";
             case AccessDeniedException _ -> "permission denied";

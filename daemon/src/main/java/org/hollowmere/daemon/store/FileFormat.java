@@ -8,9 +8,10 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
 /** What a file holds: a line that names its kind and version, the content, and a CRC-32C of both. */
-enum FileFormat {
+public enum FileFormat {
     ROUTER_KEY("hollowmere router key 1\n"),
     DESTINATION_KEY("hollowmere destination key 1\n"),
+    ROOT_KEY("hollowmere newsroom root key 1\n"),
     PEERS("hollowmere peers 1\n");
 
     private final String heading;
@@ -19,14 +20,14 @@ enum FileFormat {
         this.heading = heading;
     }
 
-    byte[] wrap(byte[] content) {
+    public byte[] wrap(byte[] content) {
         WireWriter out = new WireWriter().bytes(Bytes.ascii(heading)).bytes(content);
         var checksum = new CRC32C();
         checksum.update(out.toBytes());
         return out.u32(checksum.getValue()).toBytes();
     }
 
-    byte[] unwrap(byte[] file) throws Malformed {
+    public byte[] unwrap(byte[] file) throws Malformed {
         var in = new WireReader(file);
         if (!Arrays.equals(in.bytes(heading.length()), Bytes.ascii(heading))) {
             throw new Malformed("it is not the right kind of file");

@@ -38,6 +38,11 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
         return data.resolve("log");
     }
 
+    /** If this file is there, the router is a newsroom's host. It lies outside, so it outlasts a wiped directory. */
+    public Path hostKey() {
+        return data.resolveSibling(index + ".host-key");
+    }
+
     /** Starts it in a session of its own, where there is a way to, so that it outlives this terminal. */
     public void start(List<String> moreOptions) throws Problem {
         if (process().isPresent()) {
@@ -49,6 +54,8 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
         command.addAll(List.of("--listen", listen(), "--up-kbit", Integer.toString(UP_KBIT)));
         command.addAll(List.of("--bootstrap", data.resolveSibling("bootstrap").toString()));
         if (floodfill) command.add("--floodfill");
+        if (Files.exists(hostKey()))
+            command.addAll(List.of("--newsroom-host", hostKey().toString()));
         command.addAll(moreOptions);
 
         var builder = new ProcessBuilder(command)

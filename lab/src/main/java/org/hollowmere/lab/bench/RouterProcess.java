@@ -49,6 +49,7 @@ public final class RouterProcess {
                 new InetSocketAddress(InetAddress.getByAddress(endpoint.revealAddress()), endpoint.port()),
                 home.resolve(BOOTSTRAP),
                 true,
+                false,
                 FloodfillPolicy.of(board.is(router, Column.FLOODFILL)),
                 board.is(router, Column.TOLD) ? (int) board.get(router, Column.UP_KBIT) : RouterConfig.NO_LIMIT,
                 (int) board.get(router, Column.MAX_TUNNELS),

@@ -2,7 +2,9 @@ package org.hollowmere.newsroom.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
@@ -30,6 +32,10 @@ public record Letter(
     public static final int MAX_TEXT_BYTES = 60_000;
     public static final int MAX_ATTACHMENTS = 100;
     public static final int MAX_FILE_NAME_BYTES = 255;
+
+    /** By time and, within a second, by how many letters came before. */
+    public static final Comparator<Letter> IN_ORDER = Comparator.comparingLong(Letter::unixSeconds)
+            .thenComparingLong(letter -> (long) letter.number + letter.answers);
 
     /** The name is whatever the author chose: never use it as a path. */
     public record Attachment(String name, long length) {
@@ -80,6 +86,11 @@ public record Letter(
     /** The number that follows, which stops rising rather than overflow. */
     public static int after(int number) {
         return number == Integer.MAX_VALUE ? number : number + 1;
+    }
+
+    /** Whether the letter before it is missing from the {@code numbers} of its side's letters. */
+    public boolean followsGapIn(Set<Integer> numbers) {
+        return number > 0 && !numbers.contains(number - 1);
     }
 
     public boolean isReply() {

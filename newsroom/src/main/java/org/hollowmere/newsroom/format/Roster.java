@@ -17,6 +17,9 @@ public record Roster(NewsroomId newsroom, Terms terms, byte[] signature) {
     public static final int MAX_JOURNALISTS = 32;
     public static final int MAX_RETENTION_DAYS = 90;
 
+    /** This long before it expires, hosts and desks start to warn. */
+    public static final int WARNING_DAYS = 10;
+
     /** From the day {@code expires}, nothing more may be sealed under the roster. */
     public record Terms(
             int number,

@@ -64,6 +64,9 @@ public sealed interface Response {
             implements Response {
         public static final int PAGE = 1000;
 
+        /** From here on, operators and journalists are told that a host is filling. */
+        public static final int WARNING_PERCENT = 75;
+
         public record Entry(ItemId item, int chunks) {}
     }
 

@@ -1,4 +1,4 @@
-package org.hollowmere.daemon.drop;
+package org.hollowmere.daemon.newsroom.desk;
 
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  * Turns a stranger's file names into ones that cannot leave their folder, hide, pass for an option, drive a terminal,
  * disguise their ending, mean anything to a shell but a space, or replace one another.
  */
-final class FileNames {
+public final class FileNames {
     /** Four bytes each at most, which leaves room for a number within any file system's 255. */
     private static final int MAX_CHARACTERS = 60;
 
@@ -27,7 +27,7 @@ final class FileNames {
 
     private FileNames() {}
 
-    static List<String> harmless(List<String> names) {
+    public static List<String> harmless(List<String> names) {
         var taken = new HashSet<String>();
         var result = new ArrayList<String>();
         for (String name : names) {

@@ -1,4 +1,4 @@
-package org.hollowmere.daemon.drop;
+package org.hollowmere.daemon.newsroom.desk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,0 +1,197 @@
+package org.hollowmere.daemon.cli;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.client.Json;
+import org.hollowmere.daemon.newsroom.desk.Backup;
+import org.hollowmere.daemon.newsroom.desk.Desk;
+import org.hollowmere.daemon.newsroom.desk.Exchange;
+import org.hollowmere.daemon.newsroom.desk.Export;
+import org.hollowmere.daemon.newsroom.desk.Inbox;
+import org.hollowmere.daemon.newsroom.net.ClientRouter;
+import org.hollowmere.daemon.newsroom.net.Invitations;
+import org.hollowmere.daemon.newsroom.net.Joining;
+import org.hollowmere.daemon.newsroom.text.Text;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.format.ThreadId;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "desk",
+        description = {
+            "A journalist's inbox. Nothing needs to be running, and all that it keeps is encrypted.",
+            "Give the passphrase when asked, or in " + DeskCommand.PASSPHRASE + "."
+        })
+final class DeskCommand {
+    static final String PASSPHRASE = "HOLLOWMERE_PASSPHRASE";
+
+    private static final int MIN_PASSPHRASE = 16;
+
+    /** Which desk, and how its router joins. The desk remembers what it was last told. */
+    static final class Options {
+        @Option(names = "--data", paramLabel = "DIR", description = "The desk's folder (default: ${DEFAULT-VALUE}).")
+        Path folder = DataOption.defaultDirectory().resolve("desk");
+
+        @Mixin
+        JoinOptions join = new JoinOptions();
+
+        Desk unlock() throws Problem {
+            Desk.checkExists(folder);
+            Desk desk = Desk.unlock(folder, passphrase("passphrase_prompt"));
+            try {
+                desk.join(join.over(desk.profile().joining()));
+                return desk;
+            } catch (Problem e) {
+                desk.close();
+                throw e;
+            }
+        }
+    }
+
+    @Command(name = "init", description = "Make a desk, and print the card that the administrator needs to add you.")
+    void init(
+            @Parameters(paramLabel = "INVITATION", description = "The newsroom's link, or a file that holds it.")
+                    String invitation,
+            @Option(names = "--name", required = true, paramLabel = "NAME", description = "As sources will see it.")
+                    String name,
+            @Mixin Options options,
+            @Mixin Output output)
+            throws Problem {
+        Invitation newsroom = Invitations.fromLinkOrFile(invitation);
+        Joining joining = options.join.joining();
+        String passphrase = passphrase("passphrase_prompt_new");
+        if (passphrase.length() < MIN_PASSPHRASE && !joining.testnet()) {
+            throw Text.problem("short_passphrase", MIN_PASSPHRASE);
+        }
+        if (!passphrase.equals(passphrase("passphrase_prompt_again"))) throw Text.problem("passphrases_differ");
+        showCard(Desk.create(options.folder, passphrase, name, newsroom, joining), output);
+    }
+
+    @Command(name = "card", description = "Print your card again.")
+    void card(@Mixin Options options, @Mixin Output output) throws Problem {
+        try (Desk desk = options.unlock()) {
+            showCard(desk.profile().journalist(), output);
+        }
+    }
+
+    @Command(name = "list", description = "Fetch what is new, and list the threads.")
+    void list(
+            @Option(names = "--offline", description = "Only list what has been fetched already.") boolean offline,
+            @Mixin Options options,
+            @Mixin Output output)
+            throws Problem {
+        try (Desk desk = options.unlock()) {
+            if (!offline) fetch(desk, output);
+            List<Inbox.Summary> threads = desk.inbox().threads();
+            if (threads.isEmpty()) output.progress(Text.of("desk_empty"));
+            for (Inbox.Summary thread : threads) {
+                Map<String, Object> row = Json.object("thread", thread.id().name(), "id", Desk.hex(thread.id()));
+                row.putAll(Json.object("messages", thread.letters(), "unread", thread.unread()));
+                row.putAll(Json.object("last_at", thread.lastUnixSeconds() * 1000, "answered", thread.answered()));
+                String time = Text.time(thread.lastUnixSeconds());
+                output.show(row, Text.of("desk_row", thread.id().name(), thread.letters(), thread.unread(), time));
+            }
+        }
+    }
+
+    @Command(name = "read", description = "Print a thread, and save it with its files in a folder, unencrypted.")
+    void read(
+            @Parameters(paramLabel = "THREAD", description = "Its name, from `desk list`.") String name,
+            @Option(names = "--to", required = true, paramLabel = "FOLDER", description = "Where to save it.") Path to,
+            @Mixin Options options,
+            @Mixin Output output)
+            throws Problem {
+        try (Desk desk = options.unlock()) {
+            for (Export.Saved saved : Export.write(desk, desk.thread(name), to)) {
+                Letter letter = saved.stored().letter();
+                Map<String, Object> row =
+                        Json.object("from", letter.isReply() ? saved.stored().author() : "source");
+                row.putAll(Json.object("reply", letter.isReply(), "text", letter.text()));
+                row.putAll(Json.object("sent_at", letter.unixSeconds() * 1000, "after_gap", saved.afterGap()));
+                row.put("files", saved.files().stream().map(Path::toString).toList());
+                row.put(
+                        "files_missing",
+                        letter.attachments().size() - saved.files().size());
+                output.show(row, Export.describe(saved));
+            }
+        }
+    }
+
+    @Command(name = "reply", description = "Answer a source, and wait for the receipt.")
+    void reply(
+            @Parameters(paramLabel = "THREAD", description = "Its name, from `desk list`.") String name,
+            @Option(names = "--message", required = true, paramLabel = "TEXT", description = "- reads standard input.")
+                    String message,
+            @Mixin Options options,
+            @Mixin Output output)
+            throws Problem {
+        String text = Prompts.message(message);
+        try (Desk desk = options.unlock()) {
+            ThreadId thread = desk.thread(name);
+            try (ClientRouter router = desk.startRouter()) {
+                int copies = desk.connect(router).reply(thread, text);
+                if (copies == 0) throw Text.problem("reply_kept");
+                output.show(Json.object("copies", copies), Text.of(copies > 1 ? "reply_sent" : "reply_one_copy"));
+            }
+        }
+    }
+
+    @Command(
+            name = "delete",
+            description = "Erase a thread here and on the hosts. Colleagues who have not fetched it never will.")
+    void delete(
+            @Parameters(paramLabel = "THREAD", description = "Its name, from `desk list`.") String name,
+            @Mixin Options options,
+            @Mixin Output output)
+            throws Problem {
+        try (Desk desk = options.unlock()) {
+            desk.delete(desk.thread(name));
+            output.progress(Text.of("deleted_here"));
+            try (ClientRouter router = desk.startRouter()) {
+                boolean confirmed = desk.connect(router).sendDeletions();
+                output.show(
+                        Json.object("confirmed", confirmed),
+                        Text.of(confirmed ? "deleted_on_hosts" : "warning_unconfirmed_deletions"));
+            }
+        }
+    }
+
+    @Command(name = "backup", description = "Write the desk to one file, encrypted under its passphrase.")
+    void backup(@Parameters(paramLabel = "FILE") Path file, @Mixin Options options) throws Problem {
+        try (Desk desk = options.unlock()) {
+            Backup.write(desk, file);
+            System.out.println(Text.of("backup_written", file));
+        }
+    }
+
+    @Command(name = "restore", description = "Make a desk from a backup.")
+    void restore(@Parameters(paramLabel = "FILE") Path file, @Mixin Options options) throws Problem {
+        Backup.restore(file, options.folder);
+        System.out.println(Text.of("backup_restored", options.folder));
+    }
+
+    private static void fetch(Desk desk, Output output) throws Problem {
+        try (ClientRouter router = desk.startRouter()) {
+            output.progress(Text.of("connecting"));
+            Exchange exchange = desk.connect(router);
+            exchange.sync().forEach(System.err::println);
+            exchange.download(new ProgressLines(output)).forEach(System.err::println);
+        }
+    }
+
+    private static void showCard(Journalist journalist, Output output) throws Problem {
+        output.progress(Text.of("desk_card"));
+        output.show(Json.object("card", journalist.card()), journalist.card());
+    }
+
+    private static String passphrase(String prompt) throws Problem {
+        return Prompts.secret(PASSPHRASE, Text.of(prompt)).orElseThrow(() -> Text.problem("no_passphrase", PASSPHRASE));
+    }
+}

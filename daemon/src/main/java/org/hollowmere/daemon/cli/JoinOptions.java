@@ -1,0 +1,41 @@
+package org.hollowmere.daemon.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.daemon.newsroom.net.Joining;
+import org.hollowmere.daemon.problem.Problem;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How a command that runs a client-only router of its own finds the network. */
+final class JoinOptions {
+    @Option(
+            names = "--bootstrap",
+            paramLabel = "FILE",
+            description = "Cards of routers to join through, in place of those that came with the program.")
+    private @Nullable Path bootstrap;
+
+    @Option(names = "--testnet", description = "Allow private addresses. This gives no anonymity.")
+    private boolean testnet;
+
+    @Option(
+            names = "--up-kbit",
+            paramLabel = "N",
+            converter = Converters.Positive.class,
+            description = "The most to send, in kbit/s (default: what the line is found to carry).")
+    private @Nullable Integer upKbit;
+
+    Joining joining() throws Problem {
+        return new Joining(Joining.cardsFrom(bootstrap), testnet, requireNonNullElse(upKbit, RouterConfig.NO_LIMIT));
+    }
+
+    /** What was given now, and for the rest what was used last time. */
+    Joining over(Joining last) throws Problem {
+        List<String> cards = bootstrap != null || last.cards().isEmpty() ? Joining.cardsFrom(bootstrap) : last.cards();
+        boolean privately = testnet || (bootstrap == null && last.testnet());
+        return new Joining(cards, privately, requireNonNullElse(upKbit, last.upKbit()));
+    }
+}

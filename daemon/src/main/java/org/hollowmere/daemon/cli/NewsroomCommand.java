@@ -1,0 +1,191 @@
+package org.hollowmere.daemon.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.newsroom.admin.Administration;
+import org.hollowmere.daemon.newsroom.net.ClientRouter;
+import org.hollowmere.daemon.newsroom.net.Joining;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.newsroom.format.Days;
+import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.Roster;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+
+@Command(
+        name = "newsroom",
+        description = {
+            "Set up a newsroom, and say who its hosts and journalists are.",
+            "Only `publish` needs the network, and only `publish` can do without the root key."
+        })
+final class NewsroomCommand {
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            scope = ScopeType.INHERIT,
+            description = "The folder with the root key; keep it offline (default: ${DEFAULT-VALUE}).")
+    private Path folder = Path.of("newsroom");
+
+    @Command(name = "init", description = "Make the root key, the hosts' keys, the roster and the invitation.")
+    void init(
+            @Parameters(paramLabel = "NAME", description = "The newsroom's name, as sources will see it.") String name,
+            @Option(names = "--hosts", paramLabel = "N", defaultValue = "2", description = "How many (default: 2).")
+                    int hosts,
+            @Option(
+                            names = "--retention-days",
+                            paramLabel = "N",
+                            defaultValue = "" + Administration.DEFAULT_RETENTION_DAYS,
+                            description = "How long hosts keep mail (default: ${DEFAULT-VALUE}).")
+                    int retentionDays)
+            throws Problem {
+        Administration admin = Administration.create(folder, name, hosts, checkRetention(retentionDays), today());
+        describe(admin);
+        System.out.printf("""
+
+                Next:
+                  1. Give each host its key file, and start its router with --newsroom-host FILE.
+                  2. Give %s to each journalist, for `hollowmere desk init`, and add their cards
+                     with `hollowmere newsroom add-journalist`.
+                  3. Once a journalist has opened their desk, print the invitation, its QR code (%s)
+                     and the fingerprint where sources will find them.
+                """, admin.invitationFile(), admin.qrCodeFile());
+    }
+
+    @Command(name = "show", description = "Show the roster.")
+    void show() throws Problem {
+        describe(open());
+    }
+
+    @Command(name = "add-journalist", description = "Add the journalist whose card this is.")
+    void addJournalist(@Parameters(paramLabel = "CARD", description = "From `hollowmere desk init`.") String card)
+            throws Problem {
+        Administration admin = open();
+        try {
+            admin.addJournalist(Journalist.parse(card));
+        } catch (Malformed e) {
+            throw new Problem("That is not a journalist's card: " + e.getMessage() + ".", "Copy it again.");
+        }
+        signed(admin);
+    }
+
+    @Command(
+            name = "remove-journalist",
+            description = "Seal nothing more to a journalist, and show none of their replies.")
+    void removeJournalist(@Parameters(paramLabel = "NAME") String name) throws Problem {
+        Administration admin = open();
+        admin.removeJournalist(name);
+        signed(admin);
+    }
+
+    @Command(name = "add-host", description = "Make a key for one more host.")
+    void addHost() throws Problem {
+        Administration admin = open();
+        int number = admin.addHost();
+        signed(admin);
+        System.out.println("Start the new host with --newsroom-host " + admin.hostFile(number) + ".");
+    }
+
+    @Command(name = "remove-host", description = "Stop using a host.")
+    void removeHost(@Parameters(paramLabel = "NUMBER") int number) throws Problem {
+        Administration admin = open();
+        admin.removeHost(number);
+        signed(admin);
+        System.out.println("Invitations work while one of their hosts remains. `newsroom invite` makes a new one.");
+    }
+
+    @Command(name = "renew", description = "Sign the roster again, before it runs out.")
+    void renew(
+            @Option(
+                            names = "--days",
+                            paramLabel = "N",
+                            converter = Converters.Positive.class,
+                            defaultValue = "" + Administration.DEFAULT_ROSTER_DAYS,
+                            description = "How long it lasts (default: ${DEFAULT-VALUE}).")
+                    int days,
+            @Option(names = "--retention-days", paramLabel = "N", description = "Change how long hosts keep mail.")
+                    @Nullable
+                    Integer retentionDays)
+            throws Problem {
+        Administration admin = open();
+        admin.renew(
+                days,
+                checkRetention(
+                        requireNonNullElse(retentionDays, admin.roster().terms().retentionDays())));
+        signed(admin);
+    }
+
+    @Command(name = "invite", description = "Write the invitation for the present hosts, and print its link.")
+    void invite(
+            @Option(
+                            names = "--routers",
+                            paramLabel = "FILE",
+                            description =
+                                    "Cards of routers to join by, as a last resort: they see sources' IP addresses.")
+                    @Nullable
+                    Path routers)
+            throws Problem {
+        System.out.println(open().invite(routers == null ? List.of() : Joining.cardsFrom(routers))
+                .link());
+    }
+
+    @Command(name = "publish", description = "Give a signed roster to the hosts.")
+    void publish(
+            @Parameters(paramLabel = "ROSTER", arity = "0..1", description = "The file (default: DIR/roster).")
+                    @Nullable
+                    Path file,
+            @Mixin JoinOptions join)
+            throws Problem {
+        Roster roster = Administration.readRoster(requireNonNullElse(file, folder.resolve("roster")));
+        List<Address> hosts = roster.terms().hosts();
+        try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
+            int told = Administration.publish(roster, router.reach(new Invitation(roster.newsroom(), hosts, List.of())))
+                    .size();
+            System.out.printf(
+                    "%d of %d hosts have roster %d.%n",
+                    told, hosts.size(), roster.terms().number());
+            if (told < hosts.size()) System.out.println("The others will copy it when they are back.");
+        }
+    }
+
+    private Administration open() throws Problem {
+        return Administration.open(folder, today());
+    }
+
+    private static int today() {
+        return Days.of(System.currentTimeMillis());
+    }
+
+    private static int checkRetention(int days) throws Problem {
+        if (days >= 1 && days <= Roster.MAX_RETENTION_DAYS) return days;
+        throw new Problem(
+                "Hosts keep mail for 1 to " + Roster.MAX_RETENTION_DAYS + " days.", "Change --retention-days.");
+    }
+
+    private static void signed(Administration admin) throws Problem {
+        describe(admin);
+        System.out.println("\nThis takes effect with: hollowmere newsroom publish " + admin.rosterFile());
+    }
+
+    private static void describe(Administration admin) throws Problem {
+        Roster.Terms terms = admin.roster().terms();
+        System.out.printf(
+                "%s%n  fingerprint  %s%n  roster       number %d, out of date from %s%n  mail         kept for %d days%n",
+                terms.name(),
+                admin.roster().newsroom().fingerprint(),
+                terms.number(),
+                LocalDate.ofEpochDay(terms.expires()),
+                terms.retentionDays());
+        for (int number : admin.hosts().keySet()) System.out.printf("  host %-7d %s%n", number, admin.hostFile(number));
+        for (Journalist journalist : terms.journalists()) System.out.println("  journalist   " + journalist.name());
+    }
+}

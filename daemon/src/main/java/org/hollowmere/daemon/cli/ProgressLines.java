@@ -1,0 +1,25 @@
+package org.hollowmere.daemon.cli;
+
+import org.hollowmere.daemon.newsroom.net.Upload;
+
+/** Shows a transfer on standard error: a line whenever its stage changes, and one for each twentieth. */
+final class ProgressLines implements Upload.Watcher {
+    private static final int STEPS = 20;
+
+    private final Output output;
+    private String shown = "";
+
+    ProgressLines(Output output) {
+        this.output = output;
+    }
+
+    @Override
+    public void on(Upload.Stage stage, long bytes, long total) {
+        boolean moving = stage == Upload.Stage.SENDING || stage == Upload.Stage.FETCHING;
+        if (total == 0 && stage != Upload.Stage.WAITING) return;
+        String place = stage + (moving ? " " + bytes * STEPS / total : "");
+        if (place.equals(shown)) return;
+        shown = place;
+        output.progress(stage.describe(bytes, total));
+    }
+}

@@ -1,0 +1,34 @@
+package org.hollowmere.daemon.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.hollowmere.daemon.problem.Problem;
+import org.hollowmere.newsroom.format.Letter;
+
+/** Secrets come from the environment or the terminal, never from arguments, which other users can see. */
+final class Prompts {
+    private Prompts() {}
+
+    /** Empty if there is neither the variable nor a terminal, or if nothing is entered. */
+    static Optional<String> secret(String variable, String prompt) {
+        String given = System.getenv(variable);
+        if (given != null) return Optional.of(given).filter(text -> !text.isBlank());
+        return Optional.ofNullable(System.console())
+                .filter(java.io.Console::isTerminal)
+                .map(console -> console.readPassword("%s ", prompt))
+                .map(String::new)
+                .filter(text -> !text.isBlank());
+    }
+
+    /** A dash stands for standard input, which keeps the text out of the shell's history. */
+    static String message(String argument) throws Problem {
+        try {
+            if (!argument.equals("-")) return argument;
+            return new String(System.in.readNBytes(Letter.MAX_TEXT_BYTES + 1), UTF_8);
+        } catch (IOException e) {
+            throw Problem.cannot("read standard input", e, "Give the text with --message.");
+        }
+    }
+}
