@@ -15,7 +15,7 @@ import org.hollowmere.core.tunnel.FrameTarget;
 import org.hollowmere.daemon.ApiTarget;
 import org.hollowmere.daemon.bytes.AddressTarget;
 import org.hollowmere.daemon.bytes.ByteStreamTarget;
-import org.hollowmere.daemon.drop.DropTarget;
+import org.hollowmere.daemon.newsroom.NewsroomTarget;
 import org.hollowmere.daemon.sam.SamTarget;
 import org.hollowmere.daemon.socks.SocksTarget;
 
@@ -27,11 +27,11 @@ enum Targets {
     BUILDS(BuildTarget::new),
     BYTE_STREAMS(ByteStreamTarget::new),
     CARDS(CardTarget::new),
-    DROP(DropTarget::new),
     FRAMES(FrameTarget::new),
     GARLIC(GarlicTarget::new),
     LINK(LinkTarget::new),
     NETWORK(NetworkTarget::new),
+    NEWSROOM(NewsroomTarget::new),
     RECORDS(RecordTarget::new),
     SAM(SamTarget::new),
     SAVED_PEERS(SavedPeersTarget::new),
