@@ -25,6 +25,8 @@ among 60 (one run each).
   publishers so, and a promoted floodfill denies nothing for 45 s.
 - **Routers that joined a small network were judged to be behind NAT.** They had dialled everyone for the time before any stranger could
   visit. They now wait 1.5 s for the visit, and a test without strangers goes on instead of resting for 15 minutes.
+- **An audit on old links removed live floodfills** when the router's own address had changed, and its lookups then went to the wrong ones
+  (calm seed 25). Audits now dial afresh.
 - **Auditing only small tables** left 57 dead floodfills in idle routers' tables for over 40 s. An unknown floodfill's call now starts an audit too.
 
 **Limits.** An audit removes about 25 dead floodfills a second, so a network that loses thousands, and all that it has, needs minutes.

@@ -13,6 +13,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Questions that the router itself, and never a destination, puts straight to another router. */
 final class Calls {
@@ -38,7 +39,15 @@ final class Calls {
     }
 
     void call(Contact to, int type, byte[] question, Caller caller) {
-        Link link = type == NetDbFrame.PING ? links.dialPrompted(to) : links.dial(to);
+        call(type == NetDbFrame.PING ? links.dialPrompted(to) : links.dial(to), type, question, caller);
+    }
+
+    /** On a new link, since an old one may only be deaf because our own address has changed. */
+    void callAfresh(Contact to, int type, byte[] question, Caller caller) {
+        call(links.dialApart(to), type, question, caller);
+    }
+
+    private void call(@Nullable Link link, int type, byte[] question, Caller caller) {
         if (link == null) {
             essentials.timers().defer(caller::onFailure);
             return;

@@ -176,9 +176,11 @@ final class Directory {
     private void audit() {
         if (!isCaughtUp() || essentials.now() < nextAuditAt) return;
         nextAuditAt = essentials.now() + AUDIT_INTERVAL_MILLIS;
-        obituaries.audit(table.any(MAX_AUDITED, essentials).stream()
-                .filter(card -> !card.id().equals(presence.id()))
-                .toList());
+        obituaries.check(
+                table.any(MAX_AUDITED, essentials).stream()
+                        .filter(card -> !card.id().equals(presence.id()))
+                        .toList(),
+                Obituaries.Cause.ALARM);
         askOutsideTable(RELAYS_ASKED_AT_ONCE);
     }
 
@@ -272,9 +274,11 @@ final class Directory {
     private void watchOthers() {
         RouterCard own = presence.card();
         if (own == null) return;
-        obituaries.audit(table.successors(table.place(own), WATCHED_SUCCESSORS).stream()
-                .filter(card -> !card.equals(own))
-                .toList());
+        obituaries.check(
+                table.successors(table.place(own), WATCHED_SUCCESSORS).stream()
+                        .filter(card -> !card.equals(own))
+                        .toList(),
+                Obituaries.Cause.ROUTINE);
         for (RouterCard dead : essentials.sample(obituaries.longDead(), 1)) {
             ask(dead.contact(), essentials.random().nextInt(FloodfillTable.BUCKETS), FloodfillTable.BUCKETS, false);
         }

@@ -131,7 +131,7 @@ final class Hearsay {
 
     private void apply(Difference difference, boolean trusted) {
         for (RouterCard card : difference.added) learn(card, trusted);
-        obituaries.check(essentials.sample(difference.missing, difference.missing.size()));
+        obituaries.check(essentials.sample(difference.missing, difference.missing.size()), Obituaries.Cause.REPORT);
     }
 
     private void dropUnheard(RouterCard card) {
@@ -150,7 +150,7 @@ final class Hearsay {
         } else {
             // Two in one subnet. A live incumbent keeps its place: any order of cards could be won by grinding keys.
             if (card.maySucceed(incumbent)) obituaries.admitIfAlive(card);
-            if (!incumbent.id().equals(presence.id())) obituaries.check(List.of(incumbent));
+            if (!incumbent.id().equals(presence.id())) obituaries.check(List.of(incumbent), Obituaries.Cause.ROUTINE);
         }
     }
 

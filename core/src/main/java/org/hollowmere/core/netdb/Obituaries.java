@@ -18,6 +18,13 @@ final class Obituaries {
     /** So that an informant who lies costs us a few pings, not thousands. */
     private static final int MOST_FALSE_ALARMS = 4;
 
+    /** Why floodfills are pinged. Unless a peer has reported them, silence counts only if someone else is heard meanwhile. */
+    enum Cause {
+        REPORT,
+        ROUTINE,
+        ALARM
+    }
+
     private final Timers timers;
     private final Calls calls;
     private final FloodfillTable table;
@@ -67,25 +74,19 @@ final class Obituaries {
         longDead.put(card.id(), card);
     }
 
-    /** For floodfills that a peer has just reported missing. */
-    void check(List<RouterCard> suspects) {
-        new Inquest(suspects.iterator(), true).start();
-    }
-
-    /** For floodfills that nobody has reported. Their silence counts only if someone else is heard meanwhile. */
-    void audit(List<RouterCard> suspects) {
-        new Inquest(suspects.iterator(), false).start();
+    void check(List<RouterCard> suspects, Cause cause) {
+        new Inquest(suspects.iterator(), cause).start();
     }
 
     /** The more of one informant's suspects turn out dead, the faster the rest are checked. */
     private final class Inquest {
         private final Iterator<RouterCard> suspects;
-        private final boolean reported;
+        private final Cause cause;
         private int falseAlarms;
 
-        Inquest(Iterator<RouterCard> suspects, boolean reported) {
+        Inquest(Iterator<RouterCard> suspects, Cause cause) {
             this.suspects = suspects;
-            this.reported = reported;
+            this.cause = cause;
         }
 
         void start() {
@@ -99,11 +100,13 @@ final class Obituaries {
                     continue;
                 }
                 long askedAt = timers.now();
-                Pong.ask(calls, card.contact(), pong -> {
+                Pong.Listener listener = pong -> {
                     checking.remove(card.id());
-                    if (pong != null || reported || calls.heardSince(askedAt))
+                    if (pong != null || cause == Cause.REPORT || calls.heardSince(askedAt))
                         onVerdict(card, pong != null && pong.floodfill());
-                });
+                };
+                if (cause == Cause.ALARM) Pong.askAfresh(calls, card.contact(), listener);
+                else Pong.ask(calls, card.contact(), listener);
                 return;
             }
         }

@@ -21,7 +21,15 @@ record Pong(long wallClock, Endpoint seenAs, boolean floodfill) {
     }
 
     static void ask(Calls calls, Contact to, Listener listener) {
-        calls.call(to, NetDbFrame.PING, new byte[0], new Calls.Caller() {
+        calls.call(to, NetDbFrame.PING, new byte[0], caller(listener));
+    }
+
+    static void askAfresh(Calls calls, Contact to, Listener listener) {
+        calls.callAfresh(to, NetDbFrame.PING, new byte[0], caller(listener));
+    }
+
+    private static Calls.Caller caller(Listener listener) {
+        return new Calls.Caller() {
             @Override
             public void onAnswer(WireReader in) throws Malformed {
                 listener.onPong(in.end(new Pong(in.i64(), Endpoint.read(in), in.flag())));
@@ -31,7 +39,7 @@ record Pong(long wallClock, Endpoint seenAs, boolean floodfill) {
             public void onFailure() {
                 listener.onPong(null);
             }
-        });
+        };
     }
 
     byte[] toBytes() {
