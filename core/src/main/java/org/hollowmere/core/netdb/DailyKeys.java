@@ -17,7 +17,7 @@ import org.hollowmere.core.wire.WireWriter;
 /** What anyone who knows an address can work out for one day: where its record is, and how to read it. */
 record DailyKeys(byte[] blindingFactor, byte[] recordKey) {
     private static final long DAY_MILLIS = 86_400_000;
-    private static final int SALT = 16;
+    static final int SALT = 16;
 
     static long day(long networkTime) {
         return Math.floorDiv(networkTime, DAY_MILLIS);
@@ -30,31 +30,59 @@ record DailyKeys(byte[] blindingFactor, byte[] recordKey) {
                 crypto.hmac(key, Bytes.ascii("hollowmere 1 record"), Bytes.of(day)));
     }
 
+    byte[] encryptKeyPart(Essentials essentials, OpeningKey key) {
+        return seal(
+                essentials,
+                new WireWriter(LeaseRecord.KEY_PART)
+                        .bytes(key.agreementPublic())
+                        .bytes(key.kemPublic()));
+    }
+
     /** Room for at least two leases is always taken, so that a floodfill does not see one of them go. */
-    byte[] encrypt(Essentials essentials, LeaseSet leaseSet) {
-        byte[] salt = Bytes.random(essentials.random(), SALT);
-        var out = new WireWriter(1600).bytes(salt).i64(leaseSet.incarnation());
-        leaseSet.openingKey().write(out).u8(leaseSet.leases().size());
+    byte[] encrypt(Essentials essentials, byte[] keyPart, LeaseSet leaseSet) {
+        var out = new WireWriter()
+                .i64(leaseSet.incarnation())
+                .u8(leaseSet.openingKey().effort())
+                .u8(leaseSet.leases().size());
         int end = out.length() + Math.max(2, leaseSet.leases().size()) * Lease.MAX_SIZE;
         for (Lease lease : leaseSet.leases()) lease.write(out);
-        byte[] ciphertext = out.zeros(end - out.length() + Crypto.TAG).toBytes();
-        essentials.crypto().seal(essentials.crypto().hmac(recordKey, salt), 0, ciphertext, SALT, 0, end - SALT);
-        return ciphertext;
+        return new WireWriter()
+                .bytes(keyPart)
+                .bytes(seal(essentials, out.zeros(end - out.length())))
+                .toBytes();
     }
 
     LeaseSet decrypt(Crypto crypto, LeaseRecord record) throws Malformed {
-        byte[] bytes = record.ciphertext().clone();
-        int length = bytes.length - SALT - Crypto.TAG;
-        if (length < 0 || !crypto.open(crypto.hmac(recordKey, Arrays.copyOf(bytes, SALT)), 0, bytes, SALT, 0, length)) {
-            throw new Malformed("not this address's record");
-        }
-        var in = new WireReader(bytes, SALT, length);
+        var whole = new WireReader(record.ciphertext());
+        WireReader keys = open(crypto, whole.bytes(LeaseRecord.KEY_PART));
+        WireReader in = open(crypto, whole.rest());
         long incarnation = in.i64();
-        OpeningKey openingKey = OpeningKey.read(in);
+        OpeningKey openingKey = OpeningKey.read(
+                new WireReader(new WireWriter().bytes(keys.rest()).u8(in.u8()).toBytes()));
         int count = in.u8();
         if (count > LeaseSet.MAX_LEASES) throw new Malformed("too many leases");
         var leases = new ArrayList<Lease>(count);
         while (leases.size() < count) leases.add(Lease.read(in));
         return new LeaseSet(record.proof().version(), incarnation, openingKey, List.copyOf(leases));
+    }
+
+    private byte[] seal(Essentials essentials, WireWriter plain) {
+        byte[] salt = Bytes.random(essentials.random(), SALT);
+        byte[] sealed = new WireWriter()
+                .bytes(salt)
+                .bytes(plain.toBytes())
+                .zeros(Crypto.TAG)
+                .toBytes();
+        essentials.crypto().seal(essentials.crypto().hmac(recordKey, salt), 0, sealed, SALT, 0, plain.length());
+        return sealed;
+    }
+
+    private WireReader open(Crypto crypto, byte[] sealed) throws Malformed {
+        int length = sealed.length - SALT - Crypto.TAG;
+        if (length < 0
+                || !crypto.open(crypto.hmac(recordKey, Arrays.copyOf(sealed, SALT)), 0, sealed, SALT, 0, length)) {
+            throw new Malformed("not this address's record");
+        }
+        return new WireReader(sealed, SALT, length);
     }
 }

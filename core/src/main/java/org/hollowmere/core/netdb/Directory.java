@@ -29,6 +29,7 @@ final class Directory {
 
     private static final long FIRST_INTERVAL_MILLIS = 700;
     private static final long INTERVAL_MILLIS = 20_000;
+    private static final long LIST_INTERVAL_MILLIS = 60_000;
     private static final long FLOODFILL_INTERVAL_MILLIS = 4_000;
     /** When a whole network starts at once nobody has caught up, and after this long anyone's answer will do. */
     private static final long COLD_START_MILLIS = 1_500;
@@ -317,11 +318,12 @@ final class Directory {
         int[] digests = new int[buckets];
         for (int i = 0; i < buckets; i++) digests[i] = table.digest((firstBucket + i) % FloodfillTable.BUCKETS);
         boolean probe = mayProbe && presence.wantsProbe();
-        // A floodfill asks too often to need relays every time.
-        boolean wantsRelays = !presence.isFloodfill()
+        // A list is ten times the rest of the exchange. While little changes, one a minute is enough.
+        boolean calm = presence.isFloodfill() || (interval >= INTERVAL_MILLIS && !table.isSmall());
+        boolean wantsRelays = !calm
                 || buckets == 1
                 || !relays.isWide()
-                || essentials.random().nextInt(4) == 0;
+                || essentials.random().nextLong(LIST_INTERVAL_MILLIS) < interval;
         var question = new Sync.Question(firstBucket, digests, wantsRelays, probe, presence.cardToShow(probe));
         calls.call(peer.withoutEarlyKey(), NetDbFrame.SYNC, question.toBytes(), new Calls.Caller() {
             @Override

@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.tunnel.Essentials;
@@ -41,8 +40,6 @@ public final class Errands {
     private final Allowance retries;
     private final Allowance jamPasses;
     private final Expiring<Long, Awaited> awaited;
-    /** Converting a key costs more than all the rest of a renewal, and renewals go to the same few floodfills. */
-    private final Expiring<RouterId, byte[]> homeKeys;
 
     /** By prefix of identity. It only changes whom we ask first, so an endpoint gains nothing by inventing bounces. */
     private final Expiring<Long, Boolean> silent;
@@ -53,7 +50,6 @@ public final class Errands {
         retries = new Allowance(essentials.timers(), 6, 120);
         jamPasses = new Allowance(essentials.timers(), 1, 3);
         awaited = new Expiring<>(essentials.timers(), 15_000, 4096);
-        homeKeys = new Expiring<>(essentials.timers(), 600_000, 16);
         silent = new Expiring<>(essentials.timers(), 30_000, 32);
     }
 
@@ -90,13 +86,17 @@ public final class Errands {
      */
     @Nullable
     Way way(Exposure exposure, int turn, RouterCard... cards) {
+        return way(exposure, turn, turn + turn / 2, cards);
+    }
+
+    @Nullable
+    Way way(Exposure exposure, int turn, int inboundTurn, RouterCard... cards) {
         List<Contact> floodfills = Arrays.stream(cards).map(RouterCard::contact).toList();
         Tunnel.Outbound out = pick(tunnels.outbound(), turn, floodfills, exposure::permits);
         if (out != null && out.isJammed()) {
             out = Objects.requireNonNullElse(pick(tunnels.outbound(), turn + 1, floodfills, exposure::permits), out);
         }
-        Tunnel.Inbound in =
-                pick(tunnels.inbound(), turn + turn / 2, floodfills, (tunnel, to) -> !tunnel.hasInnerHop(to));
+        Tunnel.Inbound in = pick(tunnels.inbound(), inboundTurn, floodfills, (tunnel, to) -> !tunnel.hasInnerHop(to));
         return out == null || in == null ? null : new Way(out, in, exposure, floodfills);
     }
 
@@ -141,21 +141,27 @@ public final class Errands {
         return address;
     }
 
+    /** Sends a request that nobody can link to any other. */
     void send(Way way, RouterCard floodfill, Request request, Label label) {
+        send(way, floodfill, envelopeFor(floodfill), request, label);
+    }
+
+    void send(Way way, RouterCard floodfill, @Nullable RequestEnvelope envelope, Request request, Label label) {
+        if (envelope == null) return;
         for (Contact shown : way.floodfills) way.exposure.add(way.out, shown, essentials.now());
         // Only a lookup is in a hurry. Without early keys, four renewals share a cell.
         boolean lookup = request instanceof Request.Lookup || request instanceof Request.FindAlias;
         Contact to = lookup ? floodfill.contact() : floodfill.contact().withoutEarlyKey();
+        for (byte[] part : envelope.seal(request.toBytes())) way.out.post(to, part, label);
+    }
+
+    /** Null for a floodfill with a useless key, which is then one more that does not answer. */
+    @Nullable
+    RequestEnvelope envelopeFor(RouterCard floodfill) {
         try {
-            byte[] key = homeKeys.get(to.id());
-            if (key == null) {
-                key = essentials.crypto().agreementPublicOf(to.id().reveal());
-                if (!lookup) homeKeys.put(to.id(), key);
-            }
-            byte[] envelope = RequestEnvelope.seal(essentials, key, request.toBytes());
-            for (byte[] part : Parts.split(essentials.random().nextLong(), envelope)) way.out.post(to, part, label);
+            return new RequestEnvelope(essentials, floodfill.id());
         } catch (Malformed _) {
-            // A floodfill with a useless key is one more that does not answer.
+            return null;
         }
     }
 

@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores other destinations' records, and answers lookups, without ever seeing an address. */
 final class Floodfill {
-    /** A little over one renewal period: until then, "not found" might only mean "not yet told". */
-    private static final long YOUTH_MILLIS = 12_000;
+    /** A little over the time between two renewals here: until then, "not found" might only mean "not yet told". */
+    private static final long YOUTH_MILLIS = 20_000;
     /** Many are promoted together, and may be all of a record's homes before its owner has heard of any. */
     private static final long PROMOTED_YOUTH_MILLIS = 45_000;
     /**
      * A copy whose renewals have stopped coming is still given, since its home may be dead, but a home is asked too.
      */
-    private static final long COPY_GOOD_FOR_MILLIS = 11_000;
+    private static final long COPY_GOOD_FOR_MILLIS = 19_000;
 
     private static final int MOST_RECORDS = 8192;
     private static final int MOST_COPIES = 256;
@@ -39,7 +39,7 @@ final class Floodfill {
     private static final long MOST_NARROWED_BACKLOG_MILLIS = 60;
 
     private final Essentials essentials;
-    private final byte[] secret;
+    private final RequestOpener opener;
     private final Links links;
     private final Ferry ferry;
     private final FloodfillTable table;
@@ -70,7 +70,7 @@ final class Floodfill {
             Supplier<List<RouterCard>> registered,
             FloodfillInstruments instruments) {
         this.essentials = essentials;
-        this.secret = essentials.crypto().agreementSecretOf(identity.reveal());
+        this.opener = new RequestOpener(essentials, identity, MOST_RECORDS);
         this.links = links;
         this.ferry = ferry;
         this.table = table;
@@ -103,7 +103,7 @@ final class Floodfill {
             bounce(link, name, Bounce.BUSY);
             return;
         }
-        switch (Request.read(RequestEnvelope.open(essentials.crypto(), secret, envelope))) {
+        switch (opener.open(name, envelope)) {
             case Request.Store(LeaseRecord record, ReturnAddress replyTo) ->
                 reply(replyTo, store(record, () -> new Request.Store(record, null)));
             case Request.Renew(Proof proof, ReturnAddress replyTo) -> {
@@ -114,6 +114,14 @@ final class Floodfill {
                 reply(
                         replyTo,
                         renewed == null ? Reply.Word.NOT_FOUND : store(renewed, () -> new Request.Renew(proof, null)));
+            }
+            case Request.Update(Proof proof, byte[] leasePart, ReturnAddress replyTo) -> {
+                LeaseRecord updated = shelf.updatedBy(proof, leasePart);
+                reply(
+                        replyTo,
+                        updated == null
+                                ? Reply.Word.NOT_FOUND
+                                : store(updated, () -> new Request.Store(updated, null)));
             }
             case Request.Lookup lookup -> onLookup(lookup);
             case Request.FindRelays(ReturnAddress replyTo) -> reply(replyTo, someRelays());

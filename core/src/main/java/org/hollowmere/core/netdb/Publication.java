@@ -1,22 +1,26 @@
 package org.hollowmere.core.netdb;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.OpeningKey;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.Bounce;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.tunnel.Exposure;
 import org.hollowmere.core.tunnel.Label;
+import org.hollowmere.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A destination's record under one day's key, and the floodfills that hold it. A floodfill that falls under doubt is
- * not dropped but joined by the next one out, so a false alarm costs a replica and never a home.
+ * not dropped but joined by the next one out, so a false alarm costs a replica and never a home. While all is well, each round
+ * renews half of the homes: one half always has a recent proof, and a lost round is repeated before the other's lapses.
  */
 final class Publication {
     /** Where a fifth of the floodfills lie, all four homes of some destination always do, and all eight hardly ever. */
@@ -44,6 +48,11 @@ final class Publication {
         long answeredAt = Long.MIN_VALUE;
         boolean doubted;
         boolean refilled;
+        long sentAt = Long.MIN_VALUE;
+        Tunnel.@Nullable Outbound envelopeTunnel;
+
+        @Nullable
+        RequestEnvelope envelope;
 
         Home(RouterCard card) {
             this.card = card;
@@ -60,6 +69,12 @@ final class Publication {
     private List<Home> homes = List.of();
     private @Nullable LeaseRecord record;
     private Exposure exposure = new Exposure();
+    private byte[] keyPart = new byte[0];
+    private @Nullable OpeningKey keyInKeyPart;
+    /** The first version with this key part. */
+    private long keyPartSince;
+
+    private boolean troubled;
     private int turn;
 
     Publication(
@@ -84,25 +99,27 @@ final class Publication {
     void renew(LeaseSet newest) {
         LeaseRecord same = record != null && record.proof().version() == newest.version() ? record : null;
         if (same == null) exposure = new Exposure();
-        byte[] ciphertext = same != null ? same.ciphertext() : keys.encrypt(essentials, newest);
+        byte[] ciphertext = same != null ? same.ciphertext() : encrypt(newest);
         // Rounded down, which is safe, so that it shows nothing of how our clock differs from others.
         long now = essentials.time().now() / 1000 * 1000;
         record =
                 new LeaseRecord(Proof.make(signer, newest.version(), now, ciphertext, essentials.crypto()), ciphertext);
         chooseHomes(record.proof().key());
         turn++;
+        List<Home> due = due(newest.version());
         // One acknowledgement a round tests the tunnels; a home that is dead or empty shows by a bounce.
-        Home witness = homes.stream()
+        Home witness = due.stream()
                 .filter(home -> !home.doubted)
                 .min(Comparator.comparingLong(home -> home.answeredAt))
                 .orElse(null);
         // Where hardly any answer, the fault is probably ours, and they could not ask for a new version either.
         long unasked =
                 ACKS_NEEDED - homes.stream().filter(home -> !home.doubted).count();
-        for (Home home : homes) {
+        for (Home home : due) {
             home.refilled = home.doubted && home.sentVersion != newest.version() && unasked-- > 0;
             send(home, record, home == witness);
         }
+        troubled = false;
     }
 
     /** Whether a relay that was shown this version has since become a first hop, so that it cannot be renewed. */
@@ -116,6 +133,33 @@ final class Publication {
             if (bounce == Bounce.UNKNOWN) refill(home);
             else doubt(home);
         }
+    }
+
+    private byte[] encrypt(LeaseSet leaseSet) {
+        OpeningKey key = leaseSet.openingKey();
+        if (keyInKeyPart == null || !Arrays.equals(keyInKeyPart.agreementPublic(), key.agreementPublic())) {
+            keyPart = keys.encryptKeyPart(essentials, key);
+            keyInKeyPart = key;
+            keyPartSince = leaseSet.version();
+        }
+        return keys.encrypt(essentials, keyPart, leaseSet);
+    }
+
+    /** The half that have waited longest, and any that need more than a renewal or cannot wait for the next round. */
+    private List<Home> due(long version) {
+        List<Home> longestWaiting = homes.stream()
+                .filter(home -> !home.doubted)
+                .sorted(Comparator.comparingLong(home -> home.sentAt))
+                .limit(REPLICAS / 2)
+                .toList();
+        long overdue = essentials.now() - Publisher.RENEW_EVERY_MILLIS * 9 / 8;
+        return homes.stream()
+                .filter(home -> troubled
+                        || home.doubted
+                        || home.ackedVersion != version
+                        || home.sentAt < overdue
+                        || longestWaiting.contains(home))
+                .toList();
     }
 
     private void chooseHomes(BlindedKey key) {
@@ -139,7 +183,8 @@ final class Publication {
     }
 
     private void send(Home home, LeaseRecord current, boolean witness) {
-        Errands.Way way = errands.way(exposure, turn, home.card);
+        // Each half keeps to one outbound tunnel, whose endpoint then keeps its links to them.
+        Errands.Way way = errands.way(exposure, troubled || home.doubted ? turn : turn % 2, turn, home.card);
         if (way == null) {
             home.doubted = true;
             return;
@@ -148,11 +193,21 @@ final class Publication {
         boolean whole = home.sentVersion != version && (!home.doubted || home.refilled);
         boolean wantsReply = witness || home.doubted || home.ackedVersion != version;
         ReturnAddress replyTo = wantsReply ? awaitReply(home, way, version) : null;
+        Request request;
+        if (!whole) request = new Request.Renew(current.proof(), replyTo);
+        else if (replyTo == null || home.ackedVersion < keyPartSince) request = new Request.Store(current, replyTo);
+        else request = new Request.Update(current.proof(), current.leasePart(), replyTo);
+        if (!way.out().equals(home.envelopeTunnel)) {
+            home.envelopeTunnel = way.out();
+            home.envelope = errands.envelopeFor(home.card);
+        }
         errands.send(
                 way,
                 home.card,
-                whole ? new Request.Store(current, replyTo) : new Request.Renew(current.proof(), replyTo),
+                home.envelope,
+                request,
                 new Label(Label.Purpose.PUBLICATION, this, List.of(version), null));
+        home.sentAt = essentials.now();
         if (whole) home.sentVersion = version;
     }
 
@@ -202,6 +257,7 @@ final class Publication {
     private void doubt(Home home) {
         if (home.doubted) return;
         home.doubted = true;
+        troubled = true;
         listener.onTrouble();
     }
 }

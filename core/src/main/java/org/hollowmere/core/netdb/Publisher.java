@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when a destination's lease set changes, numbers its versions, and keeps the newest one renewed. */
 public final class Publisher implements Publication.Listener {
-    private static final long RENEW_EVERY_MILLIS = 8_000;
+    static final long RENEW_EVERY_MILLIS = 8_000;
+
     private static final long UNACKNOWLEDGED_RETRY_MILLIS = 3_000;
     private static final long LEAST_GAP_MILLIS = 700;
     /**

@@ -12,10 +12,13 @@ sealed interface Request {
 
     record Renew(Proof proof, @Nullable ReturnAddress replyTo) implements Request {}
 
+    /** A new version that keeps the key part of the ciphertext that the floodfill holds. */
+    record Update(Proof proof, byte[] leasePart, ReturnAddress replyTo) implements Request {}
+
     /** If the floodfill has no fresh copy, it passes the lookup to the one at the place {@code home}, which replies. */
     record Lookup(BlindedKey key, long home, ReturnAddress replyTo) implements Request {
-        /** Padded, so that no reply is much more than three times the request that caused it. */
-        private static final int SIZE = Parts.SIZE - RequestEnvelope.OVERHEAD;
+        /** Padded, so that the usual reply is under four times the request that caused it. Two fit one cell. */
+        private static final int SIZE = 400;
     }
 
     record StoreAlias(AliasSlot slot, AliasSlot.Entry entry, ReturnAddress replyTo) implements Request {}
@@ -45,6 +48,7 @@ sealed interface Request {
                 if (in.remaining() != FindRelays.SIZE - 1) throw new Malformed("a request for relays is padded");
                 yield new FindRelays(ReturnAddress.read(in));
             }
+            case 7 -> in.end(new Update(Proof.read(in), in.blob(), ReturnAddress.read(in)));
             default -> throw new Malformed("unknown request");
         };
     }
@@ -54,6 +58,8 @@ sealed interface Request {
         switch (this) {
             case Store(LeaseRecord record, ReturnAddress replyTo) -> writeIfAny(replyTo, record.write(out.u8(1)));
             case Renew(Proof proof, ReturnAddress replyTo) -> writeIfAny(replyTo, proof.write(out.u8(2)));
+            case Update(Proof proof, byte[] leasePart, ReturnAddress replyTo) ->
+                replyTo.write(proof.write(out.u8(7)).blob(leasePart));
             case Lookup(BlindedKey key, long home, ReturnAddress replyTo) ->
                 replyTo.write(out.u8(3).bytes(key.reveal()).i64(home)).zeros(Lookup.SIZE - out.length());
             case StoreAlias(AliasSlot slot, AliasSlot.Entry entry, ReturnAddress replyTo) ->

@@ -1,42 +1,43 @@
 package org.hollowmere.core.netdb;
 
-import java.util.Arrays;
+import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.tunnel.Essentials;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
-/** Encrypts a request to one floodfill, so that the endpoint which delivers it reads nothing. */
+/**
+ * Encrypts requests to one floodfill under one ephemeral key, so that the endpoint which delivers them reads nothing.
+ * Requests that share an instance can be linked, so only those that go through one tunnel for one record do.
+ */
 final class RequestEnvelope {
-    static final int OVERHEAD = Crypto.KEY + Crypto.TAG;
+    private final Essentials essentials;
+    private final byte[] ephemeral;
+    private final byte[] key;
 
-    private RequestEnvelope() {}
-
-    /** {@code floodfillKey} is the X25519 form of its identity. */
-    static byte[] seal(Essentials essentials, byte[] floodfillKey, byte[] request) throws Malformed {
+    RequestEnvelope(Essentials essentials, RouterId floodfill) throws Malformed {
+        this.essentials = essentials;
         Crypto crypto = essentials.crypto();
         byte[] secret = essentials.randomKey();
-        byte[] ephemeral = crypto.agreementPublic(secret);
-        byte[] envelope = new WireWriter(request.length + OVERHEAD)
+        ephemeral = crypto.agreementPublic(secret);
+        key = key(crypto, secret, crypto.agreementPublicOf(floodfill.reveal()));
+    }
+
+    /** The parcels that carry it. Their random name is also the nonce. */
+    List<byte[]> seal(byte[] request) {
+        long name = essentials.random().nextLong();
+        byte[] envelope = new WireWriter(Crypto.KEY + request.length + Crypto.TAG)
                 .bytes(ephemeral)
                 .bytes(request)
                 .zeros(Crypto.TAG)
                 .toBytes();
-        crypto.seal(key(crypto, crypto.agree(secret, floodfillKey)), 0, envelope, 0, Crypto.KEY, request.length);
-        return envelope;
+        essentials.crypto().seal(key, name, envelope, 0, Crypto.KEY, request.length);
+        return Parts.split(name, envelope);
     }
 
-    static WireReader open(Crypto crypto, byte[] secret, byte[] envelope) throws Malformed {
-        int length = envelope.length - OVERHEAD;
-        if (length < 0) throw new Malformed("truncated");
-        byte[] key = key(crypto, crypto.agree(secret, Arrays.copyOf(envelope, Crypto.KEY)));
-        if (!crypto.open(key, 0, envelope, 0, Crypto.KEY, length)) throw new Malformed("not for us");
-        return new WireReader(envelope, Crypto.KEY, length);
-    }
-
-    private static byte[] key(Crypto crypto, byte[] shared) {
-        return crypto.hmac(shared, Bytes.ascii("hollowmere 1 envelope"));
+    static byte[] key(Crypto crypto, byte[] ownSecret, byte[] otherPublic) throws Malformed {
+        return crypto.hmac(crypto.agree(ownSecret, otherPublic), Bytes.ascii("hollowmere 1 envelope"));
     }
 }

@@ -19,7 +19,7 @@ public final class Scout implements RelayList {
     private static final int MOST_LISTS = 5;
     private static final int LEAST_RELAYS = 10;
     private static final long FIRST_INTERVAL_MILLIS = 1_500;
-    private static final long INTERVAL_MILLIS = 60_000;
+    private static final long INTERVAL_MILLIS = 120_000;
     private static final long LEAST_HURRIED_INTERVAL_MILLIS = 2_000;
 
     private final Essentials essentials;

@@ -49,6 +49,14 @@ final class Shelf {
                 : new LeaseRecord(proof, held.ciphertext());
     }
 
+    /** Null unless the record that is held has the key part that this proof covers. */
+    @Nullable
+    LeaseRecord updatedBy(Proof proof, byte[] leasePart) {
+        LeaseRecord held = held(proof.key());
+        LeaseRecord updated = held == null ? null : held.updated(proof, leasePart);
+        return updated != null && updated.isAuthentic(essentials.crypto()) ? updated : null;
+    }
+
     Reply.Word put(LeaseRecord record) throws Malformed {
         Proof proof = record.proof();
         LeaseRecord held = held(proof.key());

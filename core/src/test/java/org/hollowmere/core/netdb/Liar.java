@@ -81,9 +81,7 @@ public final class Liar extends Intruder {
     }
 
     void post(Contact floodfill, Request request) throws Malformed {
-        byte[] key = town.crypto.agreementPublicOf(floodfill.id().reveal());
-        byte[] envelope = RequestEnvelope.seal(essentials, key, request.toBytes());
-        for (byte[] part : Parts.split(essentials.random().nextLong(), envelope)) {
+        for (byte[] part : new RequestEnvelope(essentials, floodfill.id()).seal(request.toBytes())) {
             requireNonNull(links.dial(floodfill)).send(NetDbFrame.of(NetDbFrame.POST, part));
         }
     }

@@ -2,6 +2,7 @@ package org.hollowmere.core.netdb;
 
 import java.util.Arrays;
 import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.tunnel.Essentials;
@@ -27,7 +28,7 @@ public final class RecordTarget implements Target {
         switch (in.below(6)) {
             case 0 -> obey(Request.read(new WireReader(in.rest())));
             case 1 -> obey(Request.read(new WireReader(in.padded(in.below(Parts.SIZE)))));
-            case 2 -> obey(Request.read(RequestEnvelope.open(crypto, key, in.rest())));
+            case 2 -> obey(new RequestOpener(essentials, Seed.generate(essentials.random()), 1).open(0, in.rest()));
             case 3 -> {
                 byte[] sealed = new WireWriter()
                         .i64(0)
@@ -41,7 +42,7 @@ public final class RecordTarget implements Target {
             }
             case 4 -> {
                 byte[] ciphertext = new WireWriter()
-                        .zeros(16 + 8 + Crypto.KEY + Crypto.KEM_PUBLIC - in.below(4))
+                        .zeros(LeaseRecord.KEY_PART + DailyKeys.SALT + Long.BYTES - in.below(4))
                         .bytes(in.rest())
                         .zeros(Crypto.TAG)
                         .toBytes();
@@ -62,6 +63,9 @@ public final class RecordTarget implements Target {
             throw new AssertionError("it changed");
         }
         if (request instanceof Request.Store store) new Shelf(essentials, 1).put(store.record());
+        if (request instanceof Request.Update update) {
+            new LeaseRecord(update.proof(), new byte[LeaseRecord.KEY_PART]).updated(update.proof(), update.leasePart());
+        }
         if (request instanceof Request.StoreAlias store) new AliasShelf(clock.timers).put(store.slot(), store.entry());
     }
 }
