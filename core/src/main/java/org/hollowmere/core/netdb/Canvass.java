@@ -47,6 +47,10 @@ final class Canvass {
         return best < 0 ? null : homes.get(best);
     }
 
+    boolean isAmongNearest(RouterCard floodfill) {
+        return homes.subList(0, Math.min(NEAREST, homes.size())).contains(floodfill);
+    }
+
     void onAsked(RouterCard home) {
         timesAsked[homes.indexOf(home)]++;
     }

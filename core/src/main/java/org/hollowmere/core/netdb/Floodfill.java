@@ -3,6 +3,7 @@ package org.hollowmere.core.netdb;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
@@ -50,6 +51,8 @@ final class Floodfill {
     private final AliasShelf aliases;
     private final HotKeys hotKeys;
     private final Vigils vigils;
+    private final DenialCollector collector;
+    private final Crypto.Signer signer;
     private final Reassembly reassembly;
     private final Allowance work;
 
@@ -81,6 +84,8 @@ final class Floodfill {
         aliases = new AliasShelf(essentials.timers());
         hotKeys = new HotKeys(essentials);
         vigils = new Vigils(essentials, links, table);
+        collector = new DenialCollector(essentials, links, table, hotKeys, this::denial);
+        signer = essentials.crypto().signer(identity.reveal());
         reassembly = new Reassembly(essentials.timers());
         work = new Allowance(essentials.timers(), 3_000, 3_000);
         workForUnproven = new Allowance(essentials.timers(), 2_000, 2_000);
@@ -148,7 +153,21 @@ final class Floodfill {
         countLookup();
         LeaseRecord record = instruments.answer(key, shelf.fresh(key));
         hotKeys.subscribe(front, key, record);
-        if (isQuiet(record)) hotKeys.sayQuiet(front, key);
+        if (!isQuiet(record)) return;
+        hotKeys.sayQuiet(front, key);
+        collector.onWatch(front, key);
+    }
+
+    void onAttest(Link home, BlindedKey key) {
+        if (!isFloodfill(home) || !mayWork(home)) return;
+        countLookup();
+        Denial denial = denial(key);
+        if (denial != null) hotKeys.send(home, Denial.frame(key, List.of(denial)));
+    }
+
+    void onDenials(Link home, BlindedKey key, List<Denial> denials) {
+        if (denials.size() == 1) collector.onDenial(home, key, denials.getFirst());
+        else vigils.onDenials(home, key, denials);
     }
 
     void onQuiet(Link home, BlindedKey key) {
@@ -202,7 +221,13 @@ final class Floodfill {
         LeaseRecord held = shelf.fresh(lookup.key());
         LeaseRecord copy = held == null ? copies.fresh(lookup.key()) : null;
         RouterCard home = table.at(lookup.home());
-        if (held != null || (home != null && home.id().equals(links.id())) || vigils.isKept(lookup.key())) {
+        boolean named = home != null && home.id().equals(links.id());
+        List<Denial> denials = held == null ? vigils.denialsFor(lookup.key()) : List.of();
+        if (copy == null && !named && !denials.isEmpty() && vigils.isKept(lookup.key())) {
+            reply(lookup.replyTo(), new Reply.Denied(denials));
+            return;
+        }
+        if (held != null || named || vigils.isKept(lookup.key())) {
             answer(lookup, held != null ? held : copy);
             return;
         }
@@ -221,6 +246,26 @@ final class Floodfill {
         else if (held == null && shelf.hasHad(lookup.key())) reply(lookup.replyTo(), Reply.Word.LAPSED);
         else reply(lookup.replyTo(), wouldKnow() ? Reply.Word.NOT_FOUND : Reply.Word.UNSURE);
         return record;
+    }
+
+    /** Null unless a lookup would be told "not found" or "lapsed". */
+    private @Nullable Denial denial(BlindedKey key) {
+        LeaseRecord held = shelf.fresh(key);
+        RouterCard own = table.closest(key.revealPrefix(), Canvass.FARTHEST).stream()
+                .filter(card -> card.id().equals(links.id()))
+                .findFirst()
+                .orElse(null);
+        if (own == null
+                || instruments.answer(key, held) != null
+                || !wouldKnow()
+                || !essentials.time().isSure()) return null;
+        return Denial.make(
+                signer,
+                table.place(own),
+                key,
+                held == null && shelf.hasHad(key),
+                essentials.time().now() / 1000 * 1000,
+                essentials.crypto());
     }
 
     private boolean wouldKnow() {

@@ -52,7 +52,16 @@ final class HotKeys {
     }
 
     void sayQuiet(Link front, BlindedKey key) {
-        if (front.queued() <= MOST_QUEUED) front.send(NetDbFrame.of(NetDbFrame.QUIET, key.reveal()));
+        send(front, NetDbFrame.of(NetDbFrame.QUIET, key.reveal()));
+    }
+
+    void send(Link floodfill, byte[] frame) {
+        if (floodfill.queued() <= MOST_QUEUED) floodfill.send(frame);
+    }
+
+    void sendToSubscribers(BlindedKey key, byte[] frame) {
+        Expiring<Endpoint, Link> fronts = subscribers.get(key);
+        if (fronts != null) fronts.values().forEach(front -> send(front, frame));
     }
 
     /** {@code change} is the store or renewal that was just accepted. */

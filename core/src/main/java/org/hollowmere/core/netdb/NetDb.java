@@ -95,6 +95,9 @@ public final class NetDb {
             case NetDbFrame.PUSH -> floodfill().onPush(link, in);
             case NetDbFrame.QUIET -> floodfill().onQuiet(link, in.end(new BlindedKey(in.bytes(Id.SIZE))));
             case NetDbFrame.WATCH -> floodfill().onWatch(link, in.end(new BlindedKey(in.bytes(Id.SIZE))));
+            case NetDbFrame.ATTEST -> floodfill().onAttest(link, in.end(new BlindedKey(in.bytes(Id.SIZE))));
+            case NetDbFrame.DENIALS ->
+                floodfill().onDenials(link, new BlindedKey(in.bytes(Id.SIZE)), in.end(Denial.readAll(in)));
             default -> throw new Malformed("unknown frame");
         }
     }

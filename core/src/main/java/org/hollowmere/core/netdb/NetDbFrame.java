@@ -25,13 +25,17 @@ public final class NetDbFrame {
     static final int QUIET = 19;
     /** Asks a home to push a key's record, now or whenever it comes. */
     static final int WATCH = 20;
+    /** Asks a home to sign that it has no record for a key. */
+    static final int ATTEST = 21;
+    /** One home's answer to that, or all that a home has collected, for a front. */
+    static final int DENIALS = 22;
 
     private NetDbFrame() {}
 
     public static FrameKind kindOf(int type) {
         return switch (type) {
             case POST -> FrameKind.PARCEL;
-            case FETCH, PUSH, QUIET, WATCH -> FrameKind.LOOKUP;
+            case FETCH, PUSH, QUIET, WATCH, ATTEST, DENIALS -> FrameKind.LOOKUP;
             default -> FrameKind.DIRECTORY;
         };
     }

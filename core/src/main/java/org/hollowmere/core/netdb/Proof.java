@@ -34,6 +34,10 @@ public record Proof(BlindedKey key, long version, long madeAt, byte[] signature)
 
     /** All of promise 3 rests on this test, made by the reader at the moment of use. */
     boolean isFresh(long now) {
+        return isFresh(madeAt, now);
+    }
+
+    static boolean isFresh(long madeAt, long now) {
         return madeAt > now - GOOD_FOR_MILLIS && madeAt <= now + 2 * NetworkTime.MAX_ERROR_MILLIS;
     }
 

@@ -14,6 +14,9 @@ import org.hollowmere.core.wire.WireWriter;
 sealed interface Reply {
     record Found(LeaseRecord record) implements Reply {}
 
+    /** A front's "not found", with the signed word of the key's homes. */
+    record Denied(List<Denial> denials) implements Reply {}
+
     record AliasEntries(List<AliasSlot.Entry> entries) implements Reply {
         static AliasEntries read(WireReader in) throws Malformed {
             int count = in.u8();
@@ -70,6 +73,7 @@ sealed interface Reply {
                     case 1 -> new Found(LeaseRecord.read(in));
                     case 2 -> AliasEntries.read(in);
                     case 3 -> new Relays(in.rest());
+                    case 4 -> new Denied(Denial.readAll(in));
                     default -> throw new Malformed("unknown reply");
                 });
     }
@@ -77,13 +81,16 @@ sealed interface Reply {
     /** The kind of request that it most likely answers. */
     default Label.Purpose purpose() {
         if (this == Word.STORED || this == Word.SUPERSEDED) return Label.Purpose.PUBLICATION;
-        return this instanceof Found || this instanceof Word ? Label.Purpose.LOOKUP : Label.Purpose.DIRECTORY;
+        return this instanceof Found || this instanceof Denied || this instanceof Word
+                ? Label.Purpose.LOOKUP
+                : Label.Purpose.DIRECTORY;
     }
 
     default WireWriter write(WireWriter out) {
         return switch (this) {
             case Found(LeaseRecord record) -> record.write(out.u8(1));
             case Relays(byte[] bytes) -> out.u8(3).bytes(bytes);
+            case Denied(List<Denial> denials) -> Denial.writeAll(denials, out.u8(4));
             case Word word -> out.u8(0).u8(word.ordinal());
             case AliasEntries(List<AliasSlot.Entry> entries) -> {
                 out.u8(2).u8(entries.size());

@@ -1,6 +1,7 @@
 package org.hollowmere.core.netdb;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.hollowmere.core.time.Timer;
@@ -58,6 +59,7 @@ final class Search {
     private final Canvass canvass;
     private final List<Ask> unanswered = new ArrayList<>(AT_ONCE);
     private final Exposure exposure = new Exposure();
+    private final List<List<Denial>> handedOn = new ArrayList<>(0);
     private final Timer timer;
     private final long startedAt;
     private int asks;
@@ -160,11 +162,33 @@ final class Search {
         } else if (reply == Reply.Word.NOT_FOUND || reply == Reply.Word.LAPSED) {
             if (home != null) canvass.onDenied(home, reply == Reply.Word.LAPSED);
             if (hasFronts()) canvass.onHearsay(ask.floodfill);
+        } else if (reply instanceof Reply.Denied(List<Denial> denials)) {
+            canvass.onHearsay(ask.floodfill);
+            handedOn.add(denials);
         }
         misses++;
         if (canvass.isDeniedByEnough()) fail(canvass.denial());
         else if (canvass.isDeniedByFronts() && listener.settleForNothing()) stop();
+        else if (canvass.isDeniedByFronts() && hasEnoughSignedDenials()) fail(canvass.denial());
         else if (home != null || unanswered.isEmpty()) askOthersAtOnce();
+    }
+
+    /** Too few prove nothing and count for nothing: they may be old, and those homes can still be asked. */
+    private boolean hasEnoughSignedDenials() {
+        while (!handedOn.isEmpty()) {
+            var valid = new LinkedHashMap<RouterCard, Boolean>();
+            for (Denial denial : handedOn.removeLast()) {
+                RouterCard home = table.at(denial.place());
+                if (home != null
+                        && canvass.isAmongNearest(home)
+                        && denial.isValid(home, key, essentials.time().now(), essentials.crypto()))
+                    valid.put(home, denial.lapsed());
+            }
+            if (valid.size() < Canvass.DENIALS_NEEDED) continue;
+            valid.forEach(canvass::onDenied);
+            return true;
+        }
+        return false;
     }
 
     /** Only those not yet asked: floodfills that are all unsure must not be asked in a tight loop. */

@@ -13,14 +13,19 @@ import org.hollowmere.core.tunnel.Essentials;
  */
 final class Vigils {
     private static final long ANSWER_WITHIN_MILLIS = 2_000;
-    private static final long VIGIL_MILLIS = 30_000;
+    static final long VIGIL_MILLIS = 30_000;
+    /** While readers keep asking, the next vigil is arranged before this one ends. */
+    private static final long EXTEND_AFTER_MILLIS = 20_000;
+
     private static final int MOST_KEYS = 256;
+
+    private record Vigil(Link home, long since, List<Denial> denials) {}
 
     private final Essentials essentials;
     private final Links links;
     private final FloodfillTable table;
     private final Expiring<BlindedKey, Link> asked;
-    private final Expiring<BlindedKey, Boolean> kept;
+    private final Expiring<BlindedKey, Vigil> kept;
 
     Vigils(Essentials essentials, Links links, FloodfillTable table) {
         this.essentials = essentials;
@@ -31,19 +36,37 @@ final class Vigils {
     }
 
     boolean isKept(BlindedKey key) {
-        return kept.has(key);
+        Vigil vigil = kept.get(key);
+        return vigil != null && essentials.now() < vigil.since + VIGIL_MILLIS;
+    }
+
+    /** What to hand to a reader who asks during a vigil, which that prolongs. */
+    List<Denial> denialsFor(BlindedKey key) {
+        Vigil vigil = kept.get(key);
+        if (vigil == null) return List.of();
+        if (essentials.now() >= vigil.since + EXTEND_AFTER_MILLIS && !asked.has(key)) watch(key);
+        return vigil.denials;
+    }
+
+    void onDenials(Link from, BlindedKey key, List<Denial> denials) {
+        Vigil vigil = kept.get(key);
+        if (vigil != null && vigil.home == from) kept.put(key, new Vigil(from, vigil.since, denials));
     }
 
     /** From the home that was drawn this starts a vigil. From any other it is only a reason to draw one. */
     void onQuiet(Link from, BlindedKey key) {
-        if (kept.has(key)) return;
         Link drawn = asked.get(key);
-        if (drawn == from) kept.put(key, true);
-        else if (drawn == null && isHome(from, key)) watch(key);
+        if (drawn == from) {
+            Vigil last = kept.get(key);
+            kept.put(key, new Vigil(from, essentials.now(), last == null ? List.of() : last.denials));
+        } else if (drawn == null && !isKept(key) && isHome(from, key)) {
+            watch(key);
+        }
     }
 
     void onRenewed(BlindedKey key) {
         kept.remove(key);
+        asked.remove(key);
     }
 
     private boolean isHome(Link link, BlindedKey key) {

@@ -71,6 +71,26 @@ class VanishedCelebrityTest {
     }
 
     @Test
+    void newReadersGetTheirVerdictFromTheFrontsAndNoneOnceItIsBack() {
+        town.cutOff.add(host.endpoint);
+        town.run(26_000);
+        long known = celebrity.published.getLast().version();
+        for (int second = 0; second < 10; second++) allAsk(known);
+
+        long before = requests();
+        assertThat(allAsk(NO_VERSION).lapsed).isEqualTo(readers.size());
+        assertThat((double) (requests() - before) / readers.size())
+                .as("three fronts, and not six homes")
+                .isLessThan(4.5);
+
+        App returned = town.relays.getLast().host(celebrity.keys);
+        town.run(1_000);
+        assertThat(allAsk(NO_VERSION).versions)
+                .hasSameSizeAs(readers)
+                .containsOnly(returned.leaseSet().version());
+    }
+
+    @Test
     void frontsThatPassOnTheWordOfFiveLyingHomesDenyItToNobody() {
         town.floodfills.stream()
                 .filter(machine -> celebrity.homes.stream()
