@@ -31,6 +31,15 @@ final class CapacityEstimator implements Reflectors.Listener {
     private static final double ACCELERATION = 1.2;
     private static final double MAX_GROWTH = 0.5;
 
+    /** The estimate may rise to this many times the rate that was sent without a queue. */
+    private static final int HEADROOM = 2;
+
+    /**
+     * The same, until the line has once been full. A guess that is too high is corrected by the load that it draws,
+     * but one that is too low draws none: a relay promises only half of its line, and an eighth to one neighbour.
+     */
+    private static final int UNTESTED_HEADROOM = 8;
+
     /** A full queue cannot grow. It shows by losing more than a bad line does at random. */
     private static final double OVERFLOW_LOSS = 0.25;
 
@@ -46,6 +55,7 @@ final class CapacityEstimator implements Reflectors.Listener {
     private final Reflectors reflectors;
     private final int limitKbit;
     private double kbit;
+    private int headroom = UNTESTED_HEADROOM;
     private double drainGain = 1;
     private double growth = MAX_GROWTH;
 
@@ -126,7 +136,7 @@ final class CapacityEstimator implements Reflectors.Listener {
         long lasted = timers.now() - intervalStartedAt;
         if (lasted < INTERVAL_MILLIS || reflectors.isMeasuring()) return;
         intervalKbit = 8.0 * (sentBytes - sentBeforeInterval) / lasted;
-        boolean inUse = intervalKbit > kbit / 2;
+        boolean inUse = headroom * intervalKbit > kbit;
         if (previousDelayMillis > 0 || delayedMajority > 1 || (inUse && kbit < limitKbit)) {
             current = new Point(timers.now(), sentBytes, ackedBytes, lostBytes);
             reflectors.measure();
@@ -166,10 +176,10 @@ final class CapacityEstimator implements Reflectors.Listener {
         endEpisode();
     }
 
-    /** Never beyond twice what was shown: a line that is not used says nothing about what it could carry. */
+    /** Only so far beyond what was shown: a line that is not used says nothing about what it could carry. */
     private void raise() {
-        if (2 * intervalKbit <= kbit) return;
-        kbit = Math.min(Math.min(limitKbit, 2 * intervalKbit), kbit * (1 + growth));
+        if (headroom * intervalKbit <= kbit) return;
+        kbit = Math.min(Math.min(limitKbit, headroom * intervalKbit), kbit * (1 + growth));
         growth = Math.min(MAX_GROWTH, ACCELERATION * growth);
     }
 
@@ -196,6 +206,7 @@ final class CapacityEstimator implements Reflectors.Listener {
     }
 
     private void lower(double drainKbit) {
+        headroom = HEADROOM;
         kbit = Math.min(kbit, Math.max(MIN_KBIT, drainKbit));
         trialStartedAt = Timers.NEVER;
     }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** This router as others know it: its address, its card, and its registration as a relay. */
 final class Presence {
     private static final long REGISTER_EVERY_MILLIS = 40_000;
-    private static final long RESTATE_CAPACITY_MILLIS = 120_000;
+    private static final long RAISE_CAPACITY_MILLIS = 120_000;
+    private static final long LOWER_CAPACITY_MILLIS = 20_000;
     private static final long EARLY_KEY_MILLIS = 12 * 3_600_000;
 
     private final Essentials essentials;
@@ -151,8 +152,9 @@ final class Presence {
     /** Only by a factor of two, and seldom: a card that followed the estimate would show everyone when we are busy. */
     private boolean misstatesCapacity(RouterCard issued) {
         long kbit = links.capacityKbit();
-        return (kbit >= 2L * statedKbit || 2 * kbit <= statedKbit)
-                && essentials.time().now() - issued.issuedAt() >= RESTATE_CAPACITY_MILLIS;
+        long age = essentials.time().now() - issued.issuedAt();
+        return (kbit >= 2L * statedKbit && age >= RAISE_CAPACITY_MILLIS)
+                || (2 * kbit <= statedKbit && age >= LOWER_CAPACITY_MILLIS);
     }
 
     private void register() {

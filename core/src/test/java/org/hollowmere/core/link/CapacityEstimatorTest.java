@@ -48,6 +48,13 @@ class CapacityEstimatorTest {
     }
 
     @Test
+    void aWideLineIsNotHeldToTheFirstGuessByALoadThatFitsIt() {
+        router = network.add(Links.NO_LIMIT);
+        work(5, 3_000);
+        assertThat(router.links.capacityKbit()).isBetween(20_000, 30_000);
+    }
+
+    @Test
     void aLineThatHasNarrowedIsFoundOutAndThenFoundToBeBack() {
         work(2, 2_000);
         router.uplink.kbit = 500;
