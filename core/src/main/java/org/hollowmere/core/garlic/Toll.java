@@ -45,7 +45,8 @@ final class Toll {
         crowded |= isCrowded;
         if (work < effort()) {
             unpaid++;
-            return false;
+            // Honest senders learn of a toll only with their next lookup, so they get what those who pay leave over.
+            return !isCrowded && usual.has(PER_SECOND) && usual.take();
         }
         if ((isCrowded ? whenCrowded : usual).take()) return true;
         if (isDue()) overrun = true;

@@ -138,11 +138,6 @@ public final class Links {
         return heardAt;
     }
 
-    /** How long a prompt frame that was queued now would wait for the uplink. */
-    public long backlogMillis() {
-        return queueDelayMillis(Link.Priority.PROMPT);
-    }
-
     /** How long the uplink needs to send all that is ready in this class and above. */
     public long queueDelayMillis(Link.Priority priority) {
         return context.uplink().queueDelayMillis(priority);
@@ -158,24 +153,9 @@ public final class Links {
         return context.capacity().kbit();
     }
 
-    public Crowding crowding() {
-        if (busyMillis() < 500 || context.uplink().waitingLinks() < 6) return Crowding.NONE;
-        return backlogMillis() < 500 && busyMillis() < 2_000 ? Crowding.BRIEF : Crowding.LASTING;
-    }
-
-    /** What the operator said, or less while the line proves narrower. */
-    public double upKbit() {
-        return capacityKbit();
-    }
-
     /** Whether the line has lately carried less than its operator said. */
     public boolean isNarrowed() {
         return context.capacity().isBelowInitial();
-    }
-
-    /** Whether it is asked to carry more than it can, and not just for a moment. */
-    public boolean isSwamped() {
-        return crowding() == Crowding.LASTING;
     }
 
     public int count() {

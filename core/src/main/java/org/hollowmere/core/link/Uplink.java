@@ -45,7 +45,6 @@ final class Uplink {
     private final Runnable flush = this::flush;
     private final Timer timer;
     private final long origin;
-    private int waitingLinks;
     private boolean flushDue;
     private long busySince = Timers.NEVER;
     private long busyUntilNanos;
@@ -75,14 +74,14 @@ final class Uplink {
         }
         prompt.setActive(sender.prompt, next == Priority.PROMPT);
         spare.setActive(sender.spare, next == Priority.SPARE);
-        if (sender.promptBacklog + sender.spareBacklog > 0) waitingLinks--;
+
         promptBacklog -= sender.promptBacklog;
         spareBacklog -= sender.spareBacklog;
         sender.promptBacklog = next == null ? 0 : queue.backlog(Priority.PROMPT);
         sender.spareBacklog = next == null ? 0 : queue.backlog(Priority.SPARE);
         promptBacklog += sender.promptBacklog;
         spareBacklog += sender.spareBacklog;
-        if (sender.promptBacklog + sender.spareBacklog > 0) waitingLinks++;
+
         if (packetDue || next != null) flushSoon();
     }
 
@@ -95,10 +94,6 @@ final class Uplink {
     long queueDelayMillis(Priority priority) {
         long bytes = promptBacklog + (priority == Priority.SPARE ? spareBacklog : 0);
         return (leadNanos() + (long) (bytes * nanosPerByte())) / 1_000_000;
-    }
-
-    int waitingLinks() {
-        return waitingLinks;
     }
 
     long busyMillis() {

@@ -109,7 +109,7 @@ public final class Errands {
     }
 
     boolean isCrowded() {
-        return tunnels.isCrowded();
+        return tunnels.load().isCongested();
     }
 
     /** Requests that join a jam make it longer. A few still do, or streams that keep it up would shut lookups out. */
@@ -131,7 +131,10 @@ public final class Errands {
 
     /** A budget for asking again, so that floodfills that are slow to answer are not asked all the more. */
     boolean mayRetry() {
-        return retries.has() && mayAsk() && retries.take();
+        return retries.has()
+                && mayAsk()
+                && (!isCrowded() || tunnels.load().retries().takeRetry())
+                && retries.take();
     }
 
     ReturnAddress awaitReply(Way way, Consumer<Reply> listener) {

@@ -287,7 +287,9 @@ final class Floodfill {
     /** An answer that would stand in a long queue is better not made: its asker will have moved on. */
     private boolean mayWork(Link asker) {
         long most = links.isNarrowed() ? MOST_NARROWED_BACKLOG_MILLIS : MOST_BACKLOG_MILLIS;
-        return links.backlogMillis() < most && (asker.isProven() || workForUnproven.take()) && work.take();
+        return links.queueDelayMillis(Link.Priority.PROMPT) < most
+                && (asker.isProven() || workForUnproven.take())
+                && work.take();
     }
 
     private Reply someRelays() {

@@ -69,7 +69,7 @@ public final class Lookups {
     }
 
     public void onBounce(long target, Bounce bounce) {
-        if (bounce != Bounce.UNREACHABLE) return;
+        if (bounce != Bounce.UNREACHABLE && bounce != Bounce.STALLED) return;
         errands.onSilent(target);
         for (Pending lookup : pending.values()) lookup.search.onUnreachable(target);
     }

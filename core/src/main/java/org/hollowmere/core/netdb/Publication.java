@@ -131,7 +131,7 @@ final class Publication {
         for (Home home : homes) {
             if (home.card.id().revealPrefix() != target) continue;
             if (bounce == Bounce.UNKNOWN) refill(home);
-            else doubt(home);
+            else if (bounce != Bounce.STALLED) doubt(home);
         }
     }
 

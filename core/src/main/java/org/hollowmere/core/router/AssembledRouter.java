@@ -69,14 +69,7 @@ final class AssembledRouter implements Router, LinkListener {
                 this);
         var ferry = new Ferry(timers, links);
         relay = new Relay(
-                essentials,
-                config.internet(),
-                setup.identity(),
-                links.capacityKbit(),
-                links,
-                ferry,
-                this::otherRelays,
-                setup.instruments());
+                essentials, config.internet(), setup.identity(), links, ferry, this::otherRelays, setup.instruments());
         if (config.client()) relay.drain();
         var introducers = new LinkedHashSet<>(saved.peers());
         for (RouterCard card : setup.bootstrap()) introducers.add(card.contact().withoutEarlyKey());
@@ -126,6 +119,13 @@ final class AssembledRouter implements Router, LinkListener {
         if (failed) circuits.onFailed(link);
         relay.onClosed(link, failed);
         netDb.onClosed(link, failed);
+    }
+
+    @Override
+    public void onSuspected(Link link) {
+
+        circuits.onSuspected(link);
+        relay.onSuspected(link);
     }
 
     @Override

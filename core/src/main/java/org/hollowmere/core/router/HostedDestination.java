@@ -167,11 +167,11 @@ final class HostedDestination implements Destination, Tunnels.Listener, Publishe
     }
 
     @Override
-    public void onBounce(long target, Bounce bounce) {
+    public void onBounce(long target, Bounce bounce, long waitMillis) {
         if (closed) return;
         if (publisher != null) publisher.onBounce(target, bounce);
         lookups.onBounce(target, bounce);
-        streams.onBounce(target, bounce);
+        streams.onBounce(target, bounce, waitMillis);
     }
 
     @Override

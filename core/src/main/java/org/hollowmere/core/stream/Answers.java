@@ -7,10 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a stream owes its peer in acknowledgements, and by when. */
 final class Answers {
-    /** Long enough for a prompt application's receipt to ride along. */
-    private static final long HOLD_MILLIS = 25;
-    /** An answer takes a whole cell, and full lines spread out the pieces that one could cover. Receipts never wait. */
-    private static final long CROWDED_HOLD_MILLIS = 200;
+    /** Long enough for a receipt to ride along, and for one answer to cover many pieces. Receipts never wait. */
+    private static final long HOLD_MILLIS = 60;
 
     private static final int NONE = Integer.MAX_VALUE;
 
@@ -41,7 +39,7 @@ final class Answers {
         return doubledAnswers > 0 && dueAt != Timers.NEVER;
     }
 
-    void onParcel(int counter, Cloves cloves, Inbox.Fate fate, boolean crowded, long now) {
+    void onParcel(int counter, Cloves cloves, Inbox.Fate fate, long now) {
         if (fate == Inbox.Fate.NO_ROOM) {
             full = true;
         } else {
@@ -52,10 +50,7 @@ final class Answers {
         if (!cloves.wantsAnswer() || (cloves.ask() == Ask.TWICE && fate == Inbox.Fate.KNOWN)) return;
         // Two: the acknowledgement, and the receipt if that comes later.
         if (cloves.ask() == Ask.TWICE || cloves.ask() == Ask.AGAIN) doubledAnswers = 2;
-        oweBy(
-                fate == Inbox.Fate.KNOWN && cloves.ask() != null
-                        ? now
-                        : now + (crowded ? CROWDED_HOLD_MILLIS : HOLD_MILLIS));
+        oweBy(fate == Inbox.Fate.KNOWN && cloves.ask() != null ? now : now + HOLD_MILLIS);
     }
 
     void oweBy(long time) {

@@ -7,10 +7,8 @@ import org.hollowmere.core.garlic.Session;
 import org.hollowmere.core.garlic.Sessions;
 import org.hollowmere.core.stream.Cloves.End;
 import org.hollowmere.core.stream.Inbox.Fate;
-import org.hollowmere.core.stream.WaitingList.Verdict;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
-import org.hollowmere.core.tunnel.Tunnels.Means;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Courier.Owner {
     private static final long NO_VERSION = -1;
     private static final long NOT_KNOWN = Long.MAX_VALUE;
-    private static final long ASK_AGAIN_MILLIS = 250;
     private static final long MAX_MESSAGES = 1L << 31;
 
     /** For so long, a lookup may still name the incarnation before the one that opened this stream. */
     private static final long STALE_LOOKUP_MILLIS = 35_000;
-
-    /** Enough for a lookup and two tries. */
-    private static final long PASS_MILLIS = 10_000;
 
     private final Host host;
     private final Surroundings around;
@@ -43,9 +37,6 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     private long incarnation;
     private long version = NO_VERSION;
     private boolean knownToListener = true;
-    private Verdict verdict = Verdict.ADMITTED;
-    private long judgedAt = Long.MIN_VALUE;
-    private boolean hasPass;
     private boolean wantsRoom;
     private boolean closing;
     private boolean ended;
@@ -64,7 +55,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
 
     /** Makes this the far end of a session that the peer opened. */
     void adopt(Session session, long peerIncarnation) {
-        courier = new Courier(around, host.dispatcher(), this, session, outbox, inbox);
+        courier = new Courier(around, host.scheduler(), this, session, outbox, inbox);
         incarnation = peerIncarnation;
         knownToListener = false;
         rearm();
@@ -78,7 +69,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     @Override
     public boolean hasRoom() {
         if (closing || ended) return false;
-        boolean ownRoom = outbox.hasRoom(host.dispatcher().isCongested());
+        boolean ownRoom = outbox.hasRoom();
         if (ownRoom && destinationHasRoom()) return true;
         wantsRoom = true;
         if (ownRoom) host.roster().awaitRoom(this);
@@ -92,11 +83,8 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
             throw new Refused(Reason.TOO_LARGE);
         }
         if (!hasRoom()) throw new Refused(Reason.NO_CAPACITY);
-        if (isJustAdmitted()) hasPass = host.dispatcher().takePass();
         wake();
-        long seq = outbox.add(message);
-        if (verdict == Verdict.GIVEN_A_TURN && seq > 0) host.waitingList().onFollowUp();
-        return seq;
+        return outbox.add(message);
     }
 
     @Override
@@ -128,22 +116,10 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     }
 
     @Override
-    public boolean hasPass() {
-        return hasPass && outbox.delivered() == 0 && around.now() - began < PASS_MILLIS;
-    }
-
-    @Override
     public void onFound(LeaseSet found) {
         lookups.onAnswer();
         learn(found);
         host.roster().onFound(peer, found);
-    }
-
-    void onVerdict(Verdict newest) {
-        verdict = newest;
-        judgedAt = around.now();
-        if (verdict == Verdict.REFUSED) end(Reason.NO_CAPACITY, NOT_KNOWN, false);
-        else if (verdict == Verdict.ASK_AGAIN) timer.noLaterThan(judgedAt + ASK_AGAIN_MILLIS);
     }
 
     boolean hasSession() {
@@ -158,9 +134,9 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
         } else if (found.incarnation() == incarnation) {
             version = Math.max(version, found.version());
             host.sessions().pay(courier.session(), found);
-            courier.onLookedUp(found.leases());
+            courier.onLookedUp(found);
         } else if (version == NO_VERSION ? around.now() - began > STALE_LOOKUP_MILLIS : found.version() > version) {
-            host.waitingList().onRestarted(peer);
+
             end(Reason.PEER_RESTARTED, NOT_KNOWN, false);
         }
     }
@@ -197,11 +173,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     }
 
     boolean destinationHasRoom() {
-        return verdict != Verdict.ASK_AGAIN
-                && outbox.destinationHasMemory()
-                && (!host.dispatcher().isOverloaded()
-                        || (isJustAdmitted() && host.dispatcher().hasPass()))
-                && (isJustAdmitted() || around.tunnels().means(false) == Means.ENOUGH);
+        return outbox.destinationHasMemory();
     }
 
     /** Tells the listener of room, if it was refused some and there now is. */
@@ -218,11 +190,6 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
         timer.cancel();
         if (courier != null) host.sessions().forget(courier.session());
         host.roster().remove(this);
-    }
-
-    /** Admitting a stream would mean nothing if its first message then had to wait. */
-    private boolean isJustAdmitted() {
-        return around.now() == judgedAt && courier == null && outbox.isEmpty();
     }
 
     private boolean onCloves(Courier carrier, int counter, Cloves cloves) throws Malformed {
@@ -251,11 +218,11 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
         try {
             Session session = host.sessions().open(peer, found, this);
             if (courier != null) {
-                host.dispatcher().remove(courier);
+                courier.leaveQueues();
                 host.sessions().forget(courier.session());
             }
-            courier = new Courier(around, host.dispatcher(), this, session, outbox, inbox);
-            courier.onLookedUp(found.leases());
+            courier = new Courier(around, host.scheduler(), this, session, outbox, inbox);
+            courier.onLookedUp(found);
             incarnation = found.incarnation();
             version = found.version();
         } catch (Malformed _) {
@@ -268,7 +235,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
             forget();
             return;
         }
-        if (verdict == Verdict.ASK_AGAIN) onVerdict(host.waitingList().ask(peer));
+
         if (around.now() >= givesUpAt()) abort(whyGivingUp());
         if (outbox.delivered() >= MAX_MESSAGES
                 || (courier != null && courier.session().isWornOut())) {

@@ -1,18 +1,22 @@
 package org.hollowmere.core.stream;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.Session;
 import org.hollowmere.core.stream.Cloves.Ask;
 import org.hollowmere.core.stream.Cloves.End;
-import org.hollowmere.core.stream.Dispatcher.Progress;
 import org.hollowmere.core.stream.Outbox.Slice;
 import org.hollowmere.core.stream.Routes.Need;
+import org.hollowmere.core.stream.SendScheduler.Progress;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.Bounce;
 import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.Lease;
+import org.hollowmere.core.tunnel.RateController;
+import org.hollowmere.core.tunnel.Tunnel;
 import org.jspecify.annotations.Nullable;
 
 /** Gets one stream's pieces, answers and leases to the peer: fills parcels, and tries again until they are heard. */
@@ -29,28 +33,31 @@ final class Courier {
         /** {@link Courier#alarm} may have moved. */
         void rearm();
 
-        /** Whether it goes ahead of the queue for now. */
-        boolean hasPass();
+        Address peer();
     }
 
     private final Surroundings around;
-    private final Dispatcher dispatcher;
+    private final SendScheduler scheduler;
     private final Owner owner;
     private final Session session;
     private final Outbox outbox;
     private final Answers answers;
     private final Offer offer;
     private final Routes routes;
-    private final Flight flight;
+    private final LossDetector flight;
     private final Questions questions;
 
     /** Grows whenever the opening and the offer should be sent again, on whichever route is used. */
     private int edition;
 
-    private boolean metBusyGateway;
-    private int rotations;
+    private @Nullable Peer peer;
+    private boolean peerAsksForWork;
+
+    /** The wait that a busy gateway last stated, or 0 if an opening has gone part by part since. */
+    private long retryAfterMillis;
+
     private int nextPart;
-    private int trickledIn = -1;
+    private int partsSentIn = -1;
     private int pushedIn = -1;
     private boolean lacksLeases;
     private boolean piecesStranded;
@@ -58,21 +65,27 @@ final class Courier {
     private long retryAt = Timers.NEVER;
     private @Nullable End end;
 
-    Courier(Surroundings around, Dispatcher dispatcher, Owner owner, Session session, Outbox outbox, Inbox inbox) {
+    Courier(Surroundings around, SendScheduler scheduler, Owner owner, Session session, Outbox outbox, Inbox inbox) {
         this.around = around;
-        this.dispatcher = dispatcher;
+        this.scheduler = scheduler;
         this.owner = owner;
         this.session = session;
         this.outbox = outbox;
         this.answers = new Answers(session.received(), inbox);
         this.offer = new Offer(around);
-        this.routes = new Routes(around, offer, outbox, dispatcher.busyLeases());
-        this.flight = new Flight(around, dispatcher, outbox, routes);
+        this.routes = new Routes(around, offer, outbox);
+        this.flight = new LossDetector(around, scheduler.roundTrips(), outbox, routes);
         this.questions = new Questions(around);
     }
 
     Session session() {
         return session;
+    }
+
+    /** Looked up at the first piece, since a stream that only answers needs none. */
+    Peer peer() {
+        if (peer == null) peer = scheduler.peer(owner.peer());
+        return peer;
     }
 
     /** Whether the peer may know of this stream. */
@@ -84,27 +97,20 @@ final class Courier {
         return flight.isPeerFull();
     }
 
-    int inFlight() {
-        return flight.awaited();
-    }
-
-    boolean hasPass() {
-        return owner.hasPass();
-    }
-
     long peerGoneAt() {
         return questions.peerGoneAt();
     }
 
     boolean wantsLookup() {
-        int tolerated = dispatcher.isCongested() ? 2 : session.isEstablished() ? 1 : 0;
-        return lacksLeases || flight.silence() > tolerated;
+        int tolerated = around.load().isCongested() ? 2 : session.isEstablished() ? 1 : 0;
+        return lacksLeases || flight.timeouts() > tolerated;
     }
 
-    void onLookedUp(List<Lease> leases) {
+    void onLookedUp(LeaseSet found) {
+        peerAsksForWork = found.openingKey().effort() > 0;
         lacksLeases = false;
         lookedUpAt = around.now();
-        if (routes.onLookedUp(leases) && flight.silence() > 0) resendIf(flight.giveUpOn(_ -> true));
+        if (routes.onLookedUp(found.leases()) && flight.timeouts() > 0) resendIf(flight.giveUpOn(_ -> true));
     }
 
     /** Takes in all of a parcel but its pieces and receipts; {@code fate} is what became of the pieces. */
@@ -119,11 +125,12 @@ final class Courier {
             boolean first = pushedIn < 0; // The first push picks among the published leases; it withdraws none.
             pushedIn = counter;
             lacksLeases = false;
-            if (routes.onPushed(cloves.leases()) && !first) resendIf(flight.giveUpOn(route -> !routes.isOpen(route)));
+            if (routes.onPushed(cloves.leases()) && !first)
+                resendIf(flight.giveUpOnUnlessMoving(route -> !routes.isOpen(route)));
         }
 
         questions.onHeard(!cloves.pieces().isEmpty());
-        answers.onParcel(counter, cloves, fate, around.tunnels().isCrowded(), around.now());
+        answers.onParcel(counter, cloves, fate, around.now());
     }
 
     void onDelivered() {
@@ -134,31 +141,54 @@ final class Courier {
         answers.oweBy(around.now());
     }
 
-    /** {@code sure}: no other stream has sent to that lease lately, so the parcel was ours. */
-    void onBounce(long leaseId, Bounce bounce, boolean sure) {
+    void onBounce(long leaseId, Bounce bounce, long waitMillis) {
         if (end != null) return;
-        metBusyGateway |= bounce == Bounce.BUSY;
-        for (Route route : routes.to(leaseId, around.now() - Dispatcher.BOUNCE_MILLIS)) {
-            boolean answer = flight.lastWasAnswer(route);
-            if (bounce == Bounce.BUSY && !answer && route.inFlight == 0) continue;
-            long rest = LEAST_REST_MILLIS << (bounce == Bounce.BUSY ? 0 : route.strikes(around.now()));
-            if (sure || bounce != Bounce.BUSY) {
-                route.rest(around.now(), around.random().nextLong(rest, 2 * rest));
+        for (Route route : routes.to(leaseId, around.now() - SendScheduler.BOUNCE_MILLIS)) {
+            switch (bounce) {
+                case DELAYED, BUSY -> onQueueAtGateway(route, bounce == Bounce.BUSY, waitMillis);
+                case UNKNOWN, UNREACHABLE -> onDeadLease(route);
+                case STALLED -> {
+                    if (!around.load().isCongested()) onDeadLease(route);
+                }
             }
-            if (answer && (sure || bounce != Bounce.BUSY)) oweReceipt();
-            if (bounce == Bounce.BUSY) flight.onBusy(route, sure);
-            else flight.giveUpOn(route::equals);
-            lacksLeases |= bounce != Bounce.BUSY
-                    && (route.strikes(around.now()) > 1 || routes.choose(Need.ROOM, null) == null);
-            resendIf(true);
         }
         owner.wake();
+    }
+
+    /** Which parcel a busy gateway turned away is not known, so that is left to the loss detector. */
+    private void onQueueAtGateway(Route route, boolean busy, long waitMillis) {
+        route.onQueueAtGateway(waitMillis, around.now());
+        if (busy) {
+            route.busyAt = around.now();
+            retryAfterMillis = Math.clamp(waitMillis, LEAST_REST_MILLIS, NO_ROUTE_RETRY_MILLIS);
+        }
+        if (route.inFlight == 0) return;
+        flight.onCongestion(route);
+        // No window helps when many streams, each with little in flight, share the gateway.
+        if ((busy && flight.awaited() <= 2 * CongestionWindow.MIN) || CongestionWindow.OFF)
+            peer().rate.onCongestion(waitMillis);
+        if (busy && !session.isEstablished()) lacksLeases |= !around.load().isCongested();
+    }
+
+    private void onDeadLease(Route route) {
+        long rest = LEAST_REST_MILLIS << route.strikes(around.now());
+        route.rest(around.now(), around.random().nextLong(rest, 2 * rest));
+        if (flight.takeBackAnswer(route::equals)) oweReceipt();
+        flight.giveUpOn(route::equals);
+        lacksLeases |= route.strikes(around.now()) > 1 || routes.choose(Need.ROOM, null) == null;
+        resendIf(true);
     }
 
     /** Says whether the stream has anything to do about it. */
     boolean onTunnelsChanged() {
         offer.onTunnelsChanged();
-        boolean lost = flight.giveUpOn(route -> !route.tunnel.isInService());
+        boolean hasOther = around.tunnels().outbound().stream().anyMatch(tunnel -> !tunnel.isStalled());
+        Predicate<Route> doubtful = route -> !route.tunnel.isInService() || (route.tunnel.isStalled() && hasOther);
+        boolean lost = flight.giveUpOnUnlessMoving(doubtful);
+        if (flight.takeBackAnswer(route -> route.tunnel.isStalled() && hasOther)) {
+            oweReceipt();
+            lost = true;
+        }
         resendIf(lost);
         boolean pushing = questions.onLeasesGone(offer.gone(), offer.isAllGone(), !outbox.isEmpty());
         return lost || pushing || retryAt != Timers.NEVER;
@@ -166,16 +196,20 @@ final class Courier {
 
     /** Acts on whatever has come due. */
     void tend() {
-        if (flight.expire()) {
-            offer.suspect();
-            resendIf(true);
+        int before = flight.awaited();
+        boolean timedOut = flight.expire();
+        resendIf(flight.awaited() < before);
+        if (timedOut) {
+            // A destination that is flooded with openings drops some without a word.
+            if (peerAsksForWork && !session.isEstablished()) peer().rate.onCongestion(flight.timeoutMillis());
+            else offer.suspect();
         }
         if (around.now() >= retryAt) retryAt = Timers.NEVER;
         // Pieces that have no route may have arrived all the same, and a question can go where they cannot.
         boolean quiet = !flight.isAwaiting() && (!outbox.hasPiece() || (piecesStranded && hasSpoken()));
-        questions.tend(quiet, !outbox.isEmpty(), flight.patience());
-        if (around.now() >= answers.dueAt()) dispatcher.requestAnswer(this);
-        requestTurn();
+        questions.tend(quiet, !outbox.isEmpty(), flight.timeoutMillis());
+        if (isAnswerDue()) scheduler.requestAnswer(this);
+        if (hasData()) scheduler.request(this, peer());
     }
 
     long alarm() {
@@ -185,45 +219,51 @@ final class Courier {
         return Math.min(alarm, flight.checkAt());
     }
 
-    void requestTurn() {
-        if (hasData() || questions.isDue()) dispatcher.request(this, Math.max(1, outbox.backlog()));
-    }
-
-    void onServed() {
+    /** Sends what is owed or needs asking, on a parcel of pieces if one may go. */
+    Progress sendAnswer() {
+        if (!isAnswerDue()) return Progress.IDLE;
+        boolean rides = hasData() && peer().rate.delayMillis() == 0 && sendPieces() == Progress.SENT;
+        if (rides && !isAnswerDue()) return Progress.SENT;
+        Route route = routes.choose(Need.ROOM, null);
+        if (route == null) return onNoRoute();
+        send(route, answers.current(around.now()), List.of(), Need.ROOM);
         owner.rearm();
+        return Progress.SENT;
     }
 
-    /** Sends one parcel, with its twin and whatever must go ahead of it. */
-    Progress sendNext(boolean onlyIfOwed) {
-        boolean owed = around.now() >= answers.dueAt();
-        if (onlyIfOwed && !owed) return Progress.IDLE;
-        boolean data = hasData();
-        boolean urgent = owed || questions.isDue();
-        if (!data && !urgent) return Progress.IDLE;
-        Route route = data ? routeForPieces() : null;
-        if (route == null) {
-            data = false;
-            if (urgent) route = routes.choose(Need.ROOM, null);
-            if (route == null) return onNoRoute();
-        }
+    /** Sends one parcel of pieces, with its copy and whatever must go ahead of it. */
+    Progress sendPieces() {
+        if (!hasData()) return Progress.IDLE;
+        RateController transfers = outbox.isTransfer() ? around.load().transfers() : null;
+        if (transfers != null && transfers.delayMillis() > 0) return Progress.NO_ROOM;
+        Route route = routeForPieces();
+        if (route == null) return onNoRoute();
         resendIf(routes.prepare(route));
-        if (trickleOpening(route)) return Progress.SENT;
-        Ack ack = answers.current(around.now());
-        int room = Session.ROOM - Cloves.ASK_SIZE - (ack == null ? 0 : ack.size());
-        send(route, ack, data ? outbox.take(room) : List.of(), Need.ROOM);
+        if (!sendPartOfOpening(route)) {
+            Ack ack = answers.current(around.now());
+            int room = Session.ROOM - Cloves.ASK_SIZE - (ack == null ? 0 : ack.size());
+            send(route, ack, outbox.take(room), Need.ROOM);
+            if (transfers != null) transfers.onSent(Tunnel.Outbound.MAX_PARCEL);
+        }
+        if (hasData()) scheduler.request(this, peer());
+        owner.rearm();
         return Progress.SENT;
+    }
+
+    void leaveQueues() {
+        scheduler.remove(this, peer);
     }
 
     /** From now on, only {@link #sayEnd} sends anything. */
     void stop(End last) {
         end = last;
         flight.clear();
-        dispatcher.remove(this);
+        leaveQueues();
     }
 
     void sayEnd() {
         // It would take a whole opening, for a peer that may never have heard of us.
-        if (!session.isEstablished() && dispatcher.isStarved()) return;
+        if (!session.isEstablished() && around.load().isCongested()) return;
         Route route = around.time().isSure() ? routes.choose(Need.NOTHING, null) : null;
         if (route != null) send(route, answers.current(around.now()), List.of(), Need.NOTHING);
     }
@@ -232,6 +272,10 @@ final class Courier {
         Route route = routes.choose(Need.WINDOW_AND_ROOM, null);
         piecesStranded = route == null && routes.obstacle() == Routes.Obstacle.NO_LEASE;
         return route;
+    }
+
+    private boolean isAnswerDue() {
+        return around.now() >= answers.dueAt() || questions.isDue();
     }
 
     private boolean hasData() {
@@ -249,21 +293,17 @@ final class Courier {
         if (lost) edition++;
     }
 
-    /** A paced lease would turn away the tail of a burst, so the opening goes ahead part by part. Says if one did. */
-    private boolean trickleOpening(Route route) {
-        if (session.isEstablished()
-                || trickledIn == edition
-                || !dispatcher.busyLeases().isPaced(route.lease.id())) {
-            return false;
-        }
+    /** A busy gateway drops the tail of a burst, so the next opening goes part by part. Says if one did. */
+    private boolean sendPartOfOpening(Route route) {
+        if (session.isEstablished() || retryAfterMillis == 0 || partsSentIn == edition) return false;
         List<byte[]> parts = session.opening(around.random());
-        route.tunnel.send(route.lease, parts.get(nextPart), Label.of(Label.Purpose.OPENING));
-        dispatcher.onSent(this, route.lease.id(), 1);
-        if (metBusyGateway) {
-            route.restsUntil = around.now() + around.random().nextLong(LEAST_REST_MILLIS, 2 * LEAST_REST_MILLIS);
-        }
+        transmit(route, parts.get(nextPart), Label.of(Label.Purpose.OPENING));
+        route.restsUntil = around.now() + around.random().nextLong(retryAfterMillis, 2 * retryAfterMillis);
         nextPart = (nextPart + 1) % parts.size();
-        if (nextPart == 0) trickledIn = edition;
+        if (nextPart == 0) {
+            partsSentIn = edition;
+            retryAfterMillis = 0; // Parts may take different routes, and then one dead route loses them all.
+        }
         return true;
     }
 
@@ -287,6 +327,7 @@ final class Courier {
                 retryAt = Math.min(retryAt, around.now() + NO_ROUTE_RETRY_MILLIS);
             }
         }
+        owner.rearm();
         return Progress.IDLE;
     }
 
@@ -294,14 +335,14 @@ final class Courier {
         resendIf(routes.prepare(route));
         boolean asks = end == null && (questions.isDue() || !slices.isEmpty());
         boolean copyData = !slices.isEmpty()
-                && flight.silence() == 0
+                && flight.timeouts() == 0
                 && Copies.areWorthIt(!session.isEstablished(), slices.getLast().piecesInMessage());
         boolean copyAnswer = answers.isWantedTwice();
-        Route twin = (copyData || copyAnswer) && !dispatcher.isCongested()
+        Route twin = (copyData || copyAnswer) && mayHedge()
                 ? routes.choose(copyData ? Need.WINDOW_AND_ROOM : twinNeeds, route)
                 : null;
         Ask ask = null;
-        if (asks && flight.silence() > 0) ask = Ask.AGAIN;
+        if (asks && flight.timeouts() > 0) ask = Ask.AGAIN;
         else if (twin != null && copyData) ask = Ask.TWICE;
         else if (asks && slices.isEmpty()) ask = Ask.ONCE;
         carry(route, ack, ask, slices);
@@ -316,7 +357,7 @@ final class Courier {
     private void carry(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {
         boolean greets = route.edition != edition;
         route.edition = edition;
-        List<byte[]> opening = greets && trickledIn != edition ? session.opening(around.random()) : List.of();
+        List<byte[]> opening = greets && partsSentIn != edition ? session.opening(around.random()) : List.of();
         var burst = new ArrayList<>(opening);
         List<Piece> pieces = slices.stream().map(outbox::pieceOf).toList();
         List<Lease> leases = end == null ? offer.unconfirmed() : List.of();
@@ -326,10 +367,18 @@ final class Courier {
             cloves = new Cloves(ack, ask, List.of(), pieces, end);
         }
         burst.add(seal(route, cloves, slices));
-        // A busy gateway takes the head of a burst and drops its tail, so the parcels take turns at being first.
-        if (metBusyGateway && burst.size() > 1) Collections.rotate(burst, ++rotations);
-        for (byte[] parcel : burst) route.tunnel.send(route.lease, parcel, label(opening.contains(parcel), pieces));
-        dispatcher.onSent(this, route.lease.id(), burst.size());
+
+        for (byte[] parcel : burst) transmit(route, parcel, label(opening.contains(parcel), pieces));
+    }
+
+    private void transmit(Route route, byte[] parcel, Label label) {
+        route.tunnel.send(route.lease, parcel, label);
+        scheduler.onSent(this, route.lease.id());
+        if (label.purpose() != Label.Purpose.ACK) scheduler.charge(peer(), parcel.length);
+    }
+
+    private boolean mayHedge() {
+        return !around.load().isCongested() && !peerAsksForWork && (peer == null || !peer.rate.isLimiting());
     }
 
     private Label label(boolean opening, List<Piece> pieces) {

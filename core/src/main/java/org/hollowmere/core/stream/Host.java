@@ -8,8 +8,8 @@ record Host(
         Sessions sessions,
         Resolver resolver,
         StreamListener listener,
-        Dispatcher dispatcher,
+        SendScheduler scheduler,
         Roster roster,
-        WaitingList waitingList,
+
         Memory sending,
         Intake intake) {}

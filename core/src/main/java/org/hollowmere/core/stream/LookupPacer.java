@@ -7,6 +7,7 @@ import org.hollowmere.core.time.Timers;
 final class LookupPacer {
     private static final long LEAST_GAP_MILLIS = 250;
     private static final long URGENT_GAP_MILLIS = 3_000;
+    private static final long OVER_BUDGET_GAP_MILLIS = 10_000;
     private static final long IDLE_GAP_MILLIS = 60_000;
 
     private final Surroundings around;
@@ -27,6 +28,11 @@ final class LookupPacer {
         long gap = urgent ? Math.min(doubled, URGENT_GAP_MILLIS) : Math.min(16 * doubled, IDLE_GAP_MILLIS);
         notBefore = fruitless == 0 ? Long.MIN_VALUE : answeredAt + gap;
         if (asking || around.now() < notBefore) return;
+        // A first lookup is no retry. Others wait for the budget, but not for ever.
+        if (newerThan >= 0 || fruitless > 0) {
+            notBefore = answeredAt + OVER_BUDGET_GAP_MILLIS;
+            if (around.now() < notBefore && !around.load().retries().takeRetry()) return;
+        }
         asking = true;
         resolver.resolve(peer, newerThan, answer);
     }

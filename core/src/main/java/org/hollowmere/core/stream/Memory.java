@@ -29,6 +29,10 @@ final class Memory {
         return used < level;
     }
 
+    long used() {
+        return used;
+    }
+
     void add(long bytes) {
         used += bytes;
     }

@@ -20,8 +20,8 @@ final class Outbox {
     /** So much may wait unsent before anything is known of the stream's speed. */
     private static final int LEAST_BACKLOG = 256 << 10;
 
-    private static final int LEAST_CONGESTED_BACKLOG = 1 << 10;
-    private static final long MOST_CONGESTED_LAG_MILLIS = 2_000;
+    /** While the next piece has waited longer than this, the application keeps its messages. */
+    private static final long MAX_SOJOURN_MILLIS = 1_000;
 
     private static final Comparator<Slice> OLDEST_FIRST =
             Comparator.<Slice>comparingLong(slice -> slice.entry.seq).thenComparingInt(slice -> slice.index);
@@ -98,12 +98,13 @@ final class Outbox {
     }
 
     /** Whether the stream's own limits allow another message: among them, ten seconds of work at its recent speed. */
-    boolean hasRoom(boolean congested) {
-        if (congested && around.now() - oldestAcceptedAt() > MOST_CONGESTED_LAG_MILLIS) return false;
-        int least = congested ? LEAST_CONGESTED_BACKLOG : LEAST_BACKLOG;
+    boolean hasRoom() {
+        if (hasPiece()
+                && around.now() - (lost.isEmpty() ? unsent.element() : lost.element().entry).acceptedAt
+                        > MAX_SOJOURN_MILLIS) return false;
         return bytes < Memory.STREAM_BYTES
                 && waiting.size() < Memory.STREAM_MESSAGES
-                && (unsentBytes < least || unsentBytes < arrivedBytes.at(around.now()));
+                && (unsentBytes < LEAST_BACKLOG || unsentBytes < arrivedBytes.at(around.now()));
     }
 
     boolean destinationHasMemory() {
@@ -145,9 +146,9 @@ final class Outbox {
         return hasLostPiece() || !unsent.isEmpty();
     }
 
-    /** About how many parcels are waiting to leave. */
-    int backlog() {
-        return lost.size() + Math.ceilDiv(unsentBytes, Piece.MAX_BYTES);
+    /** Whether more is waiting to leave than a conversation has. */
+    boolean isTransfer() {
+        return unsentBytes + lost.size() * Piece.MAX_BYTES > SendScheduler.QUANTUM;
     }
 
     /** Takes the next pieces, lost ones first, as far as they fit in {@code room} bytes. */

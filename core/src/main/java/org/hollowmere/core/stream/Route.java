@@ -11,17 +11,19 @@ final class Route {
     private static final int MAX_STRIKES = 4;
 
     final Tunnel.Outbound tunnel;
-    final Window window = new Window();
+    final CongestionWindow window = new CongestionWindow();
     Lease lease;
     int inFlight;
     int edition = -1;
     int roundTrip;
     int highestArrived = -1;
     long lastUsed;
-    long lastBusy = Long.MIN_VALUE;
-    long lastStirred = Long.MIN_VALUE;
+    long busyAt = Long.MIN_VALUE;
+    long lastArrival = Long.MIN_VALUE;
     long restsUntil = Long.MIN_VALUE;
 
+    private long gatewayDelay;
+    private long delayedAt;
     private int strikes;
     private long struckAt;
 
@@ -50,6 +52,20 @@ final class Route {
         return !window.allows(inFlight);
     }
 
+    /** Whether its gateway or a hop of its tunnel has lately reported a queue. */
+    boolean isCongested(long now) {
+        return gatewayDelay(now) > 0 || tunnel.queueDelayMillis() > 0;
+    }
+
+    long gatewayDelay(long now) {
+        return now - delayedAt < SendScheduler.BOUNCE_MILLIS ? gatewayDelay : 0;
+    }
+
+    void onQueueAtGateway(long millis, long now) {
+        gatewayDelay = Math.max(1, millis);
+        delayedAt = now;
+    }
+
     /** How often it has failed lately, since it last worked. */
     int strikes(long now) {
         return now - struckAt < STRIKES_LAST_MILLIS ? strikes : 0;
@@ -70,6 +86,6 @@ final class Route {
     void onArrived(int counter, long now) {
         strikes = 0;
         highestArrived = Math.max(highestArrived, counter);
-        lastStirred = now;
+        lastArrival = now;
     }
 }

@@ -20,9 +20,11 @@ final class Routes {
     private static final int SHARES_WITH_TWIN = 400;
     private static final int NARROWS_OFFER = 200;
     private static final int SHARES_WITH_BUSY_ROUTE = 100;
+    private static final int QUEUE_MILLIS_PER_COST = 4;
     private static final int NEW_ROUTE = 50;
 
     private static final int SILENT_GATEWAY_TROUBLE = 1000;
+    private static final int STALLED_TUNNEL_TROUBLE = 2000;
 
     /** What a parcel needs of its route. */
     enum Need {
@@ -42,7 +44,6 @@ final class Routes {
     private final Surroundings around;
     private final Offer offer;
     private final Outbox outbox;
-    private final BusyLeases busyLeases;
     private final List<Route> used = new ArrayList<>(2);
     private final Exposure exposure = new Exposure();
     private List<Lease> leases = List.of();
@@ -50,8 +51,7 @@ final class Routes {
     private @Nullable Route lastSilent;
     private Obstacle obstacle = Obstacle.NO_LEASE;
 
-    Routes(Surroundings around, Offer offer, Outbox outbox, BusyLeases busyLeases) {
-        this.busyLeases = busyLeases;
+    Routes(Surroundings around, Offer offer, Outbox outbox) {
         this.outbox = outbox;
         this.around = around;
         this.offer = offer;
@@ -81,12 +81,12 @@ final class Routes {
     }
 
     void onWorked(Route route) {
-        if (preferred == null || preferred.strikes(around.now()) > 0 || !isOpen(preferred)) preferred = route;
+        if (preferred == null || !isSound(preferred)) preferred = route;
     }
 
     void onSilent(Route route) {
         route.strike(around.now());
-        route.tunnel.suspect();
+        if (!route.isCongested(around.now())) route.tunnel.suspect();
         lastSilent = route;
     }
 
@@ -155,7 +155,11 @@ final class Routes {
                     obstacle = Obstacle.ROOM;
                     continue;
                 }
-                int cost = l + t + (clashes > 0 ? NARROWS_OFFER : 0) + sharing(tunnel, lease, twin);
+                int cost = l
+                        + t
+                        + (clashes > 0 ? NARROWS_OFFER : 0)
+                        + sharing(tunnel, lease, twin)
+                        + congestion(tunnel, lease);
                 if (cost < bestCost) {
                     bestCost = cost;
                     bestTunnel = tunnel;
@@ -174,19 +178,26 @@ final class Routes {
     long restEndsAt() {
         long alarm = Timers.NEVER;
         for (Route route : used) alarm = around.sooner(alarm, route.restsUntil);
-        for (Lease lease : leases) alarm = around.sooner(alarm, freeAt(lease));
+
         return alarm;
     }
 
-    /** Among streams that wait for one busy lease, the one with the oldest message is let in a moment sooner. */
-    private long freeAt(Lease lease) {
-        long freeAt = busyLeases.freeAt(lease.id());
-        return freeAt == Long.MIN_VALUE ? freeAt : freeAt - (freeAt - outbox.oldestAcceptedAt()) / 1000;
+    private boolean isSound(Route route) {
+        long now = around.now();
+        return route.strikes(now) == 0 && isOpen(route) && !route.tunnel.isStalled() && !route.isCongested(now);
+    }
+
+    /** The queues that have been reported at either end. */
+    private int congestion(Tunnel.Outbound tunnel, Lease lease) {
+        long atGateway = 0;
+        for (Route route : used) {
+            if (Route.isSame(route.lease, lease)) atGateway = Math.max(atGateway, route.gatewayDelay(around.now()));
+        }
+        return (int) ((tunnel.queueDelayMillis() + atGateway) / QUEUE_MILLIS_PER_COST);
     }
 
     private boolean isReady(Route route, Need need) {
-        return route.strikes(around.now()) == 0
-                && isOpen(route)
+        return isSound(route)
                 && !isResting(route.lease)
                 && (need != Need.WINDOW_AND_ROOM || !route.isFull())
                 && route.tunnel.hasRoom()
@@ -209,7 +220,7 @@ final class Routes {
     }
 
     private boolean isResting(Lease lease) {
-        if (freeAt(lease) > around.now()) return true;
+
         for (Route route : used) if (route.restsUntil > around.now() && Route.isSame(route.lease, lease)) return true;
         return false;
     }
@@ -218,7 +229,7 @@ final class Routes {
      * Silence does not say which half of a route is dead, so a strike counts against both, and most against the pair.
      */
     private int trouble(Tunnel.Outbound tunnel, Lease lease) {
-        int trouble = 0;
+        int trouble = tunnel.isStalled() ? STALLED_TUNNEL_TROUBLE : 0;
         for (Route route : used) {
             int strikes = route.strikes(around.now());
             boolean sameGateway = route.gateway().id().equals(lease.gateway().id());

@@ -37,9 +37,8 @@ public final class Streams implements Tunnels.Listener {
                 sessions,
                 resolver,
                 listener,
-                new Dispatcher(around),
+                new SendScheduler(around),
                 new Roster(timers),
-                new WaitingList(around),
                 new Memory(),
                 new Intake());
         this.review = timers.timer(this::reviewRoutes);
@@ -48,12 +47,9 @@ public final class Streams implements Tunnels.Listener {
     /** A new stream. Nothing is looked up or sent until its first message. */
     public Stream connect(Address peer) throws Refused {
         if (closed) throw new Refused(Reason.STREAM_CLOSED);
-        if (count() >= Roster.MAX_OPEN) throw new Refused(Reason.NO_CAPACITY);
-        WaitingList.Verdict verdict = host.waitingList().ask(peer);
-        if (verdict == WaitingList.Verdict.REFUSED) throw new Refused(Reason.NO_CAPACITY);
-        Conversation stream = add(peer);
-        stream.onVerdict(verdict);
-        return stream;
+        if (count() >= Roster.MAX_OPEN
+                || !host.scheduler().admits(peer, host.sending().used())) throw new Refused(Reason.NO_CAPACITY);
+        return add(peer);
     }
 
     /** How many streams are open. */
@@ -75,7 +71,7 @@ public final class Streams implements Tunnels.Listener {
     /** Says that the network's time is known again, so that what was held back can go on. */
     public void onTimeSure() {
         host.roster().open().forEach(Conversation::wake);
-        host.dispatcher().resume();
+        host.scheduler().resume();
     }
 
     @Override
@@ -84,8 +80,8 @@ public final class Streams implements Tunnels.Listener {
     }
 
     @Override
-    public void onBounce(long target, Bounce bounce) {
-        host.around().timers().defer(() -> host.dispatcher().onBounce(target, bounce));
+    public void onBounce(long target, Bounce bounce, long waitMillis) {
+        host.around().timers().defer(() -> host.scheduler().onBounce(target, bounce, waitMillis));
     }
 
     @Override
@@ -95,13 +91,13 @@ public final class Streams implements Tunnels.Listener {
 
     @Override
     public void onRoom() {
-        host.dispatcher().resume();
+        host.scheduler().resume();
     }
 
     /** The one pass over all streams. Tunnels change a few times a minute, and changes in one turn share it. */
     private void reviewRoutes() {
         host.roster().open().forEach(Conversation::onTunnelsChanged);
-        host.dispatcher().resume();
+        host.scheduler().resume();
     }
 
     private Conversation add(Address peer) {
@@ -125,6 +121,7 @@ public final class Streams implements Tunnels.Listener {
         public Sessions.Reader accept(Session session, Address peer, long incarnation) {
             Conversation stream = add(peer);
             stream.adopt(session, incarnation);
+            host.around().tunnels().onStreamAccepted();
             return stream;
         }
     }

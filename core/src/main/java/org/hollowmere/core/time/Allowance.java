@@ -28,8 +28,12 @@ public final class Allowance {
     }
 
     public boolean has() {
+        return has(1);
+    }
+
+    public boolean has(double amount) {
         tokens = Math.min(burst, tokens + (timers.now() - filledAt) * perMilli);
         filledAt = timers.now();
-        return tokens >= 1;
+        return tokens >= amount;
     }
 }

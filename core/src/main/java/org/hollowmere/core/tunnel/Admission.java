@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.function.IntSupplier;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timers;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,6 @@ final class Admission {
     /** The windows of all tunnels together: 75 MB if every one were full at once. */
     private static final int MOST_CELLS = 65_536;
 
-    private static final long MOST_BACKLOG_MILLIS = 250;
     private static final long MOST_LAG_MILLIS = 200;
     /** Refusing lightens the load, so a shortage of CPU is over only when the lag has been far lower for a while. */
     private static final long CALM_LAG_MILLIS = 40;
@@ -40,9 +39,8 @@ final class Admission {
         }
     }
 
-    private final double reservableKbit;
-    private final LongSupplier backlogMillis;
-    private final BooleanSupplier inRetreat;
+    private final IntSupplier capacityKbit;
+    private final BooleanSupplier uplinkIsFull;
     private final Allowance requests;
     private final Promised total = new Promised();
     private final Promised toLarge = new Promised();
@@ -51,10 +49,10 @@ final class Admission {
     private int calmReportsAwaited;
     private boolean draining;
 
-    Admission(Timers timers, int upKbit, LongSupplier backlogMillis, BooleanSupplier inRetreat) {
-        this.reservableKbit = upKbit * RESERVABLE_SHARE;
-        this.backlogMillis = backlogMillis;
-        this.inRetreat = inRetreat;
+    Admission(Timers timers, IntSupplier capacityKbit, BooleanSupplier uplinkIsFull) {
+        this.capacityKbit = capacityKbit;
+        this.uplinkIsFull = uplinkIsFull;
+
         this.requests = new Allowance(timers, 200, 400);
     }
 
@@ -68,7 +66,7 @@ final class Admission {
     Refusal reserve(long neighbour, RateClass rateClass) {
         if (draining) return Refusal.SHUTTING_DOWN;
         if (calmReportsAwaited > 0) return Refusal.CPU;
-        if (backlogMillis.getAsLong() > MOST_BACKLOG_MILLIS || inRetreat.getAsBoolean()) return Refusal.BANDWIDTH;
+        if (uplinkIsFull.getAsBoolean()) return Refusal.BANDWIDTH;
         Refusal shortage = shortage(neighbour, rateClass);
         if (shortage != null) return shortage;
         total.add(rateClass, 1);
@@ -106,7 +104,11 @@ final class Admission {
     }
 
     double reservedShare() {
-        return Math.max(total.kbit / reservableKbit, (double) total.cells / MOST_CELLS);
+        return Math.max(total.kbit / reservableKbit(), (double) total.cells / MOST_CELLS);
+    }
+
+    private double reservableKbit() {
+        return capacityKbit.getAsInt() * RESERVABLE_SHARE;
     }
 
     private boolean isWithinQuota(long neighbour, RateClass rateClass) {
@@ -115,7 +117,7 @@ final class Admission {
     }
 
     private @Nullable Refusal shortage(Promised promised, double share, RateClass rateClass) {
-        if (promised.kbit + rateClass.kbit() > reservableKbit * share) return Refusal.BANDWIDTH;
+        if (promised.kbit + rateClass.kbit() > reservableKbit() * share) return Refusal.BANDWIDTH;
         return promised.cells + rateClass.window > MOST_CELLS * share ? Refusal.MEMORY : null;
     }
 }

@@ -1,11 +1,15 @@
 package org.hollowmere.core.tunnel;
 
-/** Why a parcel went no further than the end of our outbound tunnel. A hint only: a hostile relay can invent one. */
+/** What became of a parcel beyond the end of our outbound tunnel. A hint only: a hostile relay can invent one. */
 public enum Bounce {
     /** The gateway or floodfill does not answer. */
     UNREACHABLE,
     /** The gateway has no such tunnel, or the floodfill no such record. */
     UNKNOWN,
     /** The gateway's tunnel is over its reservation, and has nothing to borrow. */
-    BUSY
+    BUSY,
+    /** The gateway took the parcel, but it stands in a queue there. */
+    DELAYED,
+    /** The parcel is on its way, but a link ahead of it has stopped answering, perhaps only for a moment. */
+    STALLED
 }

@@ -1,35 +1,27 @@
 package org.hollowmere.core.tunnel;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.hollowmere.core.time.Timers;
 
 /**
  * Items on their way into a tunnel. They are packed at the last moment, so the busier the tunnel, the fuller its cells.
- * Their sources take turns, a cell at a time, so that one which floods the tunnel delays only itself.
+ * Their sources share a {@link FairQueue}, so that one which floods the tunnel delays only itself.
  */
 final class CellPacker {
     private record Item(byte[] bytes, long since) {}
-
-    private static final class Source {
-        final long name;
-        final ArrayDeque<Item> items = new ArrayDeque<>(2);
-        long inLineSince;
-
-        Source(long name, long now) {
-            this.name = name;
-            this.inLineSince = now;
-        }
-    }
 
     private final Timers timers;
     private final CellSender sender;
     private final CellFormat format;
     private final Consumer<byte[]> emit;
-    /** Those that have something waiting, the next to be served first. */
-    private final LinkedHashMap<Long, Source> line = new LinkedHashMap<>(2);
+    private final Map<Long, ArrayDeque<Item>> bySource = new HashMap<>(2);
+    private final FairQueue<Long> sources;
 
     private int bytes;
     private int items;
@@ -41,12 +33,12 @@ final class CellPacker {
         this.sender = sender;
         this.format = format;
         this.emit = emit;
+        this.sources = new FairQueue<>(timers, format.maxPayload());
     }
 
     void add(long source, byte[] item) {
-        line.computeIfAbsent(source, name -> new Source(name, timers.now()))
-                .items
-                .add(new Item(item, timers.now()));
+        bySource.computeIfAbsent(source, _ -> new ArrayDeque<>(2)).add(new Item(item, timers.now()));
+        sources.activate(source);
         bytes += item.length;
         items++;
         flushSoon();
@@ -61,56 +53,51 @@ final class CellPacker {
     }
 
     int itemsWaiting(long source) {
-        Source waiting = line.get(source);
-        return waiting == null ? 0 : waiting.items.size();
+        ArrayDeque<Item> waiting = bySource.get(source);
+        return waiting == null ? 0 : waiting.size();
     }
 
     /** How long a source's oldest item has waited, or a turn takes if that is longer. */
     long waitMillis(long source) {
-        if (line.isEmpty()) return 0;
-        Source waiting = line.get(source);
-        long since = next().inLineSince;
-        return timers.now() - (waiting == null ? since : Math.min(since, waiting.items.element().since));
+        ArrayDeque<Item> waiting = bySource.get(source);
+        return Math.max(sources.roundMillis(), waiting == null ? 0 : timers.now() - waiting.element().since);
     }
 
     void flushSoon() {
-        if (flushDue || line.isEmpty()) return;
+        if (flushDue || bySource.isEmpty()) return;
         flushDue = true;
         timers.defer(this::flush);
     }
 
     void clear() {
-        line.clear();
+        bySource.clear();
+        sources.clear();
         bytes = 0;
         items = 0;
     }
 
     private void flush() {
         flushDue = false;
-        while (!line.isEmpty() && sender.hasRoom()) emit.accept(pack());
+        while (!bySource.isEmpty() && sender.hasRoom()) emit.accept(pack());
     }
 
     private byte[] pack() {
         byte[] payload = new byte[format.maxPayload()];
-        Source first = next();
         int used = 0;
-        while (!line.isEmpty() && used + next().items.element().bytes.length <= format.maxPayload()) {
-            Source source = next();
-            byte[] item = source.items.remove().bytes;
+        for (Long source; (source = sources.next()) != null; ) {
+            ArrayDeque<Item> waiting = requireNonNull(bySource.get(source));
+            if (used + waiting.element().bytes.length > payload.length) break;
+            byte[] item = waiting.remove().bytes;
             System.arraycopy(item, 0, payload, used, item.length);
             used += item.length;
             items--;
-            if (source.items.isEmpty()) line.remove(source.name);
+            sources.onSent(source, item.length);
+            if (waiting.isEmpty()) {
+                bySource.remove(source);
+                sources.deactivate(source);
+            }
         }
         bytes -= used;
-        if (!first.items.isEmpty()) {
-            first.inLineSince = timers.now();
-            line.putLast(first.name, first);
-        }
         return Arrays.copyOf(payload, format.payloadFor(used));
-    }
-
-    private Source next() {
-        return line.values().iterator().next();
     }
 }

@@ -111,5 +111,8 @@ public final class CellPump implements LinkListener {
 
         @Override
         public void onStalled() {}
+
+        @Override
+        public void onCongested(long waitMillis) {}
     }
 }

@@ -1,9 +1,9 @@
 package org.hollowmere.core.tunnel;
 
+import com.carrotsearch.hppc.LongArrayDeque;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.hollowmere.core.link.Link;
-import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Bytes;
@@ -19,7 +19,7 @@ final class CellSender implements Link.Departure {
     /** A receiver that gives no credit for this long is not keeping its reservation. */
     private static final long STALL_MILLIS = 20_000;
     /** Enough to keep the link busy; the rest wait where they can still be packed or refused. */
-    private static final int MOST_ON_LINK = 24;
+    private static final int MOST_ON_LINK = 12;
 
     interface Listener {
         /** A cell has left this router. */
@@ -29,6 +29,9 @@ final class CellSender implements Link.Departure {
 
         void onStalled();
 
+        /** Cells have a standing wait for the link, once they have credit. */
+        void onCongested(long waitMillis);
+
         /** Room for a cell that must wait for credit. */
         default ByteBuffer lendFrame() {
             return ByteBuffer.allocate(MAX_FRAME);
@@ -37,32 +40,38 @@ final class CellSender implements Link.Departure {
         default void takeBack(ByteBuffer frame) {}
     }
 
+    private final Timers timers;
     private final Link link;
     private final long hopId;
-    private final Allowance reservation;
+    private final CellPriority priorities;
     private final Listener listener;
     private final Timer stall;
     private final ArrayDeque<ByteBuffer> waiting = new ArrayDeque<>(1);
+
+    /** When each cell that has not yet left was given to the link. */
+    private final LongArrayDeque onLink = new LongArrayDeque(2);
+
+    private final CoDel queue = new CoDel();
     private long sent;
     private long limit;
     private long lastCredit;
-    private int onLink;
 
     CellSender(Timers timers, Link link, long hopId, RateClass rateClass, Listener listener) {
-        this(timers, link, hopId, rateClass, rateClass.reservation(timers), listener);
+        this(timers, link, hopId, rateClass, rateClass, listener);
     }
 
-    CellSender(Timers timers, Link link, long hopId, RateClass rateClass, Allowance reservation, Listener listener) {
+    CellSender(Timers timers, Link link, long hopId, RateClass rateClass, RateClass reserved, Listener listener) {
+        this.timers = timers;
         this.link = link;
         this.hopId = hopId;
-        this.reservation = reservation;
+        this.priorities = new CellPriority(timers, reserved);
         this.listener = listener;
         this.stall = timers.timer(listener::onStalled);
         this.limit = rateClass.burst;
     }
 
     boolean hasRoom() {
-        return sent < limit && onLink < MOST_ON_LINK;
+        return sent < limit && onLink.size() < MOST_ON_LINK;
     }
 
     long sent() {
@@ -73,8 +82,9 @@ final class CellSender implements Link.Departure {
         return waiting.size();
     }
 
-    boolean isIdle() {
-        return onLink == 0;
+    /** How long the oldest cell has been waiting for the link. */
+    long sojournMillis() {
+        return onLink.isEmpty() ? 0 : timers.now() - onLink.getFirst();
     }
 
     /** Takes a lent frame, and writes its header. What waits here is bounded by the credit that we gave for it. */
@@ -103,7 +113,7 @@ final class CellSender implements Link.Departure {
 
     @Override
     public void onDeparture() {
-        onLink--;
+        measure(timers.now() - onLink.removeFirst());
         listener.onDeparted();
     }
 
@@ -116,9 +126,16 @@ final class CellSender implements Link.Departure {
         frame[at] = TunnelFrame.CELL;
         Bytes.putI64(frame, at + 1, hopId);
         sent++;
-        onLink++;
-        link.send(frame, at, length, reservation.take() ? Link.Priority.PROMPT : Link.Priority.SPARE, this);
+        if (sojournMillis() >= CoDel.TARGET_MILLIS)
+            measure(sojournMillis()); // A link that has stopped has no departures.
+        Link.Priority priority = priorities.next(onLink.size());
+        onLink.addLast(timers.now());
+        link.send(frame, at, length, priority, this);
         watchForStall();
+    }
+
+    private void measure(long sojournMillis) {
+        if (queue.shouldReport(sojournMillis, timers.now())) listener.onCongested(sojournMillis);
     }
 
     private void watchForStall() {

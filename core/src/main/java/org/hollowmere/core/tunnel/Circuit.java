@@ -35,7 +35,7 @@ final class Circuit {
 
         void onCredit(WireReader in) throws Malformed;
 
-        void onNotice(Notice notice);
+        void onNotice(Notice notice, Contact from);
 
         /** Something came that no honest hop would have sent. */
         void onForgery();
@@ -161,6 +161,10 @@ final class Circuit {
         else if (user != null) user.onLost();
     }
 
+    void onLinkSuspected() {
+        if (user != null && !closed) user.onNotice(new Notice(Notice.Kind.STALLED), hops.getFirst());
+    }
+
     /** The hops were all willing, yet nothing got through: any of them may be to blame. */
     void blame() {
         guard.onTunnelCarriedNothing();
@@ -256,7 +260,7 @@ final class Circuit {
             int number = ciphers.get(hop).unmask(buffer, at, Notice.SIZE);
             byte[] attempt = Arrays.copyOfRange(buffer, at, at + Notice.SIZE);
             if (!ciphers.get(hop).openInward(number, attempt, 0, Notice.SIZE)) continue;
-            Notice notice = Notice.read(new WireReader(attempt, HopCipher.INWARD_PAYLOAD_AT, 1 + Long.BYTES));
+            Notice notice = Notice.read(new WireReader(attempt, HopCipher.INWARD_PAYLOAD_AT, Notice.PAYLOAD));
             if (notice.kind() == Notice.Kind.BROKEN) {
                 circuits.reputation().doubt(hops.get(hop).id());
                 if (hop + 1 < Onion.HOPS) {
@@ -264,7 +268,7 @@ final class Circuit {
                 }
                 tunnel.onLost();
             } else if (notice.isForAnyHop() || hop + 1 == Onion.HOPS) {
-                tunnel.onNotice(notice);
+                tunnel.onNotice(notice, hops.get(hop));
             } else {
                 tunnel.onForgery();
             }

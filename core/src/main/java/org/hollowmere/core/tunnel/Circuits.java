@@ -27,8 +27,6 @@ public final class Circuits {
      */
     private static final int TRIES_PER_TUNNEL = 12;
 
-    private static final long BEHIND_MILLIS = 250;
-
     private final Essentials essentials;
     private final Links links;
     /** Each lane has a budget too, but a router that is cut off would spend them all. */
@@ -70,6 +68,12 @@ public final class Circuits {
         }
     }
 
+    public void onSuspected(Link link) {
+        for (Circuit circuit : List.copyOf(all)) {
+            if (circuit.link == link) circuit.onLinkSuspected();
+        }
+    }
+
     public List<RelayList.Entry> savedGuards() {
         return guards.saved();
     }
@@ -104,11 +108,7 @@ public final class Circuits {
 
     /** Whether even prompt frames have a long wait for this router's uplink. */
     boolean isLineBehind() {
-        return links.backlogMillis() > BEHIND_MILLIS;
-    }
-
-    boolean isLineNarrowed() {
-        return links.isNarrowed();
+        return CoDel.isBacklogged(links);
     }
 
     /** Null if no path can be drawn just now. */

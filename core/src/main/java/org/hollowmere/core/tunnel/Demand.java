@@ -7,11 +7,11 @@ final class Demand {
     static final int LEAST_TUNNELS = 2;
     private static final int MOST_TUNNELS = 16;
     /** Long enough that one 32 KB message is not taken for a trend. */
-    private static final double SMOOTHING_MILLIS = 2_000;
+    private static final double SMOOTHING_MILLIS = 15_000;
     /** Demand falls slowly, so that a pause in a transfer does not cost it its tunnels. */
     private static final double PEAK_FADES_MILLIS = 120_000;
 
-    private static final double BUSY_FROM = 60;
+    static final double BUSY_FROM = 60;
     private static final double HOT_FROM = 150;
     private static final double CELLS_PER_TUNNEL = 120;
 
@@ -25,9 +25,9 @@ final class Demand {
         this.at = timers.now();
     }
 
-    void onCell() {
+    void onCells(int count) {
         fade();
-        cellsPerSecond += 1000 / SMOOTHING_MILLIS;
+        cellsPerSecond += 1000 * count / SMOOTHING_MILLIS;
         peak = Math.max(peak, cellsPerSecond);
     }
 

@@ -2,7 +2,6 @@ package org.hollowmere.core.tunnel;
 
 import java.util.List;
 import org.hollowmere.core.link.Link;
-import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
@@ -13,8 +12,11 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
 
     private final Ferry ferry;
     private final CreditWindow window;
-    private final Allowance reservation;
+    private final CellPriority priorities;
+    private final CoDel queue = new CoDel();
+    private int cellsLeaving;
     private long sent;
+    private Bounce lastBounce = Bounce.UNKNOWN;
     private long lastBounced;
     private long lastBouncedAt = Long.MIN_VALUE;
 
@@ -22,7 +24,7 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
         super(relay, terms);
         this.ferry = ferry;
         window = new CreditWindow(relay.timers(), terms.near(), terms.nearId(), terms.rateClass());
-        reservation = terms.rateClass().reservation(relay.timers());
+        priorities = new CellPriority(relay.timers(), terms.rateClass());
     }
 
     @Override
@@ -43,13 +45,14 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
         onCarried(cellSize);
         if (payload[at] == 0) tell(new Notice(Notice.Kind.ECHO));
         var cell = new OpenedCell();
-        Link.Priority priority = reservation.take() ? Link.Priority.PROMPT : Link.Priority.SPARE;
+        Link.Priority priority = priorities.next(cellsLeaving++);
         try {
             List<Delivery> deliveries = Delivery.readAll(new WireReader(payload, at, length));
             ledger.onRepacked(1, deliveries.size());
             for (Delivery next : deliveries) {
                 cell.parts++;
-                if (!ferry.deliver(next, cellSize / deliveries.size(), this, priority, cell)) cell.parts--;
+                if (ferry.deliver(next, cellSize / deliveries.size(), this, priority, cell)) cell.queued = true;
+                else cell.parts--;
             }
         } catch (Malformed _) {
             ledger.onUndeliverable();
@@ -62,12 +65,13 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
         sent++;
     }
 
-    void bounce(Bounce why, long target) {
+    void bounce(Bounce why, long target, long waitMillis) {
         long now = relay.timers().now();
-        if (target == lastBounced && now < lastBouncedAt + BOUNCE_GAP_MILLIS) return;
+        if (target == lastBounced && why == lastBounce && now < lastBouncedAt + BOUNCE_GAP_MILLIS) return;
+        lastBounce = why;
         lastBounced = target;
         lastBouncedAt = now;
-        tell(Notice.of(why, target));
+        tell(Notice.of(why, target, waitMillis));
     }
 
     @Override
@@ -91,11 +95,17 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
 
     /** A cell's credit comes back when the last of its parcels has left. */
     private final class OpenedCell implements Link.Departure {
+        final long openedAt = relay.timers().now();
         int parts = 1;
+        boolean queued;
 
         @Override
         public void onDeparture() {
-            if (--parts == 0 && !isClosed()) window.onDeparted();
+            if (--parts > 0 || isClosed()) return;
+            cellsLeaving--;
+            window.onDeparted();
+            long now = relay.timers().now();
+            if (queued && queue.shouldReport(now - openedAt, now)) onCongested(now - openedAt);
         }
     }
 }

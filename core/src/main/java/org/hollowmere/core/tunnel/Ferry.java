@@ -47,10 +47,11 @@ public final class Ferry {
         Link link = links.dialFor(delivery.to(), paidBytes);
         if (link == null || (!link.isProven() && link.queued() >= MOST_UNCREDITED)) {
             from.ledger.onUndeliverable();
-            from.bounce(link == null ? Bounce.UNREACHABLE : Bounce.BUSY, delivery.target());
+            from.bounce(link == null ? Bounce.UNREACHABLE : Bounce.BUSY, delivery.target(), 0);
             return false;
         }
         remember(new Sent(link, delivery.reference(), delivery.target(), from, timers.now()));
+        if (link.isSuspected()) from.bounce(Bounce.STALLED, delivery.target(), 0);
         boolean proven = link.isProven();
         byte[] frame = delivery.frame();
         link.send(frame, 0, frame.length, priority, proven ? departure : null);
@@ -58,14 +59,15 @@ public final class Ferry {
         return proven;
     }
 
-    void onBounce(Link link, long reference, Bounce why) {
+    void onBounce(Link link, long reference, Bounce why, long waitMillis) {
         Sent sent = byLink.getOrDefault(link, Map.of()).get(reference);
-        if (sent != null) sent.from.bounce(why, sent.target);
+        if (sent != null) sent.from.bounce(why, sent.target, waitMillis);
     }
 
-    void onFailed(Link link) {
+    /** Tells all who have lately sent over a link that it has failed or stalled. */
+    void bounceAll(Link link, Bounce why) {
         for (Sent sent : recent) {
-            if (sent.link == link) sent.from.bounce(Bounce.UNREACHABLE, sent.target);
+            if (sent.link == link) sent.from.bounce(why, sent.target, 0);
         }
     }
 

@@ -7,6 +7,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The far end of an inbound tunnel: it takes parcels from anyone who has the lease, and says so when it cannot. */
 final class GatewayHop extends Hop implements CellSender.Listener {
@@ -15,34 +16,58 @@ final class GatewayHop extends Hop implements CellSender.Listener {
 
     private static final int FEW_PARCELS = 4;
 
+    /** The next hop repeats its word for every cell, so a parcel after this time finds out anew. */
+    private static final long STALLED_FOR_MILLIS = 2_000;
+
     final long leaseId;
     private final CellSender sender;
     private final CellPacker packer;
     private final Allowance reservation;
-    private final Pace pace;
+    private final CoDel queue = new CoDel();
+    private boolean standing;
+    private boolean withdrawn;
+    private long stalledUntil = Long.MIN_VALUE;
 
     GatewayHop(Relay relay, Terms terms, long leaseId) {
         super(relay, terms);
         this.leaseId = leaseId;
         sender = new CellSender(relay.timers(), terms.near(), terms.nearId(), terms.rateClass(), this);
         packer = new CellPacker(relay.timers(), sender, CellFormat.INWARD, this::emit);
-        pace = new Pace(relay.timers().now());
+
         reservation = terms.rateClass().reservation(relay.timers());
     }
 
     /**
-     * False if the tunnel is busy. What is reserved always gets in: it drains at that rate, or the tunnel stalls and
-     * ends. {@code source} is the sender's subnet.
+     * Says what the sender should be told, if anything. What is reserved always gets in: it drains at that rate, or the
+     * tunnel stalls and ends. {@code source} is the sender's subnet.
      */
-    boolean offer(long source, byte[] parcel, int at, int length) {
-        watchPace();
+    @Nullable
+    Bounce offer(long source, byte[] parcel, int at, int length) {
+        watchQueue(source);
         ledger.onArrived();
         boolean reserved = reservation.take();
         boolean taken = reserved || mayBorrow(source);
         if (taken) relay.forward((bytes, from, count) -> enqueue(source, bytes, from, count), parcel, at, length);
         else if (!reserved) ledger.onOverReservation();
         balance();
-        return taken;
+        if (!taken) return Bounce.BUSY;
+        if (terms.near().isSuspected() || relay.timers().now() < stalledUntil) return Bounce.STALLED;
+        return standing && waitMillis(source) >= CoDel.TARGET_MILLIS ? Bounce.DELAYED : null;
+    }
+
+    /** How long a parcel from this source can expect to wait for its turn. */
+    long waitMillis(long source) {
+        return packer.waitMillis(source);
+    }
+
+    /** A sparse source that passes the queue says nothing of it, so only an empty queue ends a standing one. */
+    private void watchQueue(long source) {
+        long wait = waitMillis(source);
+        if (packer.cellsWaiting() == 0) standing = false;
+        else if (wait < CoDel.TARGET_MILLIS) return;
+        if (!queue.shouldReport(wait, relay.timers().now())) return;
+        standing = true;
+        onCongested(wait);
     }
 
     /** A little more room is kept for those that have little waiting, so that a flood cannot shut them out. */
@@ -57,8 +82,13 @@ final class GatewayHop extends Hop implements CellSender.Listener {
         packer.add(
                 source,
                 new WireWriter(length + 2).u16(length).bytes(parcel, at, length).toBytes());
-        // A tunnel that trickles below its reservation is as broken as one that has stopped.
-        if (packer.cellsWaiting() > 2 * terms.rateClass().window) breakOff();
+        // A tunnel that trickles below its reservation is as broken as one that has stopped. What it holds still goes
+        // on.
+        if (!withdrawn && packer.cellsWaiting() > 2 * terms.rateClass().window) {
+            withdrawn = true;
+            relay.withdrawLease(this);
+            tell(new Notice(Notice.Kind.BROKEN));
+        }
     }
 
     private void emit(byte[] payload) {
@@ -71,8 +101,6 @@ final class GatewayHop extends Hop implements CellSender.Listener {
         terms.cipher().startInward(frame, TunnelFrame.HEADER, size);
         sender.send(frame, 0, TunnelFrame.HEADER + size);
         onCarried(size);
-        pace.onCell();
-        watchPace();
     }
 
     private static int countParcels(byte[] payload) {
@@ -82,15 +110,15 @@ final class GatewayHop extends Hop implements CellSender.Listener {
         return count;
     }
 
-    /** The owner cannot see this queue, so it is told. */
-    private void watchPace() {
-        if (pace.hasCrawled(relay.timers().now(), !sender.hasRoom())) tell(new Notice(Notice.Kind.CRAWLING));
-    }
-
     @Override
     void onEcho() {
         byte[] empty = new byte[CellFormat.INWARD.payloadFor(0)];
         if (sender.hasRoom()) relay.forward((_, _, _) -> emit(empty), empty, 0, 0);
+    }
+
+    @Override
+    void onStalledInward() {
+        stalledUntil = relay.timers().now() + STALLED_FOR_MILLIS;
     }
 
     @Override
@@ -105,13 +133,13 @@ final class GatewayHop extends Hop implements CellSender.Listener {
 
     @Override
     public void onCredit() {
-        watchPace();
+
         packer.flushSoon();
     }
 
     @Override
     public void onDeparted() {
-        watchPace();
+
         packer.flushSoon();
     }
 

@@ -17,8 +17,6 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     private static final long ECHO_GAP_MILLIS = 1_000;
     private static final int ECHO_BURST = 3;
 
-    private static final long CROWDED_NOTICE_EVERY_MILLIS = 4_000;
-
     /** What a relay agreed to. */
     record Terms(Link near, long nearId, boolean inbound, RateClass rateClass, HopCipher cipher) {}
 
@@ -28,8 +26,6 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     private final Timer expiry;
     private final IdleTimeout idleTimeout = new IdleTimeout();
     private long nextEchoAt;
-    private long nextCrowdedNoticeAt = Long.MIN_VALUE;
-    private boolean toldLasting;
     private boolean closed;
 
     Hop(Relay relay, Terms terms) {
@@ -60,6 +56,7 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
                 idleTimeout.onKeepalive(relay.timers().now());
                 onKeepalive();
             }
+            case TunnelFrame.NOTICE -> onStalledInward();
             case TunnelFrame.CLOSE -> close();
             default -> throw new Malformed("not an outward frame");
         }
@@ -79,6 +76,9 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
 
     /** The owner of an inbound tunnel asks for an empty cell. */
     abstract void onEcho();
+
+    /** Only a gateway acts on it. Passing it on would let a guard signal to a gateway. */
+    void onStalledInward() {}
 
     /** How many cells or parcels it has given to a link. */
     abstract long sent();
@@ -124,11 +124,9 @@ abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
         if (mayTell()) terms.near.send(notice.frame(terms.nearId, terms.cipher));
     }
 
-    final void tellCrowded(boolean lasting) {
-        if (relay.timers().now() < nextCrowdedNoticeAt && (toldLasting || !lasting)) return;
-        toldLasting = lasting;
-        nextCrowdedNoticeAt = relay.timers().now() + CROWDED_NOTICE_EVERY_MILLIS;
-        tell(new Notice(lasting ? Notice.Kind.OVERLOADED : Notice.Kind.CROWDED));
+    /** This tunnel's cells stand in a queue here. */
+    public final void onCongested(long waitMillis) {
+        tell(Notice.congested(waitMillis));
     }
 
     final void balance() {

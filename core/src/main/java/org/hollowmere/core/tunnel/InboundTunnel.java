@@ -37,8 +37,8 @@ final class InboundTunnel extends OwnTunnel implements Tunnel.Inbound {
         pool.onCell(this);
         int payloadLength = length - HopCipher.INWARD_OVERHEAD;
         var in = new WireReader(buffer, at + HopCipher.INWARD_PAYLOAD_AT, payloadLength);
-        if (Bytes.u16(buffer, at + HopCipher.INWARD_PAYLOAD_AT) == 0) echoes.onEcho();
-        else echoes.onAlive();
+        if (Bytes.u16(buffer, at + HopCipher.INWARD_PAYLOAD_AT) == 0) health.onEcho();
+        else health.onAlive();
         int used = 0;
         while (in.remaining() >= 2) {
             byte[] parcel = in.blob();
@@ -56,7 +56,7 @@ final class InboundTunnel extends OwnTunnel implements Tunnel.Inbound {
 
     /** A gateway is given nothing to deliver. */
     @Override
-    void onBounce(long target, Bounce bounce) {
+    void onBounce(long target, Bounce bounce, long waitMillis) {
         onForgery();
     }
 

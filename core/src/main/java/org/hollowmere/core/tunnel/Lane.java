@@ -84,9 +84,9 @@ final class Lane {
         next.noLaterThan(essentials.now());
     }
 
-    void onCell() {
-        demand.onCell();
-        if (!next.isSet() && demand.rateClass() != RateClass.CHAT) next.after(250);
+    void onCells(int count) {
+        demand.onCells(count);
+        if (demand.rateClass() != RateClass.CHAT) next.noLaterThan(essentials.now() + 250);
     }
 
     void replace(OwnTunnel tunnel) {
@@ -211,7 +211,7 @@ final class Lane {
      * hear.
      */
     private int overdueBuilds() {
-        if (serving.size() >= wanted || pool.isCrowded()) return 0;
+        if (serving.size() >= wanted || pool.load().queueDelayMillis() > 0) return 0;
         int overdue = 0;
         for (Circuit circuit : building.keySet()) {
             if (essentials.now() - circuit.startedAt >= OVERDUE_MILLIS) overdue++;

@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Bytes;
 
@@ -16,8 +15,6 @@ import org.hollowmere.core.wire.Bytes;
  */
 final class LoopTests {
     private static final long PATIENCE_MILLIS = 1_200;
-    /** In a crowded network a late loop means nothing, and a replacement would be no quicker. */
-    private static final long CROWDED_PATIENCE_MILLIS = 20_000;
 
     private static final long FIRST_REST_MILLIS = 4_000;
     /** When a tunnel keeps passing, the trouble is elsewhere, perhaps overload, and tests would only add to it. */
@@ -40,11 +37,10 @@ final class LoopTests {
     private final Essentials essentials;
     private final Lane outbound;
     private final Lane inbound;
-    private final BooleanSupplier crowded;
     private final Map<Long, Loop> loops = new LinkedHashMap<>();
 
-    LoopTests(Essentials essentials, Lane outbound, Lane inbound, BooleanSupplier crowded) {
-        this.crowded = crowded;
+    LoopTests(Essentials essentials, Lane outbound, Lane inbound) {
+
         this.essentials = essentials;
         this.outbound = outbound;
         this.inbound = inbound;
@@ -93,9 +89,9 @@ final class LoopTests {
         // As long as an acknowledgement, so that a hop cannot let tests through and drop the rest.
         byte[] parcel = Bytes.random(essentials.random(), Tunnel.Outbound.SMALL_PARCEL);
         long name = Bytes.i64(parcel, 0);
-        long patience = (crowded.getAsBoolean()
-                        ? CROWDED_PATIENCE_MILLIS
-                        : PATIENCE_MILLIS << Math.min(suspect.standing.strikes, 1))
+        long patience = (PATIENCE_MILLIS << Math.min(suspect.standing.strikes, 1))
+                + suspect.health.timeoutMarginMillis()
+                + partner.health.timeoutMarginMillis()
                 + suspect.roundTripMillis()
                 + partner.roundTripMillis();
         Timer timeout = essentials.timers().after(patience, () -> onLost(name));

@@ -85,8 +85,15 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
         else onNextLinkFailed();
     }
 
+    /** Tells whoever puts cells into the tunnel, and can use another: the owner, or else the gateway. */
+    void onSuspected(Link link) {
+        if (link == far && awaiting == null) tell(new Notice(Notice.Kind.STALLED));
+        else if (link == terms.near() && terms.inbound()) far.send(TunnelFrame.bare(TunnelFrame.NOTICE, farId));
+    }
+
     @Override
     void onCell(byte[] buffer, int at, int length) {
+        if (terms.inbound() && terms.near().isSuspected()) onSuspected(terms.near());
         if (!window.admit()) {
             ledger.onOverReservation();
             return;

@@ -5,11 +5,12 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
 /** A hop's word to the tunnel's owner. Notices have one size, and travel inward as cells do. */
-record Notice(Kind kind, long target) {
-    static final int SIZE = HopCipher.INWARD_OVERHEAD + 1 + Long.BYTES;
+record Notice(Kind kind, long target, long waitMillis) {
+    static final int PAYLOAD = 1 + Long.BYTES + Short.BYTES;
+    static final int SIZE = HopCipher.INWARD_OVERHEAD + PAYLOAD;
+    static final int MAX_WAIT_MILLIS = 0xffff;
 
     enum Kind {
-        /** The three bounces, in {@link Bounce}'s order. */
         TARGET_UNREACHABLE,
         TARGET_UNKNOWN,
         TARGET_BUSY,
@@ -18,32 +19,47 @@ record Notice(Kind kind, long target) {
         /** This hop is about to shut down. */
         LEAVING,
         ECHO,
-        /** This hop has had more to send than its line can carry for a while. */
-        CROWDED,
-        /** The gateway has long had more than the tunnel takes, though it takes little. */
-        CRAWLING,
-        /** Crowded, and by more than a burst. */
-        OVERLOADED
+        /** This tunnel's cells stand in a queue at this hop, for {@code waitMillis}. */
+        CONGESTED,
+        /** The next hop out has stopped answering, perhaps only for a moment. */
+        STALLED,
+        TARGET_DELAYED,
+        TARGET_STALLED
     }
 
     Notice(Kind kind) {
-        this(kind, 0);
+        this(kind, 0, 0);
     }
 
-    static Notice of(Bounce bounce, long target) {
-        return new Notice(Kind.values()[bounce.ordinal()], target);
+    static Notice of(Bounce bounce, long target, long waitMillis) {
+        Kind kind = switch (bounce) {
+            case UNREACHABLE -> Kind.TARGET_UNREACHABLE;
+            case UNKNOWN -> Kind.TARGET_UNKNOWN;
+            case BUSY -> Kind.TARGET_BUSY;
+            case DELAYED -> Kind.TARGET_DELAYED;
+            case STALLED -> Kind.TARGET_STALLED;
+        };
+        return new Notice(kind, target, waitMillis);
+    }
+
+    static Notice congested(long waitMillis) {
+        return new Notice(Kind.CONGESTED, 0, waitMillis);
     }
 
     static Notice read(WireReader in) throws Malformed {
-        return new Notice(in.oneOf(Kind.values()), in.i64());
+        return new Notice(in.oneOf(Kind.values()), in.i64(), in.u16());
     }
 
     boolean isForAnyHop() {
-        return kind == Kind.LEAVING || kind == Kind.CROWDED || kind == Kind.OVERLOADED;
+        return kind == Kind.LEAVING || kind == Kind.CONGESTED || kind == Kind.STALLED;
     }
 
     Bounce bounce() {
-        return Bounce.values()[kind.ordinal()];
+        return switch (kind) {
+            case TARGET_DELAYED -> Bounce.DELAYED;
+            case TARGET_STALLED -> Bounce.STALLED;
+            default -> Bounce.values()[kind.ordinal()];
+        };
     }
 
     byte[] frame(long hopId, HopCipher cipher) {
@@ -51,6 +67,7 @@ record Notice(Kind kind, long target) {
                 .zeros(HopCipher.INWARD_PAYLOAD_AT)
                 .u8(kind.ordinal())
                 .i64(target)
+                .u16((int) Math.min(waitMillis, MAX_WAIT_MILLIS))
                 .zeros(Crypto.TAG)
                 .toBytes();
         cipher.startInward(frame, TunnelFrame.HEADER, SIZE);

@@ -3,25 +3,16 @@ package org.hollowmere.core.tunnel;
 import java.util.ArrayList;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
 /** A tunnel that a destination sends through. */
 final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSender.Listener {
-    /** Cells that may wait for credit before the tunnel says that it has no room; one 32 KB message fits. */
-    private static final int ROOM = 40;
+    /** Enough to pack small parcels together. The rest wait with their streams, where others can pass them. */
+    private static final int ROOM = 8;
 
     private static final int MOST_WAITING = 256;
-    /** A tunnel whose queue has stood this long has no room, however short the queue is. */
-    private static final long MOST_WAIT_MILLIS = 300;
-
-    /**
-     * What goes first on our own line, whatever the relays have reserved. A transfer's reservations can add up to more
-     * than a home line has, and would starve every other destination on it.
-     */
-    private static final double PROMPT_CELLS_PER_SECOND = 10;
 
     private static final long JAMMED_MILLIS = 700;
 
@@ -32,18 +23,18 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     private final CellSender sender;
     private final CellPacker packer;
     private final Timers timers;
-    private final Pace pace;
+    private final CoDel queue = new CoDel();
     private final Addressees addressees = new Addressees();
     private boolean roomAwaited;
 
     OutboundTunnel(TunnelPool pool, Circuit circuit, int number, Essentials essentials) {
         super(pool, circuit, number, essentials);
         crypto = essentials.crypto();
-        var prompt = new Allowance(essentials.timers(), PROMPT_CELLS_PER_SECOND, ROOM);
-        sender = new CellSender(essentials.timers(), circuit.link, circuit.id, circuit.rateClass, prompt, this);
+        // A transfer's reservations can add up to more than a home line has, so on our own line none counts.
+        sender = new CellSender(essentials.timers(), circuit.link, circuit.id, circuit.rateClass, RateClass.CHAT, this);
 
         timers = essentials.timers();
-        pace = new Pace(timers.now());
+
         packer = new CellPacker(essentials.timers(), sender, CellFormat.OUTWARD, this::emit);
     }
 
@@ -71,13 +62,13 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     public boolean hasRoom() {
         boolean room = hasRoomBelow(ROOM);
         roomAwaited |= !room;
-        watchPace(); // One that has stopped gives no other occasion.
+
         return room;
     }
 
     @Override
     public boolean isJammed() {
-        return packer.waitMillis(OWNER) >= JAMMED_MILLIS;
+        return waitMillis() >= JAMMED_MILLIS;
     }
 
     private void add(Delivery delivery, Label label) {
@@ -91,8 +82,8 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     }
 
     @Override
-    void onBounce(long target, Bounce bounce) {
-        if (addressees.has(target, timers.now())) pool.onBounce(target, bounce);
+    void onBounce(long target, Bounce bounce, long waitMillis) {
+        if (addressees.has(target, timers.now())) pool.onBounce(target, bounce, waitMillis);
     }
 
     @Override
@@ -108,22 +99,30 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
         byte[] frame = new byte[TunnelFrame.HEADER + cell.length];
         System.arraycopy(cell, 0, frame, TunnelFrame.HEADER, cell.length);
         sender.send(frame, 0, frame.length);
+        pool.load().onCellSent(cell.length);
         pool.onCell(this);
-        pace.onCell();
-        watchPace();
+        watchQueue();
         offerRoom();
     }
 
-    /** What a tunnel has taken cannot be held back later, so behind a full line it takes one cell at a time. */
+    /** What a tunnel has taken cannot be held back later, so it takes no more while cells wait. */
     private boolean hasRoomBelow(int cells) {
-        if (packer.cellsWaiting() == 0 && sender.isIdle()) return true;
-        return packer.cellsWaiting() < cells && packer.waitMillis(OWNER) < MOST_WAIT_MILLIS && !pool.isLineBehind();
+        return packer.cellsWaiting() < cells && waitMillis() < CoDel.TARGET_MILLIS;
     }
 
-    private void watchPace() {
-        if (pace.hasCrawled(timers.now(), !sender.hasRoom() || packer.waitMillis(OWNER) >= MOST_WAIT_MILLIS)) {
-            pool.onCrawling(this);
-        }
+    private long waitMillis() {
+        return Math.max(packer.waitMillis(OWNER), sender.sojournMillis());
+    }
+
+    /** A queue here holds streams back by itself. It is noted because a guard that withholds credit reports nothing. */
+    private void watchQueue() {
+        long wait = packer.waitMillis(OWNER);
+        if (queue.shouldReport(wait, timers.now())) onCongested(wait);
+    }
+
+    @Override
+    public void onCongested(long waitMillis) {
+        onCongestion(waitMillis, circuit.hops.getFirst());
     }
 
     private void offerRoom() {
@@ -144,14 +143,14 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
 
     @Override
     public void onCredit() {
-        echoes.onAlive();
-        watchPace();
+        if (!isStalled()) health.onAlive(); // Credit shows only that the guard is there.
+
         packer.flushSoon();
     }
 
     @Override
     public void onDeparted() {
-        watchPace();
+
         packer.flushSoon();
         offerRoom();
     }

@@ -16,7 +16,7 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
 
     final TunnelPool pool;
     final LoopTests.Standing standing = new LoopTests.Standing();
-    final Echoes echoes;
+    final TunnelHealth health;
     private final Timers timers;
     /** An honest cell can come too late to be told from a replay. */
     private final Allowance forgeries;
@@ -33,13 +33,13 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
         this.timers = essentials.timers();
         this.forgeries = new Allowance(timers, 1 / 30.0, 3);
         long buildMillis = timers.now() - circuit.startedAt;
-        this.echoes = new Echoes(timers, this, buildMillis);
+        this.health = new TunnelHealth(timers, this, buildMillis);
         this.expiresAt = (essentials.time().now() - buildMillis + LIFETIME_MILLIS) / 60_000 * 60_000;
     }
 
     void start() {
         circuit.usedBy(this);
-        echoes.start();
+        health.start();
         circuit.checkRoles();
     }
 
@@ -50,7 +50,17 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
 
     @Override
     public final long roundTripMillis() {
-        return echoes.roundTripMillis();
+        return health.roundTripMillis();
+    }
+
+    @Override
+    public final long queueDelayMillis() {
+        return health.queueDelayMillis();
+    }
+
+    @Override
+    public final boolean isStalled() {
+        return health.isStalled();
     }
 
     @Override
@@ -61,18 +71,18 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
     @Override
     public final void suspect() {
         if (!inService) return;
-        echoes.check();
+        health.probe();
         pool.suspect(this);
     }
 
     @Override
-    public final void onNotice(Notice notice) {
+    public final void onNotice(Notice notice, Contact from) {
         switch (notice.kind()) {
-            case ECHO -> echoes.onEcho();
-            case CROWDED, OVERLOADED -> pool.onCrowded(this, notice.kind() == Notice.Kind.OVERLOADED);
-            case CRAWLING -> pool.onCrawling(this);
+            case ECHO -> health.onEcho();
+            case CONGESTED -> onCongestion(notice.waitMillis(), from);
+            case STALLED -> health.onStall();
             case LEAVING -> pool.replaceNow(this);
-            default -> onBounce(notice.target(), notice.bounce());
+            default -> onBounce(notice.target(), notice.bounce(), notice.waitMillis());
         }
     }
 
@@ -123,11 +133,19 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
 
     void close() {
         inService = false;
-        echoes.close();
+        health.close();
         circuit.close();
     }
 
     abstract void askForEcho();
 
-    abstract void onBounce(long target, Bounce bounce);
+    /** Cells stand in a queue at {@code hop}. */
+    void onCongestion(long queueMillis, Contact hop) {
+        if (circuit.isClosed()) return;
+        health.onCongestion(queueMillis);
+        pool.load().onCongestion(queueMillis);
+        if (health.isSlow()) pool.onSlow(this, hop);
+    }
+
+    abstract void onBounce(long target, Bounce bounce, long waitMillis);
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.core.link.Crowding;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.time.Timers;
@@ -20,8 +19,6 @@ import org.hollowmere.core.wire.WireReader;
 
 /** Other people's tunnels through this router: it finds the hop that each frame is for. */
 public final class Relay {
-    /** A new tunnel must hear soon that the line is crowded: each second of ignorance puts several in the queues. */
-    private static final long CROWDED_ROUND_MILLIS = 500;
 
     private static final long TAKE_BACK_GAP_MILLIS = 250;
 
@@ -33,7 +30,7 @@ public final class Relay {
     private final Ferry ferry;
     private final RelayInstruments instruments;
     private final Admission admission;
-    private final Retreat retreat;
+    private final LoadShedder shedder;
     private final BuildDesk desk;
     private final Set<Hop> hops = new LinkedHashSet<>();
     private final Map<Link, Integer> hopsByNearLink = new HashMap<>();
@@ -41,7 +38,6 @@ public final class Relay {
     private final LongObjectHashMap<MiddleHop> byFarId = new LongObjectHashMap<>();
     private final LongObjectHashMap<GatewayHop> byLeaseId = new LongObjectHashMap<>();
     private final byte[] scratchFrame = new byte[CellSender.MAX_FRAME];
-    private long nextCrowdedNoticeAt = Long.MIN_VALUE;
     private long nextTakeBackAt = Long.MIN_VALUE;
     private long takenBack;
     private long forwarded;
@@ -52,7 +48,6 @@ public final class Relay {
             Essentials essentials,
             Internet internet,
             Seed identity,
-            int upKbit,
             Links links,
             Ferry ferry,
             RelayList others,
@@ -63,8 +58,9 @@ public final class Relay {
         this.ferry = ferry;
         this.instruments = instruments;
         spareFrames = new SpareFrames(essentials.timers());
-        retreat = new Retreat(essentials.timers(), links::isSwamped, links::upKbit, others);
-        admission = new Admission(essentials.timers(), upKbit, links::backlogMillis, retreat::isOn);
+
+        shedder = new LoadShedder(essentials.timers(), () -> CoDel.isBacklogged(links), links::capacityKbit, others);
+        admission = new Admission(essentials.timers(), links::capacityKbit, this::isUplinkFull);
         desk = new BuildDesk(essentials, identity, links, ferry, admission, instruments, this);
     }
 
@@ -78,7 +74,8 @@ public final class Relay {
         if (type == TunnelFrame.PARCEL) {
             onParcel(link, id, buffer, at, rest);
         } else if (type == TunnelFrame.BOUNCE) {
-            ferry.onBounce(link, id, new WireReader(buffer, at, rest).oneOf(Bounce.values()));
+            var in = new WireReader(buffer, at, rest);
+            ferry.onBounce(link, id, in.oneOf(Bounce.values()), in.u16());
         } else if (link.dialled() != null) {
             MiddleHop hop = byFarId.get(id);
             if (hop != null && hop.far == link) hop.onFarFrame(type, buffer, at, rest);
@@ -91,11 +88,18 @@ public final class Relay {
     }
 
     public void onClosed(Link link, boolean failed) {
-        if (failed) ferry.onFailed(link);
+        if (failed) ferry.bounceAll(link, Bounce.UNREACHABLE);
         else if (!hopsByNearLink.containsKey(link)) return; // We hold every far link, so none goes unused.
         for (Hop hop : List.copyOf(hops)) {
             if (hop.terms.near() == link) hop.close();
             else if (hop instanceof MiddleHop middle && middle.far == link) middle.onFarGone();
+        }
+    }
+
+    public void onSuspected(Link link) {
+        ferry.bounceAll(link, Bounce.STALLED);
+        for (Hop hop : hops) {
+            if (hop instanceof MiddleHop middle) middle.onSuspected(link);
         }
     }
 
@@ -105,7 +109,7 @@ public final class Relay {
 
     public void drain() {
         admission.drain();
-        tellLeaving();
+        askToLeave();
     }
 
     public int tunnelCount() {
@@ -140,9 +144,10 @@ public final class Relay {
         Delivery.checkLength(length);
         long reference = Bytes.i64(buffer, at);
         GatewayHop gateway = byLeaseId.get(leaseId);
-        if (gateway != null && gateway.offer(neighbour(link), buffer, at, length)) return;
-        if (link.queued() < 64) {
-            link.send(TunnelFrame.bounce(reference, gateway == null ? Bounce.UNKNOWN : Bounce.BUSY));
+        long source = neighbour(link);
+        Bounce bounce = gateway == null ? Bounce.UNKNOWN : gateway.offer(source, buffer, at, length);
+        if (bounce != null && link.queued() < 64) {
+            link.send(TunnelFrame.bounce(reference, bounce, gateway == null ? 0 : gateway.waitMillis(source)));
         }
     }
 
@@ -152,6 +157,11 @@ public final class Relay {
         byNearId.put(hop.terms.nearId(), hop);
         if (hop instanceof MiddleHop middle) byFarId.put(middle.farId, middle);
         if (hop instanceof GatewayHop gateway) byLeaseId.put(gateway.leaseId, gateway);
+    }
+
+    /** From now on, parcels for this gateway's lease are bounced as unknown. */
+    void withdrawLease(GatewayHop gateway) {
+        byLeaseId.remove(gateway.leaseId);
     }
 
     /** Asks idle tunnels for a keepalive, and ends those whose {@link IdleTimeout} has expired. */
@@ -176,8 +186,8 @@ public final class Relay {
 
     void forward(RelayInstruments.Onward onward, byte[] buffer, int offset, int length) {
         forwarded++;
-        if (retreat.asksToLeave()) tellLeaving();
-        if (essentials.now() >= nextCrowdedNoticeAt && !retreat.isOn()) tellIfCrowded();
+        if (shedder.shouldAskToLeave()) askToLeave();
+
         instruments.forward(onward, buffer, offset, length);
     }
 
@@ -196,14 +206,11 @@ public final class Relay {
         return essentials.timers();
     }
 
-    private void tellIfCrowded() {
-        Crowding crowding = links.crowding();
-        if (crowding == Crowding.NONE) return;
-        nextCrowdedNoticeAt = essentials.now() + CROWDED_ROUND_MILLIS;
-        for (Hop hop : hops) hop.tellCrowded(crowding == Crowding.LASTING);
+    private boolean isUplinkFull() {
+        return shedder.isShedding() || CoDel.isBacklogged(links);
     }
 
-    private void tellLeaving() {
+    private void askToLeave() {
         for (Hop hop : hops) hop.tell(new Notice(Notice.Kind.LEAVING));
     }
 

@@ -13,6 +13,12 @@ public interface Tunnel {
     /** There and back along its three links, when idle. */
     long roundTripMillis();
 
+    /** The standing queue that one of its hops has lately reported, or 0. */
+    long queueDelayMillis();
+
+    /** Whether a link on its path has stopped answering. It may yet recover. */
+    boolean isStalled();
+
     /** False once it has died or been retired. */
     boolean isInService();
 

@@ -14,7 +14,7 @@ public final class TunnelFrame {
 
     static final int CELL = 4;
     static final int CREDIT = 5;
-    /** A hop's word to the owner. */
+    /** A hop's word to the owner. Outward, and empty, it says that the link on from its sender has stalled. */
     static final int NOTICE = 6;
     /** Asks a gateway for an empty cell. */
     static final int ECHO = 7;
@@ -57,6 +57,14 @@ public final class TunnelFrame {
 
     /** Sends back the parcel or post that began with {@code reference}. */
     public static byte[] bounce(long reference, Bounce why) {
-        return start(BOUNCE, reference).u8(why.ordinal()).toBytes();
+        return bounce(reference, why, 0);
+    }
+
+    /** {@code waitMillis} is how long parcels from that sender wait at the gateway. */
+    static byte[] bounce(long reference, Bounce why, long waitMillis) {
+        return start(BOUNCE, reference)
+                .u8(why.ordinal())
+                .u16((int) Math.min(waitMillis, Notice.MAX_WAIT_MILLIS))
+                .toBytes();
     }
 }

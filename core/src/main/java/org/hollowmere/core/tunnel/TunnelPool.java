@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Allowance;
@@ -13,8 +14,14 @@ import org.hollowmere.core.time.Timers;
 /** One destination's tunnels. No other destination ever uses them. */
 public final class TunnelPool implements Tunnels {
     public static final int LEAST_TUNNELS = 2 * Demand.LEAST_TUNNELS;
-    /** Where all lines are full, moving only adds builds. */
+    /** A hop that reports congestion must not be able to make us draw new paths at will. */
     private static final double MOVES_PER_SECOND = 1 / 60.0;
+
+    /** Where all lines are full, moving only adds builds and publications. */
+    private static final int COST_OF_A_MOVE_IF_CONGESTED = 5;
+
+    /** Congested tunnels hide the demand for them, so a stream that gets through stands for this many cells. */
+    private static final int CELLS_BEHIND_A_STREAM = 250;
 
     private static final double WEIGHT_IF_IN_USE = 1e-2;
     private static final double WEIGHT_IF_IN_SAME_ROLE = 1e-6;
@@ -27,7 +34,7 @@ public final class TunnelPool implements Tunnels {
     private final Lane outboundLane;
     private final Lane inboundLane;
     private final LoopTests tests;
-    private final Thrift thrift;
+    private final LoadState load;
     private final Allowance moves;
     private List<Tunnel.Outbound> outbound = List.of();
     private List<Tunnel.Inbound> inbound = List.of();
@@ -46,8 +53,8 @@ public final class TunnelPool implements Tunnels {
         this.listener = listener;
         outboundLane = new Lane(this, circuits, observer, false);
         inboundLane = new Lane(this, circuits, observer, true);
-        tests = new LoopTests(circuits.essentials(), outboundLane, inboundLane, this::excusesDelay);
-        thrift = new Thrift(timers);
+        tests = new LoopTests(circuits.essentials(), outboundLane, inboundLane);
+        load = new LoadState(timers);
         moves = new Allowance(timers, MOVES_PER_SECOND, 3);
     }
 
@@ -72,23 +79,16 @@ public final class TunnelPool implements Tunnels {
     }
 
     @Override
-    public boolean isCrowded() {
-        return thrift.isOn() || circuits.isLineNarrowed();
+    public LoadState load() {
+        return load;
     }
 
     @Override
-    public Means means(boolean newStream) {
-        return thrift.means(newStream);
-    }
-
-    @Override
-    public double transferRate() {
-        return thrift.transferRate();
-    }
-
-    @Override
-    public boolean isRationed() {
-        return thrift.isRationed();
+    public void onStreamAccepted() {
+        if (inboundLane.inUse().stream().noneMatch(tunnel -> tunnel.queueDelayMillis() > 0 && tunnel.health.isBusy()))
+            return;
+        inboundLane.onCells(CELLS_BEHIND_A_STREAM);
+        outboundLane.onCells(CELLS_BEHIND_A_STREAM / 2);
     }
 
     /** Hops come from {@code own} whenever it has any, and until then from the router's sample. */
@@ -130,10 +130,6 @@ public final class TunnelPool implements Tunnels {
 
     boolean isLineBehind() {
         return circuits.isLineBehind();
-    }
-
-    boolean excusesDelay() {
-        return thrift.excusesDelay();
     }
 
     int nextNumber() {
@@ -201,7 +197,7 @@ public final class TunnelPool implements Tunnels {
      * From 0 to 3. Many silent tunnels in a row are more likely late than dead, and replacing them would make all
      * later.
      */
-    int slowness() {
+    int echoBackoff() {
         return Math.min(silentInARow / 4, 3);
     }
 
@@ -224,8 +220,13 @@ public final class TunnelPool implements Tunnels {
     }
 
     /** It counts against the guard like any early end, or a guard could slow each path that it did not like. */
-    void onCrawling(OwnTunnel tunnel) {
-        if (tunnel.isInService() && !tunnel.isDue() && !isLineBehind() && moves.take()) replaceNow(tunnel);
+    void onSlow(OwnTunnel tunnel, Contact hop) {
+        if (!tunnel.isInService() || tunnel.isDue() || circuits.isLineBehind()) return;
+
+        if (!moves.has()) return;
+        moves.spend(load.wasCongested() ? COST_OF_A_MOVE_IF_CONGESTED : 1);
+        circuits.reputation().doubt(hop.id());
+        replaceNow(tunnel);
     }
 
     void onMisplaced(OwnTunnel tunnel) {
@@ -238,16 +239,9 @@ public final class TunnelPool implements Tunnels {
     }
 
     void onCell(OwnTunnel tunnel) {
-        laneOf(tunnel).onCell();
-        if (!tunnel.circuit.inbound) thrift.onCellSent();
-    }
+        tunnel.health.onCell();
 
-    void onCrowded(OwnTunnel tunnel, boolean overloaded) {
-        if (!tunnel.isInService()) return;
-        double reserved = 0;
-        for (OwnTunnel out : outboundLane.inUse()) reserved += out.circuit.rateClass.cellsPerSecond;
-        thrift.onCrowded(
-                tunnel.number, overloaded, Math.max(reserved, Demand.LEAST_TUNNELS * RateClass.CHAT.cellsPerSecond));
+        laneOf(tunnel).onCells(1);
     }
 
     void onSent(OwnTunnel tunnel, Delivery delivery, Label label) {
@@ -273,9 +267,9 @@ public final class TunnelPool implements Tunnels {
         if (!closed && !tests.onParcel(parcel)) listener.onParcel(parcel);
     }
 
-    void onBounce(long target, Bounce bounce) {
+    void onBounce(long target, Bounce bounce, long waitMillis) {
         if (bounce == Bounce.BUSY) tests.onBusy(target);
-        listener.onBounce(target, bounce);
+        listener.onBounce(target, bounce, waitMillis);
     }
 
     private Lane laneOf(OwnTunnel tunnel) {
@@ -285,11 +279,16 @@ public final class TunnelPool implements Tunnels {
     private void relist() {
         outbound = quickestFirst(outboundLane, Tunnel.Outbound.class);
         inbound = quickestFirst(inboundLane, Tunnel.Inbound.class);
+        // What peers send us is for them to slow down.
+        load.setQueueDelays(Stream.concat(outboundLane.inUse().stream(), inboundLane.inUse().stream())
+                .mapToLong(tunnel -> tunnel.circuit.inbound && tunnel.health.isBusy() ? 0 : tunnel.queueDelayMillis())
+                .toArray());
     }
 
     private static <T extends Tunnel> List<T> quickestFirst(Lane lane, Class<T> kind) {
         return lane.inUse().stream()
-                .sorted(Comparator.comparingLong(Tunnel::roundTripMillis))
+                .sorted(Comparator.comparing(Tunnel::isStalled)
+                        .thenComparingLong(tunnel -> tunnel.roundTripMillis() + tunnel.queueDelayMillis()))
                 .map(kind::cast)
                 .toList();
     }

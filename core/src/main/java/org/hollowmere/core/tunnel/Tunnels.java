@@ -15,32 +15,21 @@ public interface Tunnels {
     /** Likewise. A floodfill that may be a guard must not be asked for a record, or given one. */
     boolean mayBeGuard(Contact floodfill);
 
-    /** Whether relays all round say that their lines are full. Nothing should be sent twice then. */
-    boolean isCrowded();
+    LoadState load();
 
-    /** Whether we can afford another message, or a new stream. */
-    Means means(boolean newStream);
-
-    /** How fast transfers may go in a crowded network, in cells a second. */
-    double transferRate();
-
-    /** Whether the crowd is more than a burst, so that new work is rationed. */
-    boolean isRationed();
-
-    enum Means {
-        ENOUGH,
-        /** Not now; but within seconds it will be known whether the crowd was only a burst. */
-        IN_DOUBT,
-        SPENT
-    }
+    /** A peer has opened a stream. If gateways are turning parcels away, many more may be trying to. */
+    void onStreamAccepted();
 
     interface Listener {
         void onParcel(byte[] parcel);
 
-        /** {@code target} is the lease's id, or for a floodfill the prefix of its own. */
-        void onBounce(long target, Bounce bounce);
+        /**
+         * {@code target} is the lease's id, or for a floodfill the prefix of its own. {@code waitMillis} is the queue at
+         * a gateway that is busy, or has delayed the parcel.
+         */
+        void onBounce(long target, Bounce bounce, long waitMillis);
 
-        /** A tunnel came into service or left it. */
+        /** A tunnel came into service or left it, or stalled or recovered. */
         void onTunnelsChanged();
 
         /** An outbound tunnel that had no room has some again. */

@@ -70,6 +70,18 @@ class TollTest {
         assertThat(effort()).isZero();
     }
 
+    @Test
+    void aCrowdThatHasNotHeardOfTheTollStillGetsWhatIsLeftOver() {
+        var toll = new Toll(timers, site.keys);
+        int admitted = 0;
+        for (int milli = 0; milli < 9_000; milli++) {
+            for (int i = 0; i < 4; i++) if (toll.admits(0, false) && milli >= 4_000) admitted++;
+            pass(1);
+        }
+        assertThat(effort()).isPositive();
+        assertThat(admitted).isBetween(9_000, 10_100);
+    }
+
     /** The attacker pays what is asked, as often as ten million hashes a second allow, and sends more unpaid. */
     @Test
     void theEffortRisesUntilTheFloodLeavesRoomAndFallsToNothingAfterIt() {

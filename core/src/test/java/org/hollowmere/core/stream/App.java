@@ -44,12 +44,17 @@ final class App implements StreamListener {
     }
 
     Stream connect(Address peer) {
+        return requireNonNull(tryConnect(peer), "refused");
+    }
+
+    @Nullable
+    Stream tryConnect(Address peer) {
         try {
             Stream stream = site.streams().connect(peer);
             states.put(stream, new State());
             return stream;
-        } catch (Refused refused) {
-            throw new AssertionError(refused);
+        } catch (Refused _) {
+            return null;
         }
     }
 

@@ -8,9 +8,11 @@ import java.util.Comparator;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.Bounce;
 import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.Lease;
+import org.hollowmere.core.tunnel.LoadState;
 import org.hollowmere.core.tunnel.Tunnel;
 import org.hollowmere.core.tunnel.Tunnels;
 import org.hollowmere.core.wire.Endpoint;
@@ -20,16 +22,19 @@ final class FakeTunnels implements Tunnels {
     private static final long LIFE_MILLIS = 600_000;
     private static final long RETIRED_MILLIS = 30_000;
     private static final long QUEUE_MILLIS = 300;
-    private static final int QUEUE_PARCELS = 40;
+
+    // As in OutboundTunnel.
+    private static final int QUEUE_PARCELS = 8;
+    private static final long TARGET_MILLIS = 80;
 
     final List<Out> outs = new ArrayList<>();
     final List<In> ins = new ArrayList<>();
 
     private final World world;
     private final Site site;
+    private final LoadState load;
     private double uplinkFreeAt;
 
-    boolean inDebt;
     private boolean closed;
 
     abstract class Path implements Tunnel {
@@ -37,6 +42,7 @@ final class FakeTunnels implements Tunnels {
         final int delay = world.random.nextInt(world.leastTunnelMillis, world.mostTunnelMillis + 1);
         boolean inService = true;
         boolean dead;
+        boolean stalled;
         int suspicions;
 
         @Override
@@ -47,6 +53,16 @@ final class FakeTunnels implements Tunnels {
         @Override
         public long roundTripMillis() {
             return 2L * delay;
+        }
+
+        @Override
+        public long queueDelayMillis() {
+            return 0;
+        }
+
+        @Override
+        public boolean isStalled() {
+            return stalled;
         }
 
         @Override
@@ -91,7 +107,7 @@ final class FakeTunnels implements Tunnels {
         }
 
         private boolean hasShortQueue(int most) {
-            return queue.isEmpty() || (queue.size() < most && world.now() - queue.element() < QUEUE_MILLIS);
+            return queue.isEmpty() || (queue.size() < most && world.now() - queue.element() < TARGET_MILLIS);
         }
 
         private void onDeparted() {
@@ -145,7 +161,7 @@ final class FakeTunnels implements Tunnels {
             world.after(
                     delay,
                     () -> site.turn(() -> {
-                        if (!closed) site.streams().onBounce(to.id(), bounce);
+                        if (!closed) site.streams().onBounce(to.id(), bounce, bounce == Bounce.BUSY ? QUEUE_MILLIS : 0);
                     }));
         }
     }
@@ -170,7 +186,8 @@ final class FakeTunnels implements Tunnels {
         }
     }
 
-    FakeTunnels(World world, Site site) {
+    FakeTunnels(World world, Site site, Timers timers) {
+        this.load = new LoadState(timers);
         this.world = world;
         this.site = site;
         for (int i = 0; i < 2; i++) {
@@ -190,24 +207,12 @@ final class FakeTunnels implements Tunnels {
     }
 
     @Override
-    public boolean isCrowded() {
-        return false;
+    public LoadState load() {
+        return load;
     }
 
     @Override
-    public Means means(boolean newStream) {
-        return inDebt ? Means.SPENT : Means.ENOUGH;
-    }
-
-    @Override
-    public boolean isRationed() {
-        return false;
-    }
-
-    @Override
-    public double transferRate() {
-        throw new AssertionError("this network is never crowded");
-    }
+    public void onStreamAccepted() {}
 
     @Override
     public boolean mayBeGateway(Contact router) {

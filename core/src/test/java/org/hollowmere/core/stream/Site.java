@@ -70,7 +70,7 @@ final class Site implements NetworkTime, Resolver {
         frozenUntil = 0;
         var timers = new Timers(world.now());
         var keys = new OpeningKeys(world.crypto, world.random, timers, this::publish);
-        var tunnels = new FakeTunnels(world, this);
+        var tunnels = new FakeTunnels(world, this, timers);
         var app = new App(world, this);
         long incarnation = world.random.nextLong();
         var streams =

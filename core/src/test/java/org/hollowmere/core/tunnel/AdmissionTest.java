@@ -6,7 +6,7 @@ import org.hollowmere.core.time.Timers;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-    private final Admission admission = new Admission(new Timers(0), 100_000, () -> 0, () -> false);
+    private final Admission admission = new Admission(new Timers(0), () -> 100_000, () -> false);
 
     @Test
     void onePauseIsNoShortageOfCpu() {

@@ -97,7 +97,7 @@ class DeadChoiceTest implements Tunnels.Listener {
     public void onParcel(byte[] parcel) {}
 
     @Override
-    public void onBounce(long target, Bounce bounce) {}
+    public void onBounce(long target, Bounce bounce, long waitMillis) {}
 
     @Override
     public void onTunnelsChanged() {}

@@ -46,7 +46,7 @@ class HostileFarEndTest {
         long calm = send(chat, peer);
         for (int i = 0; i < 10; i++) {
             for (Lease lease : peer.leaseSet().leases())
-                bystanders.forEach(hop -> hop.bounce(Bounce.UNKNOWN, lease.id()));
+                bystanders.forEach(hop -> hop.bounce(Bounce.UNKNOWN, lease.id(), 0));
             town.run(100);
             assertThat(send(chat, peer)).isLessThanOrEqualTo(calm + 10);
         }
@@ -64,7 +64,7 @@ class HostileFarEndTest {
                     .as("one or two may be accidents")
                     .isTrue();
             if (kind == TunnelFrame.BOUNCE) {
-                gateway.tell(Notice.of(Bounce.BUSY, 1));
+                gateway.tell(Notice.of(Bounce.BUSY, 1, 0));
             } else {
                 int size = kind == TunnelFrame.CELL ? CellFormat.MAX_SIZE : Notice.SIZE;
                 gateway.terms

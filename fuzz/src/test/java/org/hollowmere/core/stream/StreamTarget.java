@@ -28,7 +28,7 @@ public final class StreamTarget extends Echo implements Target, Resolver, Sessio
     private final OpeningKeys keys = new OpeningKeys(crypto, random, clock.timers, () -> {});
     private final Seed seed = Seed.generate(random);
     private final Streams victim =
-            new Streams(crypto, random, clock.timers, clock, seed, 1, keys, new StubTunnels(), this, this);
+            new Streams(crypto, random, clock.timers, clock, seed, 1, keys, new StubTunnels(clock.timers), this, this);
     private final Session session;
     private @Nullable Stream stream;
     private @Nullable Answer asker;
@@ -56,7 +56,7 @@ public final class StreamTarget extends Echo implements Target, Resolver, Sessio
                 case 4 -> {
                     if (stream != null) trySend(stream, in.below(8_000));
                 }
-                case 5 -> victim.onBounce(in.below(4), in.oneOf(Bounce.values()));
+                case 5 -> victim.onBounce(in.below(4), in.oneOf(Bounce.values()), 100L * in.below(50));
                 case 6 -> answerLookup(in);
                 case 7 -> victim.onTunnelsChanged();
                 default -> clock.pass(in.pause());

@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.Lease;
+import org.hollowmere.core.tunnel.LoadState;
 import org.hollowmere.core.tunnel.Tunnel;
 import org.hollowmere.core.tunnel.Tunnels;
 import org.hollowmere.core.wire.Bytes;
@@ -17,6 +19,12 @@ import org.hollowmere.fuzz.Village;
 final class StubTunnels implements Tunnels {
     private final List<Tunnel.Outbound> outbound = List.of(new Stub(1), new Stub(4));
     private final List<Tunnel.Inbound> inbound = List.of(new Stub(7), new Stub(10));
+
+    private final LoadState load;
+
+    StubTunnels(Timers timers) {
+        load = new LoadState(timers);
+    }
 
     static Lease lease(int router, int subnet, long id) {
         var routerId = new RouterId(Arrays.copyOf(Bytes.of(router), Id.SIZE));
@@ -44,24 +52,12 @@ final class StubTunnels implements Tunnels {
     }
 
     @Override
-    public boolean isRationed() {
-        return false;
+    public LoadState load() {
+        return load;
     }
 
     @Override
-    public double transferRate() {
-        return 1;
-    }
-
-    @Override
-    public boolean isCrowded() {
-        return false;
-    }
-
-    @Override
-    public Means means(boolean newStream) {
-        return Means.ENOUGH;
-    }
+    public void onStreamAccepted() {}
 
     private record Stub(int guard) implements Tunnel.Outbound, Tunnel.Inbound {
         @Override
@@ -108,6 +104,16 @@ final class StubTunnels implements Tunnels {
         @Override
         public long roundTripMillis() {
             return 200;
+        }
+
+        @Override
+        public long queueDelayMillis() {
+            return 0;
+        }
+
+        @Override
+        public boolean isStalled() {
+            return false;
         }
 
         @Override

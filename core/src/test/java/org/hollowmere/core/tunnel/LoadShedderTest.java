@@ -10,38 +10,38 @@ import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 
-class RetreatTest {
+class LoadShedderTest {
     private static final Contact ANYONE = new Contact(new RouterId(new byte[32]), Endpoint.ipv4(1, 1), null);
 
     private final Timers timers = new Timers(0);
-    private boolean swamped = true;
+    private boolean backlogged = true;
 
     @Test
-    void aSwampedHomeLineAmongServersStepsAsideUntilItHasHadARest() {
-        Retreat retreat = amongRelaysOf(1_000, 1_000, 100_000, 100_000, 100_000);
-        assertThat(retreat.asksToLeave()).isTrue();
+    void aBackloggedHomeLineAmongServersShedsItsTunnelsForAWhile() {
+        LoadShedder shedder = amongRelaysOf(1_000, 1_000, 100_000, 100_000, 100_000);
+        assertThat(shedder.shouldAskToLeave()).isTrue();
         timers.advance(1_000);
-        assertThat(retreat.asksToLeave()).isFalse();
+        assertThat(shedder.shouldAskToLeave()).isFalse();
 
-        swamped = false;
+        backlogged = false;
         timers.advance(20_000);
-        assertThat(retreat.asksToLeave()).isFalse();
-        assertThat(retreat.isOn()).isTrue();
+        assertThat(shedder.shouldAskToLeave()).isFalse();
+        assertThat(shedder.isShedding()).isTrue();
         timers.advance(32_000);
-        assertThat(retreat.isOn()).isFalse();
+        assertThat(shedder.isShedding()).isFalse();
     }
 
     @Test
     void itStaysWhereMostLinesAreLikeItsOwnWhateverAFewClaim() {
-        Retreat retreat = amongRelaysOf(1_000, 1_000, 2_000, 1_000_000, 1_000_000);
-        assertThat(retreat.asksToLeave()).isFalse();
-        assertThat(retreat.isOn()).isFalse();
+        LoadShedder shedder = amongRelaysOf(1_000, 1_000, 2_000, 1_000_000, 1_000_000);
+        assertThat(shedder.shouldAskToLeave()).isFalse();
+        assertThat(shedder.isShedding()).isFalse();
     }
 
-    private Retreat amongRelaysOf(int... kbits) {
+    private LoadShedder amongRelaysOf(int... kbits) {
         List<RelayList.Entry> relays = IntStream.of(kbits)
                 .mapToObj(kbit -> new RelayList.Entry(ANYONE, kbit))
                 .toList();
-        return new Retreat(timers, () -> swamped, () -> 1_000, () -> relays);
+        return new LoadShedder(timers, () -> backlogged, () -> 1_000, () -> relays);
     }
 }

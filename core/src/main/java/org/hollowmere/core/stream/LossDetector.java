@@ -1,0 +1,276 @@
+package org.hollowmere.core.stream;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.hollowmere.core.stream.Outbox.Slice;
+import org.hollowmere.core.time.Timers;
+
+/**
+ * The parcels that a stream has sent and not heard of, in the shape of RFC 9002. Every try has its own counter, so an
+ * acknowledgement says exactly which route worked and how long it took, even when it comes after the parcel was given up.
+ *
+ * <p>Links reorder freely, so only time decides. A parcel is <i>lost</i> if it is overdue while its route delivers later
+ * ones. If nothing on the route arrives for as long, that is a <i>timeout</i>: the route is suspected, all that is on it
+ * goes another way, and the next timeout is longer.
+ */
+final class LossDetector {
+    private static final long INITIAL_TIMEOUT_MILLIS = 1_500;
+    private static final long MAX_TIMEOUT_MILLIS = 5_000;
+    private static final long MAX_IDLE_TIMEOUT_MILLIS = 30_000;
+    private static final long REMEMBER_MILLIS = 20_000;
+    private static final int MAX_REMEMBERED = 4096;
+
+    /** An answer older than this should have reached a peer that is asking again. */
+    private static final long CROSSING_MILLIS = 250;
+
+    /** Timeouts in a row after which the stream only sends probes, instead of sending all again. */
+    private static final int TIMEOUTS_BEFORE_PROBING = 2;
+
+    private static final int PROBES = 2;
+
+    /** A retry of more than this counts as several. */
+    private static final int PARCELS_PER_RETRY = 4;
+
+    private static final class Sent {
+        final int counter;
+        final Route route;
+        final long at;
+        final int round;
+        final List<Slice> slices;
+        boolean awaited;
+        boolean judged;
+
+        Sent(int counter, Route route, long at, int round, List<Slice> slices, boolean awaited) {
+            this.counter = counter;
+            this.route = route;
+            this.at = at;
+            this.round = round;
+            this.slices = slices;
+            this.awaited = awaited;
+        }
+    }
+
+    private final Surroundings around;
+    private final RttEstimator otherStreams;
+    private final Outbox outbox;
+    private final Routes routes;
+    private final RttEstimator roundTrip = new RttEstimator();
+    private final ArrayList<Sent> sent = new ArrayList<>(2);
+    private int awaited;
+    private int timeouts;
+    private int round;
+
+    /** The retry budget was empty, so this round's parcels get the longest timeout. */
+    private boolean overBudget;
+
+    private long checkAt = Timers.NEVER;
+    private long peerFullAt = Long.MIN_VALUE;
+
+    LossDetector(Surroundings around, RttEstimator otherStreams, Outbox outbox, Routes routes) {
+        this.around = around;
+        this.otherStreams = otherStreams;
+        this.outbox = outbox;
+        this.routes = routes;
+    }
+
+    boolean isAwaiting() {
+        return awaited > 0;
+    }
+
+    int awaited() {
+        return awaited;
+    }
+
+    /** How many tries in a row have gone unanswered. */
+    int timeouts() {
+        return timeouts;
+    }
+
+    long checkAt() {
+        return checkAt;
+    }
+
+    /** Whether the peer has lately turned pieces away, and taken none since. */
+    boolean isPeerFull() {
+        return around.now() < peerFullAt + 2 * timeoutMillis();
+    }
+
+    boolean allowsData() {
+        return awaited < PROBES
+                || (!isPeerFull() && timeouts < (around.load().isCongested() ? 1 : TIMEOUTS_BEFORE_PROBING));
+    }
+
+    long timeoutMillis() {
+        if (roundTrip.millis() > 0) return roundTrip.timeoutMillis();
+        // Another stream's round trip may have been many seconds in queues that are not on our way, or are gone.
+        return Math.clamp(otherStreams.timeoutMillis(), INITIAL_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+    }
+
+    void add(int counter, Route route, List<Slice> slices, boolean wantsAnswer) {
+        if (sent.size() - awaited >= MAX_REMEMBERED) sent.removeIf(old -> !old.awaited);
+        var parcel = new Sent(counter, route, around.now(), round, slices, wantsAnswer);
+        sent.add(parcel);
+        slices.forEach(outbox::onSent);
+        if (!wantsAnswer) return;
+        awaited++;
+        if (timeouts == 0) around.load().retries().onFirstTry();
+        route.inFlight++;
+        checkAt = Math.min(checkAt, overdueAt(parcel, around.load().queueDelayMillis()));
+    }
+
+    /** Takes in an acknowledgement, and says whether it answered anything that was asked. */
+    boolean onAck(Ack ack, boolean peerAsksAgain) {
+        long now = around.now();
+        boolean answered = ack.full();
+        if (ack.full()) peerFullAt = now;
+        for (Sent parcel : sent) {
+            if (!ack.covers(parcel.counter)) continue;
+            if (parcel.counter == ack.latest() && ack.delayMillis() < Ack.MAX_DELAY) measure(parcel, ack);
+            answered |= parcel.awaited || parcel.slices.stream().anyMatch(Slice::isNeeded);
+            if (!parcel.slices.isEmpty() && parcel.at >= peerFullAt) peerFullAt = Long.MIN_VALUE;
+            parcel.route.onArrived(parcel.counter, now);
+            parcel.slices.forEach(outbox::onArrived);
+            routes.onWorked(parcel.route);
+            if (parcel.awaited) parcel.route.window.onAcked(parcel.route.inFlight);
+        }
+        if (answered) {
+            timeouts = 0;
+            overBudget = false;
+        }
+        long overdue = now - (peerAsksAgain ? CROSSING_MILLIS : timeoutMillis());
+        for (Sent parcel : sent) {
+            if (ack.covers(parcel.counter)
+                    || (answered && parcel.slices.stream().noneMatch(Slice::isNeeded))) {
+                stopAwaiting(parcel);
+            }
+            if (!parcel.awaited && parcel.at < overdue && ack.reaches(parcel.counter)) judge(parcel);
+        }
+        sent.removeIf(parcel -> ack.covers(parcel.counter));
+        reschedule();
+        return answered;
+    }
+
+    /** Gives up on what is overdue, and says whether there was a timeout. */
+    boolean expire() {
+        long now = around.now();
+        if (now < checkAt) return false;
+        long queueDelay = around.load().queueDelayMillis();
+        boolean timedOut = false;
+        for (Sent parcel : sent) {
+            if (!parcel.awaited || now < overdueAt(parcel, queueDelay)) continue;
+            Route route = parcel.route;
+            if (isPeerFull() || route.highestArrived > parcel.counter) {
+                lose(parcel);
+            } else if (parcel.at <= route.busyAt) {
+                route.strike(now); // No cause for suspicion, but this tunnel's endpoint may have invented the bounce.
+                lose(parcel);
+            } else {
+                timedOut |= onTimeout(parcel, queueDelay);
+            }
+        }
+        reschedule();
+        return timedOut;
+    }
+
+    /** Gives up at once on everything that went by certain routes, and says whether there was any. */
+    boolean giveUpOn(Predicate<Route> dead) {
+        int before = awaited;
+        for (Sent parcel : sent) if (parcel.awaited && dead.test(parcel.route)) lose(parcel);
+        return awaited < before;
+    }
+
+    /** Likewise for routes that may be dead, but not while they are seen to deliver: a retired tunnel still does. */
+    boolean giveUpOnUnlessMoving(Predicate<Route> doubtful) {
+        long lately = around.now() - roundTrip.millis() / 4;
+        return giveUpOn(route -> route.lastArrival < lately && doubtful.test(route));
+    }
+
+    /** A gateway says that the route has a standing queue. */
+    void onCongestion(Route route) {
+        route.window.onCongestion(
+                route.inFlight, route.roundTrip > 0 ? route.roundTrip : timeoutMillis(), around.now());
+    }
+
+    /** Whether the latest parcel was a mere answer that has just gone such a way. Nothing else would resend it. */
+    boolean takeBackAnswer(Predicate<Route> doubtful) {
+        if (sent.isEmpty()) return false;
+        Sent last = sent.getLast();
+        if (last.judged || !last.slices.isEmpty() || !doubtful.test(last.route)) return false;
+        last.judged = true;
+        return around.now() - last.at < SendScheduler.BOUNCE_MILLIS;
+    }
+
+    void clear() {
+        sent.forEach(this::stopAwaiting);
+        sent.clear();
+    }
+
+    /** False if the retry has been put off. */
+    private boolean onTimeout(Sent parcel, long queueDelay) {
+        if (parcel.round == round) {
+            if (!overBudget && !around.load().retries().takeRetry()) {
+                overBudget = true;
+                if (around.now() < overdueAt(parcel, queueDelay)) return false;
+            }
+            overBudget = false;
+            round++;
+            timeouts++;
+        }
+        if (timeouts > 1) onCongestion(parcel.route);
+        routes.onSilent(parcel.route);
+        around.load().retries().spend((parcel.route.inFlight - 1) / PARCELS_PER_RETRY);
+        giveUpOn(parcel.route::equals);
+        return true;
+    }
+
+    private void reschedule() {
+        long queueDelay = around.load().queueDelayMillis();
+        checkAt = Timers.NEVER;
+        for (Sent parcel : sent) if (parcel.awaited) checkAt = Math.min(checkAt, overdueAt(parcel, queueDelay));
+        sent.removeIf(parcel -> !parcel.awaited && around.now() - parcel.at > REMEMBER_MILLIS);
+    }
+
+    private long overdueAt(Sent parcel, long queueDelay) {
+        Route route = parcel.route;
+        long timeout = Math.max(timeoutMillis(), RttEstimator.timeoutFor(route.roundTrip));
+        // The peer's tunnels are likely to be as congested as ours. Behind a queue, nothing is lost unless it is
+        // bounced.
+        timeout += 2 * queueDelay;
+        if (route.inFlight > PROBES)
+            timeout += 2 * (route.tunnel.queueDelayMillis() + route.gatewayDelay(around.now()));
+        if (route.highestArrived > parcel.counter) return parcel.at + timeout;
+        if (route.roundTrip == 0 && roundTrip.millis() > 0) timeout += timeout / 4;
+        long max = Math.max(timeout, outbox.isEmpty() ? MAX_IDLE_TIMEOUT_MILLIS : MAX_TIMEOUT_MILLIS);
+        for (int tries = 1; tries < timeouts && timeout < max; tries++) timeout += timeout / 2;
+        if (overBudget) timeout = max;
+        // While earlier parcels keep arriving, this one is most likely in a queue behind them.
+        return Math.max(parcel.at + Math.min(timeout, max), route.lastArrival + timeoutMillis() / 2);
+    }
+
+    private void measure(Sent parcel, Ack ack) {
+        int millis = Math.clamp(around.now() - parcel.at - ack.delayMillis(), 1, (int) REMEMBER_MILLIS);
+        roundTrip.add(millis);
+        otherStreams.add(millis);
+        parcel.route.roundTrip = millis;
+    }
+
+    /** A copy or an answer that nobody waited for still tells, by being missed, that its route may be dead. */
+    private void judge(Sent parcel) {
+        if (!parcel.judged && parcel.route.highestArrived < parcel.counter) routes.onSilent(parcel.route);
+        parcel.judged = true;
+    }
+
+    private void lose(Sent parcel) {
+        stopAwaiting(parcel);
+        parcel.judged = true;
+        parcel.slices.forEach(outbox::onLost);
+    }
+
+    private void stopAwaiting(Sent parcel) {
+        if (!parcel.awaited) return;
+        parcel.awaited = false;
+        parcel.route.inFlight--;
+        if (--awaited == 0) checkAt = Timers.NEVER;
+    }
+}

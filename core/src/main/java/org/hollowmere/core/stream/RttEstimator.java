@@ -1,0 +1,36 @@
+package org.hollowmere.core.stream;
+
+/**
+ * A smoothed round trip and its variation (RFC 9002, section 5). The timeout starts lower than that RFC's three round
+ * trips, since it leads only to a try on another route, which is cheap to be wrong about.
+ */
+final class RttEstimator {
+    private static final long MIN_TIMEOUT_MILLIS = 250;
+    private static final long GRANULARITY_MILLIS = 80;
+
+    private int smoothed;
+    private int variation;
+
+    /** The timeout for a round trip of which nothing else is known. */
+    static long timeoutFor(long roundTrip) {
+        return Math.max(MIN_TIMEOUT_MILLIS, roundTrip + roundTrip / 4 + GRANULARITY_MILLIS);
+    }
+
+    void add(int millis) {
+        if (smoothed == 0) {
+            smoothed = millis;
+            return;
+        }
+        variation += (Math.abs(millis - smoothed) - variation) / 4;
+        smoothed += (millis - smoothed) / 4;
+    }
+
+    /** Zero until there is a sample. */
+    int millis() {
+        return smoothed;
+    }
+
+    long timeoutMillis() {
+        return Math.max(timeoutFor(smoothed), smoothed + 4L * variation);
+    }
+}

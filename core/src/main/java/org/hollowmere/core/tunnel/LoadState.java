@@ -1,0 +1,113 @@
+package org.hollowmere.core.tunnel;
+
+import java.util.Arrays;
+import org.hollowmere.core.time.RateMeter;
+import org.hollowmere.core.time.Timers;
+
+/**
+ * How a destination gives way when congestion is widespread. Transfers slow down at once, which is enough if they are
+ * the cause. New streams are refused once all that it sends has been cut to a trickle, unless they come no faster than they did
+ * before. Conversations that have begun go on.
+ */
+public final class LoadState {
+    /** Slowly, because a conversation that is let in adds its load over half a minute. */
+    private static final long DOUBLING_MILLIS = 8_000;
+
+    /** In bytes a second. Above this, the lookup and the opening of one more stream do not matter. */
+    private static final double AMPLE_RATE = 4_000;
+
+    private static final double FIRST_TRANSFER_RATE = 64_000;
+    private static final long TRANSFER_DOUBLING_MILLIS = 4_000;
+
+    private static final long USUAL_SPAN_MILLIS = 60_000;
+    private static final double USUAL_BURST_MILLIS = 5_000;
+    private static final double MIN_USUAL_STREAMS = 0.01;
+
+    /** The network may have shrunk, so that what it carried before is now too much. */
+    private static final double USUAL_RATE_HALF_LIFE_MILLIS = 240_000;
+
+    private final Timers timers;
+    private final long createdAt;
+    private final RateMeter streams = new RateMeter(USUAL_SPAN_MILLIS);
+    private final RateController transfers;
+    private final RateController total;
+    private final RateMeter sent = new RateMeter(10_000);
+    private final RetryBudget retries;
+    private double usualStreams;
+    private double nextUsualStreamAt;
+    private long limitedSince;
+    private long queueDelay;
+
+    public LoadState(Timers timers) {
+        this.timers = timers;
+        this.createdAt = timers.now();
+        this.transfers = new RateController(timers, FIRST_TRANSFER_RATE, TRANSFER_DOUBLING_MILLIS);
+        this.total = new RateController(timers, AMPLE_RATE, DOUBLING_MILLIS);
+        this.retries = new RetryBudget(timers);
+    }
+
+    /** The standing queue that at least half of the tunnels report, or 0. So no one relay decides it. */
+    public long queueDelayMillis() {
+        return queueDelay;
+    }
+
+    /** Whether nothing should be sent twice, nor sent again in a hurry. */
+    public boolean isCongested() {
+        return queueDelay > 0 || retries.isHalfSpent();
+    }
+
+    /** Admits one more stream, if the rate has room for it or it is no more than the network carried before. */
+    public boolean takeStream() {
+        long now = timers.now();
+        if (total.bytesPerSecond() <= Math.min(AMPLE_RATE, sent.perSecond(now))) {
+            if (now < nextUsualStreamAt) return false;
+            double gap = 1000 / usualStreams * StrictMath.pow(2, (now - limitedSince) / USUAL_RATE_HALF_LIFE_MILLIS);
+            nextUsualStreamAt = Math.max(nextUsualStreamAt, now - USUAL_BURST_MILLIS) + gap;
+        }
+        streams.add(1, now);
+        return true;
+    }
+
+    /** Paces the streams that have more than a few parcels waiting. */
+    public RateController transfers() {
+        return transfers;
+    }
+
+    public RetryBudget retries() {
+        return retries;
+    }
+
+    /** Whether congestion has been widespread in the last half minute or so. */
+    boolean wasCongested() {
+        return transfers.isLimiting() || total.isLimiting();
+    }
+
+    void onCellSent(int bytes) {
+        sent.add(bytes, timers.now());
+        total.onSent(bytes);
+    }
+
+    /** Takes the queue that each tunnel in use has last reported. */
+    void setQueueDelays(long... delays) {
+        Arrays.sort(delays);
+        queueDelay = delays.length < 2 ? 0 : delays[Math.min(delays.length / 2, delays.length - 2)];
+    }
+
+    /** A hop has just reported a queue. */
+    void onCongestion(long queueMillis) {
+        long delay = Math.min(queueMillis, queueDelay);
+        if (delay == 0) return;
+        transfers.onCongestion(delay);
+        if (!total.isLimiting()) rememberUsualRate();
+        total.onCongestion(delay);
+    }
+
+    private void rememberUsualRate() {
+        limitedSince = timers.now();
+        // The average starts at zero, which a young destination is not held to. A newcomer's first burst is not usual.
+        double age = (double) Math.max(limitedSince - createdAt, USUAL_SPAN_MILLIS / 2);
+        usualStreams = Math.max(
+                MIN_USUAL_STREAMS, streams.perSecond(limitedSince) / -StrictMath.expm1(-age / USUAL_SPAN_MILLIS));
+        nextUsualStreamAt = limitedSince + 1000 / usualStreams;
+    }
+}

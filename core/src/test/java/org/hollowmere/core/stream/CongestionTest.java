@@ -1,0 +1,146 @@
+package org.hollowmere.core.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.core.stream.Ledger.Letter;
+import org.hollowmere.core.stream.World.Wire;
+import org.hollowmere.core.tunnel.Bounce;
+import org.junit.jupiter.api.Test;
+
+/** What streams make of reports from relays, and of their absence. Every tunnel takes 200 ms. */
+class CongestionTest {
+    private static final long ROUND_TRIP = 800;
+
+    private final World world = evenWorld();
+    private final Site alice = world.site();
+    private final Site bob = world.site();
+    private final Stream stream = alice.app().connect(bob.address);
+
+    @Test
+    void jitterDoesNotSlowATransferNorMakeItResend() {
+        world.jitterMillis = 250;
+        alice.uplinkParcels = 400;
+        Letter letter = alice.app().send(stream, Message.MAX_DATA);
+        world.run(10_000);
+        assertThat(letter.waited()).isLessThan(6_000);
+        assertThat(world.sentBy(alice, 0).size()).isLessThan(Piece.count(Message.MAX_DATA) * 102 / 100);
+    }
+
+    @Test
+    void whatWentIntoAStalledTunnelIsResentWithoutWaiting() {
+        establish();
+        FakeTunnels.Out tunnel = world.sentBy(alice, 0).getLast().tunnel();
+        tunnel.dead = true;
+        Letter letter = alice.app().send(stream, 100);
+        world.run(100);
+        stall(alice, tunnel);
+        world.run(3_000);
+        assertThat(letter.waited()).isLessThan(100 + ROUND_TRIP + 20);
+    }
+
+    @Test
+    void soIsAReceipt() {
+        establish();
+        FakeTunnels.Out tunnel = world.sentBy(bob, 0).getLast().tunnel();
+        tunnel.dead = true;
+        Letter letter = alice.app().send(stream, 100);
+        world.run(ROUND_TRIP / 2 + 100);
+        stall(bob, tunnel);
+        world.run(3_000);
+        assertThat(letter.waited()).isLessThan(100 + ROUND_TRIP + 20);
+    }
+
+    @Test
+    void nothingIsResentWhenAllTunnelsStallTogether() {
+        establish();
+        long since = world.now();
+        alice.app().send(stream, 100);
+        world.run(100);
+        alice.tunnels().outs.forEach(tunnel -> tunnel.stalled = true);
+        alice.onTunnelsChanged();
+        world.run(3_000);
+        assertThat(world.sentBy(alice, since)).hasSize(1);
+    }
+
+    @Test
+    void aTransferIsNotResentBecauseItsTunnelWasRetired() {
+        alice.uplinkParcels = 400;
+        Letter letter = alice.app().send(stream, Message.MAX_DATA);
+        world.run(2_500);
+        List.copyOf(alice.tunnels().outs).forEach(alice.tunnels()::replace);
+        world.run(10_000);
+        assertThat(letter.delivered).isTrue();
+        assertThat(world.sentBy(alice, 0).size()).isLessThan(Piece.count(Message.MAX_DATA) * 103 / 100);
+    }
+
+    @Test
+    void aDelayedBounceMovesAChatToAnotherLease() {
+        establish();
+        Wire before = world.sentBy(alice, 0).getLast();
+        long lease = bob.tunnels().ins.stream()
+                .filter(in -> in.hops.getLast().equals(before.gateway()))
+                .findFirst()
+                .orElseThrow()
+                .id;
+        alice.turn(() -> alice.streams().onBounce(lease, Bounce.DELAYED, 600));
+        alice.app().send(stream, 100);
+        assertThat(world.sentBy(alice, 0).getLast().gateway()).isNotEqualTo(before.gateway());
+    }
+
+    @Test
+    void retriesAndLookupsKeepToTheBudget() {
+        var streams = new ArrayList<Stream>();
+        for (int i = 0; i < 100; i++) streams.add(alice.app().connect(bob.address));
+        streams.forEach(each -> alice.app().send(each, 100));
+        world.run(5_000);
+        bob.mute = true;
+        long since = world.now();
+        int lookups = alice.lookups;
+        streams.forEach(each -> alice.app().send(each, 100));
+        world.run(4_500);
+        assertThat(world.sentBy(alice, since).size()).isLessThan(100 + 30);
+        world.run(25_000);
+        assertThat(alice.lookups - lookups).isLessThan(100 * 3);
+    }
+
+    @Test
+    void newStreamsToABusyPeerAreRefusedAtOnceAndThoseToOthersAreNot() {
+        bob.gatewayParcels = 1;
+        int refused = 0;
+        for (int i = 0; i < 100; i++) {
+            if (!tryFirstContact(bob)) refused++;
+            world.run(200);
+        }
+        assertThat(refused).isGreaterThan(30);
+        assertThat(tryFirstContact(world.site())).isTrue();
+    }
+
+    private boolean tryFirstContact(Site peer) {
+        alice.turn(() -> {});
+        Stream opened = alice.app().tryConnect(peer.address);
+        if (opened != null) alice.app().send(opened, 100);
+        return opened != null;
+    }
+
+    private void establish() {
+        for (int i = 0; i < 2; i++) {
+            alice.app().send(stream, 100);
+            world.run(3_000);
+        }
+    }
+
+    private static void stall(Site site, FakeTunnels.Out tunnel) {
+        tunnel.stalled = true;
+        site.onTunnelsChanged();
+    }
+
+    private static World evenWorld() {
+        var world = new World(2);
+        world.leastTunnelMillis = 200;
+        world.mostTunnelMillis = 200;
+        world.jitterMillis = 0;
+        return world;
+    }
+}

@@ -1,0 +1,61 @@
+package org.hollowmere.core.tunnel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.hollowmere.core.time.Timers;
+import org.junit.jupiter.api.Test;
+
+class LoadStateTest {
+    private static final int STREAM_BYTES = 8_000;
+
+    private final Timers timers = new Timers(0);
+    private final LoadState load = new LoadState(timers);
+
+    @Test
+    void oneRelayCannotThrottleADestination() {
+        for (int second = 0; second < 60; second++) {
+            timers.advance(1_000L * second);
+            load.setQueueDelays(60_000, 0, 0, 0);
+            load.onCongestion(60_000);
+        }
+        assertThat(load.isCongested()).isFalse();
+        assertThat(load.transfers().isLimiting()).isFalse();
+        assertThat(admitted(10, 5, false)).isEqualTo(50);
+    }
+
+    @Test
+    void aSurgeIsHeldToATrickleAndLetGoWhenTheReportsStop() {
+        admitted(5, 2, true);
+        assertThat(admitted(60, 2, true)).isBetween(5, 20);
+        admitted(20, 2, false);
+        assertThat(admitted(10, 2, false)).isEqualTo(20);
+    }
+
+    @Test
+    void whatTheNetworkCarriedBeforeMayGoOn() {
+        admitted(60, 1, false);
+        assertThat(admitted(30, 1, true)).isGreaterThan(25);
+        assertThat(admitted(30, 5, true)).as("but no more").isLessThan(35);
+    }
+
+    @Test
+    void notForEverSinceTheNetworkMayHaveShrunk() {
+        admitted(60, 1, false);
+        admitted(720, 1, true);
+        assertThat(admitted(60, 1, true)).isLessThan(20);
+    }
+
+    private int admitted(int seconds, int askedPerSecond, boolean congested) {
+        int admitted = 0;
+        long delay = congested ? 500 : 0;
+        for (int i = 0; i < seconds * askedPerSecond; i++) {
+            timers.advance(timers.now() + 1_000 / askedPerSecond);
+            load.setQueueDelays(delay, delay, 0, 0);
+            if (congested) load.onCongestion(delay);
+            if (!load.takeStream()) continue;
+            admitted++;
+            load.onCellSent(STREAM_BYTES);
+        }
+        return admitted;
+    }
+}
