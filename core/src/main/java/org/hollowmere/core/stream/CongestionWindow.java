@@ -1,14 +1,11 @@
 package org.hollowmere.core.stream;
 
-import org.hollowmere.core.tunnel.CongestionControl;
-
 /**
  * How many parcels one route may have in flight. Delay and loss are no signal, since links repair their own losses and
  * add jitter. It shrinks only when a relay reports a queue (as with ECN, RFC 3168), or when the route goes silent.
  */
 final class CongestionWindow {
 
-    static final boolean OFF = CongestionControl.CHOSEN == CongestionControl.RATES;
     /** As many as a gateway can hold. */
     private static final int INITIAL = 128;
 
@@ -27,17 +24,14 @@ final class CongestionWindow {
     }
 
     void onAcked(int inFlight) {
-        if (OFF) {
-            size = MAX;
-            return;
-        }
+
         float step = decreasedAt == Long.MIN_VALUE ? 1 : Math.max(GROWTH, 1 / size);
         if (2 * inFlight >= size) size = Math.min(MAX, size + step);
     }
 
     /** Shrinks at most once in a round trip, from what was in use. */
     void onCongestion(int inFlight, long roundTrip, long now) {
-        if (OFF || decreasedAt > now - roundTrip) return;
+        if (decreasedAt > now - roundTrip) return;
         decreasedAt = now;
         size = Math.max(MIN, DECREASE_FACTOR * Math.min(size, Math.max(inFlight, size / 2)));
     }

@@ -64,7 +64,7 @@ public final class RateController {
     /** Decreases at most once until the reported queue has had time to drain, and the news of that to come back. */
     public void onCongestion(long queueMillis) {
         long now = timers.now();
-        if (now < holdUntil || CongestionControl.CHOSEN == CongestionControl.WINDOWS) return;
+        if (now < holdUntil) return;
         double inUse = Math.min(bytesPerSecond(), Math.max(sent.perSecond(now), firstRate));
         double factor = Math.max(MIN_DECREASE_FACTOR, DRAIN_MILLIS / (DRAIN_MILLIS + queueMillis));
         rateAtDecrease = Math.max(MIN_RATE, factor * inUse);
