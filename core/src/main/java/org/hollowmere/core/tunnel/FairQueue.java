@@ -77,7 +77,7 @@ public final class FairQueue<F> {
         oldFlows.clear();
     }
 
-    private long waitOfFirst(LinkedHashMap<F, State> list) {
+    private long waitOfFirst(Map<F, State> list) {
         for (State state : list.values()) if (state.active) return timers.now() - state.waitingSince;
         return 0;
     }
