@@ -70,14 +70,9 @@ public final class Errands {
         return true;
     }
 
-    /** The floodfills nearest a place, without those that may be guards. */
+    /** The floodfills that are to hold what is kept at a place, most important first. */
     List<RouterCard> nearest(FloodfillTable table, long place, int count) {
-        List<RouterCard> nearest = table.closest(place, count);
-        if (nearest.stream().noneMatch(card -> mayBeGuard(card.contact()))) return nearest;
-        return table.closest(place, table.size()).stream()
-                .filter(card -> !mayBeGuard(card.contact()))
-                .limit(count)
-                .toList();
+        return Homes.of(table, place, count, this::mayBeGuard, tunnels::mayBeGateway);
     }
 
     /**

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Id;
@@ -46,6 +50,19 @@ class FloodfillTableTest {
         int changed = FloodfillTable.bucket(table.place(cards.get(17)));
         for (int bucket = 0; bucket < FloodfillTable.BUCKETS; bucket++) {
             assertThat(other.digest(bucket) == table.digest(bucket)).isEqualTo(bucket != changed);
+        }
+    }
+
+    @Test
+    void routersThatDisagreeAboutGuardsStillShareEnoughHomes() {
+        Set<Contact> guards =
+                fill(table, 30).stream().limit(21).map(RouterCard::contact).collect(Collectors.toSet());
+        Predicate<Contact> neverGuard = Predicate.not(guards::contains);
+        for (int i = 0; i < 200; i++) {
+            long key = random.nextLong();
+            var all = new ArrayList<>(Homes.of(table, key, Publication.REPLICAS, _ -> false, neverGuard));
+            all.removeAll(Homes.of(table, key, Publication.REPLICAS, guards::contains, neverGuard));
+            assertThat(all).hasSizeLessThan(Canvass.DENIALS_NEEDED);
         }
     }
 
