@@ -19,6 +19,7 @@ import java.lang.constant.ClassDesc;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -126,8 +127,8 @@ class PlantedFaultsTest {
                         "delivery",
                         "only after 60 s",
                         CALM,
-                        constant("stream.Outbox#failsAt", 52_000, 62_000),
-                        constant("stream.Outbox#failsAt", 7_000, 17_000)),
+                        constant("stream.Outbox#failsAt", 52_000L, 62_000L),
+                        constant("stream.Outbox#failsAt", 7_000L, 17_000L)),
                 caught(
                         "delivery",
                         "numbered out of sequence",
@@ -182,8 +183,8 @@ class PlantedFaultsTest {
     List<DynamicTest> freshness() {
         Rewrite anyProofIsFresh = alwaysSays("netdb.Proof#isFresh", true);
         Rewrite anyLeaseIsLive = alwaysSays("tunnel.Lease#isLive", true);
-        Rewrite expiriesMisread = constant("tunnel.Lease#read", 60_000, 59_999);
-        Rewrite cacheNeverForgets = constant("netdb.Lookups#<init>", 24_000, 600_000);
+        Rewrite expiriesMisread = constant("tunnel.Lease#read", 60_000L, 59_999L);
+        Rewrite cacheNeverForgets = constant("netdb.Lookups#<init>", 24_000L, 600_000L);
         return List.of(
                 caught("freshness", "by a floodfill, but version", ROUGH, anyProofIsFresh),
                 caught("freshness", "by its cache, but version", FEW_PEERS, anyProofIsFresh, cacheNeverForgets),
@@ -204,7 +205,7 @@ class PlantedFaultsTest {
     @TestFactory
     List<DynamicTest> restart() {
         return List.of(
-                caught("restart", "restarted at", ROUGH, constant("netdb.Publisher#onTunnelsChanged", 300, 240_000)));
+                caught("restart", "restarted at", ROUGH, constant("netdb.Publisher#onTunnelsChanged", 300L, 240_000L)));
     }
 
     @TestFactory
@@ -252,8 +253,10 @@ class PlantedFaultsTest {
     private DynamicTest caught(String promise, String phrase, List<String> scenario, Rewrite... faults) {
         Future<JsonNode> run = start(scenario, faults);
         return dynamicTest(phrase, () -> {
-            assertThat(run.get().get("stories").findValuesAsText("story"))
-                    .anyMatch(story -> story.contains(phrase), phrase);
+            List<String> stories = run.get().get("stories").findValuesAsText("story");
+            assertThat(stories.stream().anyMatch(story -> story.contains(phrase)))
+                    .as("'%s' among %s", phrase, stories.stream().limit(3).toList())
+                    .isTrue();
             assertThat(run.get().get("violations").get(promise).asLong()).isPositive();
         });
     }
@@ -264,7 +267,10 @@ class PlantedFaultsTest {
 
     private Path run(List<String> scenario, Rewrite... faults) throws Exception {
         Path out = Files.createTempDirectory(scratch, "run");
-        var loader = new RewritingLoader(List.of(faults));
+        var rewrites = new ArrayList<>(List.of(faults));
+        // A report keeps the ten earliest stories, and the clause under test need not be the first that a fault breaks.
+        rewrites.add(constant("check.Findings#violate", 10, 1_000));
+        var loader = new RewritingLoader(rewrites);
         loader.loadClass(Trial.class.getName())
                 .getMethod("run", List.class, Path.class)
                 .invoke(null, scenario, out);

@@ -8,6 +8,7 @@ import java.lang.classfile.CodeTransform;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ConstantDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
@@ -20,7 +21,7 @@ import java.util.function.Predicate;
 /**
  * A change to the router's bytecode. A {@code hook} names a method of {@link Faults}.
  *
- * @param target a class of {@code core} and perhaps a method, as in {@code tunnel.Lease#read}; empty for every class
+ * @param target a class and a method, as in {@code tunnel.Lease#read}; empty for all of {@code core}
  * @param transform makes the change, and runs its argument at each place that it changes
  */
 record Rewrite(String target, Function<Runnable, ClassTransform> transform) {
@@ -42,7 +43,7 @@ record Rewrite(String target, Function<Runnable, ClassTransform> transform) {
         return body(target, code -> code.loadConstant(answer ? 1 : 0).ireturn());
     }
 
-    static Rewrite constant(String target, long from, long to) {
+    static Rewrite constant(String target, ConstantDesc from, ConstantDesc to) {
         return replace(
                 target,
                 element -> element instanceof ConstantInstruction load
@@ -87,8 +88,9 @@ record Rewrite(String target, Function<Runnable, ClassTransform> transform) {
     }
 
     boolean appliesTo(String className) {
-        String core = "org.hollowmere.core.";
-        return target.isEmpty() ? className.startsWith(core) : (core + target).startsWith(className + "#");
+        return target.isEmpty()
+                ? className.startsWith("org.hollowmere.core.")
+                : className.endsWith("." + target.split("#", -1)[0]);
     }
 
     private static Rewrite replace(
