@@ -69,7 +69,7 @@ then cost more. [Now there is one set](router-cpu-and-memory.md).
 - [Power loss](mailbox-power-loss.md): whether a mailbox's receipt survives it.
 - [Byte streams](apps-byte-streams.md): credit, and when to say "connected".
 - [Aliases](apps-aliases.md): finding a destination from a hash.
-- [Drops](drop-resuming.md): how a submission resumes, and what that leaves behind.
+- [Drops](drop-resuming.md): how a submission resumed, before newsrooms replaced them.
 - [The console and the packages](operator-console-and-packages.md): a page with no script, and what is shipped.
 
 ## The lab

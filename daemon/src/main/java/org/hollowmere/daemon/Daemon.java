@@ -27,7 +27,6 @@ import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.config.BootstrapFile;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.console.Console;
-import org.hollowmere.daemon.drop.Drops;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.newsroom.host.Host;
 import org.hollowmere.daemon.newsroom.host.HostedNewsroom;
@@ -70,14 +69,11 @@ public final class Daemon implements AutoCloseable {
         mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20);
         mailboxes.restore();
         Sites sites = Apps.start(settings.apps(), loop, directory, crypto);
-        var drops = new Drops(directory, (long) settings.mailQuotaMib() << 20);
         Supplier<List<String>> hostWarnings = openNewsroomHost(settings.apps());
         parts.push(ApiServer.open(
-                new Services(loop, directory, disk, mailboxes, sites, drops, hostWarnings, settings.testnet())));
-        parts.push(drops);
+                new Services(loop, directory, disk, mailboxes, sites, hostWarnings, settings.testnet())));
         Integer consolePort = settings.apps().consolePort();
         if (consolePort != null) openConsole(consolePort, settings);
-        drops.restore();
     }
 
     public static Daemon start(Settings settings) throws Problem {

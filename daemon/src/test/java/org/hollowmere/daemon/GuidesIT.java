@@ -23,9 +23,9 @@ class GuidesIT {
     }
 
     @Test
-    void openAMailDrop() throws Exception {
-        assertThat(follow("open-a-mail-drop.md"))
-                .contains("1 file, 3.0 MB, complete and on their disk.", "The same.", "Removed");
+    void setUpANewsroom() throws Exception {
+        assertThat(follow("set-up-a-newsroom.md"))
+                .contains("hosts have roster 2", "Two of the newsroom", "The ledger is real.", "Ada Lindqvist, ");
     }
 
     @Test
@@ -39,10 +39,13 @@ class GuidesIT {
                 Run.start(Map.of("HOLLOWMERE_JAVA_OPTS", "-Djava.io.tmpdir=" + work), "demo", "--routers", 12)) {
             try {
                 assertThat(bash(demo.awaitLine("curl "))).contains("The Hollowmere Courier");
-                assertThat(bash(demo.awaitLine("drop send"))).contains("complete and on their disk");
-                assertThat(bash(demo.awaitLine("drop list"))).contains("memo.txt");
+                assertThat(bash("curl " + demo.awaitLine("as the source").replaceAll(".*http", "http")))
+                        .contains("hollowmere:invitation:");
+                assertThat(bash("curl " + demo.awaitLine("as the journalist").replaceAll(".*http", "http")))
+                        .contains("desk is locked");
                 assertThat(bash(demo.awaitLine("'Hello'"))).contains("Delivered");
-                assertThat(bash("curl " + demo.awaitLine(" http://127.0.0.1"))).contains("Your router");
+                assertThat(bash("curl " + demo.awaitLine("console").replaceAll(".*http", "http")))
+                        .contains("Your router");
             } finally {
                 demo.process().destroy();
                 demo.finish();

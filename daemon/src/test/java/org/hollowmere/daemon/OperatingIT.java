@@ -104,9 +104,9 @@ class OperatingIT {
         String script = """
                 source <("$0" completion)
                 try() { COMP_WORDS=($1); COMP_LINE=$1; COMP_CWORD=$((${#COMP_WORDS[@]} - 1)); _complete_hollowmere; echo "${COMPREPLY[*]}"; }
-                try 'hollowmere dr'; try 'hollowmere drop se'; try 'hollowmere router --cons'""";
+                try 'hollowmere des'; try 'hollowmere tip se'; try 'hollowmere router --cons'""";
         try (Run bash = Run.program("bash", "-c", script, LocalRouter.launcher())) {
-            assertThat(bash.finish().succeeded()).isEqualTo("drop\nsend\n--console\n");
+            assertThat(bash.finish().succeeded()).isEqualTo("desk\nsend\n--console\n");
         }
     }
 
@@ -140,10 +140,29 @@ class OperatingIT {
             assertThat(router.process().info().command())
                     .hasValue(deb.toRealPath() + "/usr/lib/hollowmere/runtime/bin/java");
             Path unpacked = work.resolve("tar/hollowmere");
-            Run.tool(unpacked, "drop", "open", "tips", "--data", data);
-            String address =
-                    hollowmere("keys", "list", "--data", data).succeeded().split(" ", 2)[0];
-            Run.tool(unpacked, "drop", "send", address, work.resolve("tar/LICENSE"), "--data", NETWORK.data(HOME));
+            Path newsroom = work.resolve("newsroom");
+            Run.tool(unpacked, "newsroom", "init", "The Courier", "--hosts", 1, "--dir", newsroom);
+            Path bootstrap = deb.resolve("etc/hollowmere/bootstrap");
+            Files.copy(newsroom.resolve("host-1.key"), bootstrap.resolveSibling("host.key"));
+            router.process().destroy();
+            assertThat(router.finish().exitCode()).isZero();
+        }
+        Path settings = deb.resolve("etc/hollowmere/hollowmere.toml");
+        Files.writeString(settings, Files.readString(settings).replace("## Example: newsroom-host", "newsroom-host"));
+        try (Run router = Run.program((Object[]) command.strip().split(" "))) {
+            router.awaitLine("newsroom host is online");
+            Path unpacked = work.resolve("tar/hollowmere");
+            Files.copy(deb.resolve("etc/hollowmere/bootstrap"), unpacked.resolveSibling("bootstrap"));
+            Run.tool(unpacked, "newsroom", "publish", "--dir", work.resolve("newsroom"), "--testnet");
+            assertThat(data.resolve("newsroom/host.db")).exists();
+            try (Run page = Run.program(unpacked, "tip", "open", "--no-browser")) {
+                Run.tool(
+                        "curl",
+                        "--fail",
+                        "--noproxy",
+                        "*",
+                        page.awaitLine("http://").strip());
+            }
             Run.tool("curl", "--fail", "--noproxy", "*", "http://127.0.0.1:" + port + "/metrics");
             router.process().destroy();
             assertThat(router.finish().exitCode()).isZero();

@@ -2,7 +2,6 @@ package org.hollowmere.daemon.api;
 
 import java.util.List;
 import java.util.function.Supplier;
-import org.hollowmere.daemon.drop.Drops;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.node.RouterLoop;
 import org.hollowmere.daemon.node.Worker;
@@ -16,6 +15,5 @@ public record Services(
         Worker disk,
         Mailboxes mailboxes,
         Sites sites,
-        Drops drops,
         Supplier<List<String>> hostWarnings,
         boolean testnet) {}

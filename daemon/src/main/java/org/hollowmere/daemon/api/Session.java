@@ -2,9 +2,6 @@ package org.hollowmere.daemon.api;
 
 import java.nio.file.Files;
 import java.security.SecureRandom;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import org.hollowmere.client.Json;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.mail.Mailbox;
@@ -50,7 +47,6 @@ final class Session {
                 case "close" -> conversations.close(request.label(), tenant(), reply);
                 case "open" -> open(request);
                 case "serve" -> serve(request);
-                case "drop" -> drop(request);
                 case "delete_mailbox" ->
                     services.mailboxes().delete(name(request), reply::ok, e -> reply.reject(Rejection.of(e)));
                 case "lookup" ->
@@ -60,7 +56,7 @@ final class Session {
                 case "relay_records" -> relayRecords(reply);
                 default ->
                     throw Rejection.badRequest(
-                            "\"op\" must be open, send, ack, close, serve, drop, delete_mailbox, lookup, ping, status or relay_records.");
+                            "\"op\" must be open, send, ack, close, serve, delete_mailbox, lookup, ping, status or relay_records.");
             }
         } catch (Rejection rejection) {
             reply.reject(rejection);
@@ -129,23 +125,6 @@ final class Session {
                         () -> keysOf(service.name()),
                         keys -> offer(attempt, keys, service),
                         failure -> attempt.fail(Rejection.of(failure)));
-    }
-
-    /** The drop is the router's, not this connection's. */
-    private void drop(Request request) throws Rejection {
-        String name = name(request);
-        CompletableFuture<Map<String, Object>> outcome = request.flag("close", false)
-                ? services.drops().close(name).thenApply(_ -> Json.object())
-                : services.drops().open(name).thenApply(address -> Json.object("address", address));
-        var _ = outcome.whenCompleteAsync(
-                (fields, failure) -> {
-                    if (failure != null && failure.getCause() instanceof Exception e) {
-                        request.reply().reject(Rejection.of(e));
-                    } else {
-                        request.reply().ok(fields);
-                    }
-                },
-                services.loop());
     }
 
     private static String name(Request request) throws Rejection {

@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
+import org.hollowmere.daemon.newsroom.admin.TestnetNewsroom;
 import org.hollowmere.daemon.problem.Problem;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "demo",
         description = {
-            "Start a private network on this machine, and send a message across it.",
+            "Start a private network on this machine, send a message across it, and open a source's page and a journalist's.",
             "Ctrl-C stops it all and removes its files."
         })
 final class DemoCommand implements Callable<Integer> {
@@ -46,10 +47,12 @@ final class DemoCommand implements Callable<Integer> {
             say("Starting " + size + " routers, each a process of its own, in " + network.directory());
             var tour =
                     DemoTour.plan(network.routers().getLast(), network.routers().get(size - 2));
+            var courier = new TestnetNewsroom(network);
+            if (!once) courier.plan();
             network.up(router -> once ? List.of() : tour.optionsFor(router), ready -> {
                 if (ready % 5 == 0 || ready == size) say(ready + " of " + size + " have joined");
             });
-            converse(tour);
+            converse(tour, courier);
         } catch (IOException e) {
             return fail(Problem.cannot("finish the demonstration", e, "The routers' logs have been kept."));
         } catch (Problem e) {
@@ -58,7 +61,7 @@ final class DemoCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void converse(DemoTour tour) throws IOException, Problem {
+    private void converse(DemoTour tour, TestnetNewsroom courier) throws IOException, Problem {
         LocalRouter newsroom = tour.newsroom();
         LocalRouter home = tour.home();
         try (Client journalist = Client.connect(newsroom.data());
@@ -79,7 +82,7 @@ final class DemoCommand implements Callable<Integer> {
                     + " ms, through three relays of the source's choosing and three of the journalist's");
             if (once) return;
             try (Client publisher = Client.connect(newsroom.data())) {
-                System.out.print(tour.open(publisher, address));
+                System.out.print(tour.open(publisher, address, courier));
                 reader.join();
             }
         } catch (InterruptedException _) {

@@ -8,13 +8,18 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import org.hollowmere.client.Client;
 import org.hollowmere.daemon.bytes.LocalPorts;
+import org.hollowmere.daemon.newsroom.admin.TestnetNewsroom;
+import org.hollowmere.daemon.newsroom.desk.Desk;
+import org.hollowmere.daemon.newsroom.web.DeskPages;
+import org.hollowmere.daemon.newsroom.web.LocalSite;
+import org.hollowmere.daemon.newsroom.web.SourcePages;
+import org.hollowmere.daemon.problem.Problem;
 import org.hollowmere.daemon.testnet.LocalRouter;
 
-/** What the demonstration leaves running for its user to try: a site, a drop and the console. */
+/** What the demonstration leaves running for its user to try: a newsroom, a site and the console. */
 record DemoTour(LocalRouter newsroom, LocalRouter home, int socksPort, int consolePort) {
     private static final String SITE = """
             <!doctype html><title>The Hollowmere Courier</title>
@@ -34,42 +39,48 @@ record DemoTour(LocalRouter newsroom, LocalRouter home, int socksPort, int conso
     }
 
     /** The site is up for as long as {@code publisher}, a connection to the newsroom's router, is open. */
-    String open(Client publisher, String journalist) throws IOException {
+    String open(Client publisher, String journalist, TestnetNewsroom courier) throws IOException, Problem {
+        courier.open();
         HttpServer server = HttpServer.create(new InetSocketAddress(LocalPorts.LOOPBACK, 0), 0, "/", DemoTour::serve);
         server.start();
-        var drop = publisher.request("drop", "name", "tips");
         var site = publisher.request(
                 "serve",
                 "name",
                 "site",
                 "target",
                 "127.0.0.1:" + server.getAddress().getPort());
-        Path file = Files.writeString(home.data().resolveSibling("memo.txt"), "Burn after reading.\n");
         return """
 
-                The network is still running. In another terminal, as the source:
+                The network is still running. Open these in a browser, and write to yourself:
+                  as the source      %7$s
+                  as the journalist  %8$s
+                The invitation has been filled in, and the journalist's passphrase is "%9$s".
 
+                Or, in another terminal:
                   Visit the journalist's site
-                    curl --socks5-hostname 127.0.0.1:%5$d http://%7$s/
-                  Leave a file in their drop, and then see it as they do
-                    %1$s drop send --data %2$s %8$s %9$s
-                    %1$s drop list --data %3$s
+                    curl --socks5-hostname 127.0.0.1:%4$d http://%6$s/
                   Send them a message, which will show here
-                    %1$s send --data %2$s %4$s 'Hello'
-                  Watch your router's console, in a browser
-                    http://127.0.0.1:%6$d/
-
+                    %1$s send --data %2$s %3$s 'Hello'
+                  Watch your router's console, at http://127.0.0.1:%5$d/
                 Ctrl-C here stops everything.
                 """.formatted(
                         LocalRouter.launcher(),
                         home.data(),
-                        newsroom.data(),
                         journalist,
                         socksPort,
                         consolePort,
                         Client.await(site).text("address"),
-                        Client.await(drop).text("address"),
-                        file);
+                        show(new SourcePages(
+                                courier.joining(),
+                                Files.readString(courier.invitation()).strip())),
+                        show(new DeskPages(passphrase -> Desk.unlock(courier.desk(), passphrase))),
+                        TestnetNewsroom.PASSPHRASE);
+    }
+
+    private static String show(LocalSite.Pages pages) throws Problem {
+        var site = new LocalSite(0, pages);
+        site.openBrowser();
+        return site.revealUrl();
     }
 
     private static void serve(HttpExchange exchange) throws IOException {

@@ -1,8 +1,10 @@
 package org.hollowmere.daemon.cli;
 
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.hollowmere.client.Json;
 import org.hollowmere.daemon.newsroom.desk.Backup;
 import org.hollowmere.daemon.newsroom.desk.Desk;
@@ -13,6 +15,7 @@ import org.hollowmere.daemon.newsroom.net.ClientRouter;
 import org.hollowmere.daemon.newsroom.net.Invitations;
 import org.hollowmere.daemon.newsroom.net.Joining;
 import org.hollowmere.daemon.newsroom.text.Text;
+import org.hollowmere.daemon.newsroom.web.DeskPages;
 import org.hollowmere.daemon.problem.Problem;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
@@ -29,7 +32,7 @@ import picocli.CommandLine.Parameters;
             "A journalist's inbox. Nothing needs to be running, and all that it keeps is encrypted.",
             "Give the passphrase when asked, or in " + DeskCommand.PASSPHRASE + "."
         })
-final class DeskCommand {
+final class DeskCommand implements Callable<Integer> {
     static final String PASSPHRASE = "HOLLOWMERE_PASSPHRASE";
 
     private static final int MIN_PASSPHRASE = 16;
@@ -44,7 +47,11 @@ final class DeskCommand {
 
         Desk unlock() throws Problem {
             Desk.checkExists(folder);
-            Desk desk = Desk.unlock(folder, passphrase("passphrase_prompt"));
+            return unlock(passphrase("passphrase_prompt"));
+        }
+
+        Desk unlock(String passphrase) throws Problem {
+            Desk desk = Desk.unlock(folder, passphrase);
             try {
                 desk.join(join.over(desk.profile().joining()));
                 return desk;
@@ -53,6 +60,18 @@ final class DeskCommand {
                 throw e;
             }
         }
+    }
+
+    @Override
+    public Integer call() throws Problem, InterruptedException {
+        open(new Options(), new PageOptions());
+        return 0;
+    }
+
+    @Command(name = "open", description = "Show the inbox in a browser. `hollowmere desk` alone does this.")
+    void open(@Mixin Options options, @Mixin PageOptions page) throws Problem, InterruptedException {
+        Desk.checkExists(options.folder);
+        page.serve(new DeskPages(options::unlock));
     }
 
     @Command(name = "init", description = "Make a desk, and print the card that the administrator needs to add you.")
@@ -92,11 +111,12 @@ final class DeskCommand {
             List<Inbox.Summary> threads = desk.inbox().threads();
             if (threads.isEmpty()) output.progress(Text.of("desk_empty"));
             for (Inbox.Summary thread : threads) {
-                Map<String, Object> row = Json.object("thread", thread.id().name(), "id", Desk.hex(thread.id()));
+                Map<String, Object> row = Json.object("thread", thread.name(), "id", Desk.hex(thread.id()));
                 row.putAll(Json.object("messages", thread.letters(), "unread", thread.unread()));
-                row.putAll(Json.object("last_at", thread.lastUnixSeconds() * 1000, "answered", thread.answered()));
-                String time = Text.time(thread.lastUnixSeconds());
-                output.show(row, Text.of("desk_row", thread.id().name(), thread.letters(), thread.unread(), time));
+                row.putAll(Json.object(
+                        "day", LocalDate.ofEpochDay(thread.lastDay()).toString(), "answered", thread.answered()));
+                String day = Text.day(thread.lastDay());
+                output.show(row, Text.of("desk_row", thread.name(), thread.letters(), thread.unread(), day));
             }
         }
     }
@@ -109,12 +129,13 @@ final class DeskCommand {
             @Mixin Output output)
             throws Problem {
         try (Desk desk = options.unlock()) {
-            for (Export.Saved saved : Export.write(desk, desk.thread(name), to)) {
+            for (Export.Saved saved : Export.write(desk, desk.thread(name).id(), to)) {
                 Letter letter = saved.stored().letter();
                 Map<String, Object> row =
                         Json.object("from", letter.isReply() ? saved.stored().author() : "source");
                 row.putAll(Json.object("reply", letter.isReply(), "text", letter.text()));
-                row.putAll(Json.object("sent_at", letter.unixSeconds() * 1000, "after_gap", saved.afterGap()));
+                row.putAll(Json.object(
+                        "day", LocalDate.ofEpochDay(letter.day()).toString(), "after_gap", saved.afterGap()));
                 row.put("files", saved.files().stream().map(Path::toString).toList());
                 row.put(
                         "files_missing",
@@ -134,11 +155,11 @@ final class DeskCommand {
             throws Problem {
         String text = Prompts.message(message);
         try (Desk desk = options.unlock()) {
-            ThreadId thread = desk.thread(name);
+            ThreadId thread = desk.thread(name).id();
             try (ClientRouter router = desk.startRouter()) {
                 int copies = desk.connect(router).reply(thread, text);
                 if (copies == 0) throw Text.problem("reply_kept");
-                output.show(Json.object("copies", copies), Text.of(copies > 1 ? "reply_sent" : "reply_one_copy"));
+                output.show(Json.object("copies", copies), Exchange.describeReceipts(copies));
             }
         }
     }
@@ -152,7 +173,7 @@ final class DeskCommand {
             @Mixin Output output)
             throws Problem {
         try (Desk desk = options.unlock()) {
-            desk.delete(desk.thread(name));
+            desk.delete(desk.thread(name).id());
             output.progress(Text.of("deleted_here"));
             try (ClientRouter router = desk.startRouter()) {
                 boolean confirmed = desk.connect(router).sendDeletions();

@@ -40,7 +40,6 @@ public final class Main {
             SendCommand.class,
             ListenCommand.class,
             ServeCommand.class,
-            DropCommand.class,
             KeysCommand.class,
             CompletionCommand.class);
 

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Console;
 import java.io.IOException;
 import java.util.Optional;
 import org.hollowmere.daemon.problem.Problem;
@@ -16,7 +17,7 @@ final class Prompts {
         String given = System.getenv(variable);
         if (given != null) return Optional.of(given).filter(text -> !text.isBlank());
         return Optional.ofNullable(System.console())
-                .filter(java.io.Console::isTerminal)
+                .filter(Console::isTerminal)
                 .map(console -> console.readPassword("%s ", prompt))
                 .map(String::new)
                 .filter(text -> !text.isBlank());

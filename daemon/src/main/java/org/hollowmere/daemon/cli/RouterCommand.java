@@ -79,8 +79,7 @@ final class RouterCommand implements Callable<Integer> {
             names = "--mail-quota-mib",
             paramLabel = "N",
             converter = Converters.Positive.class,
-            description =
-                    "The most disk that each mailbox, and each drop, may fill, in MiB (default: ${DEFAULT-VALUE}).")
+            description = "The most disk that each mailbox may fill, in MiB (default: ${DEFAULT-VALUE}).")
     private int mailQuotaMib = Settings.DEFAULT_MAIL_QUOTA_MIB;
 
     @Mixin

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.cli;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +16,11 @@ import org.hollowmere.daemon.newsroom.net.Invitations;
 import org.hollowmere.daemon.newsroom.net.Joining;
 import org.hollowmere.daemon.newsroom.source.Attachment;
 import org.hollowmere.daemon.newsroom.source.History;
+import org.hollowmere.daemon.newsroom.source.Metadata;
 import org.hollowmere.daemon.newsroom.source.Phrases;
 import org.hollowmere.daemon.newsroom.source.Visit;
 import org.hollowmere.daemon.newsroom.text.Text;
+import org.hollowmere.daemon.newsroom.web.SourcePages;
 import org.hollowmere.daemon.problem.Problem;
 import org.hollowmere.newsroom.format.Directory;
 import org.hollowmere.newsroom.format.Invitation;
@@ -33,9 +36,29 @@ import picocli.CommandLine.Parameters;
         description = {
             "Write to a newsroom, and read its replies. Nothing needs to be running, and nothing is written to disk."
         },
-        subcommands = {TipCommand.Send.class, TipCommand.Replies.class})
-final class TipCommand {
+        subcommands = {TipCommand.Open.class, TipCommand.Send.class, TipCommand.Replies.class})
+final class TipCommand implements Callable<Integer> {
     private static final String PHRASE = "HOLLOWMERE_PHRASE";
+
+    @Override
+    public Integer call() throws Problem, InterruptedException {
+        return new Open().call();
+    }
+
+    @Command(name = "open", description = "Do it all in a browser. `hollowmere tip` alone does this.")
+    static final class Open implements Callable<Integer> {
+        @Mixin
+        JoinOptions join = new JoinOptions();
+
+        @Mixin
+        PageOptions page = new PageOptions();
+
+        @Override
+        public Integer call() throws Problem, InterruptedException {
+            page.serve(new SourcePages(join.joining(), ""));
+            return 0;
+        }
+    }
 
     /** Joins the network, and finds the newsroom. */
     abstract static class Step implements Callable<Integer> {
@@ -98,11 +121,34 @@ final class TipCommand {
         @Option(names = "--message", paramLabel = "TEXT", description = "What to say; - reads standard input.")
         String message = "";
 
+        @Option(
+                names = "--remove-metadata",
+                description = "Send copies without authors, places and the like, or else nothing. Needs mat2.")
+        boolean removeMetadata;
+
         @Override
         public Integer call() throws Problem {
             Invitation invitation = Invitations.fromLinkOrFile(invitationText);
-            var attachments = new ArrayList<Attachment>();
-            for (Path file : files) attachments.add(Attachment.of(file));
+            try (var metadata = new Metadata()) {
+                Runtime.getRuntime().addShutdownHook(new Thread(metadata::close));
+                var attachments = new ArrayList<Attachment>();
+                for (Path file : files) attachments.add(screen(Attachment.of(file), metadata));
+                send(invitation, attachments);
+            }
+            return 0;
+        }
+
+        private Attachment screen(Attachment file, Metadata metadata) throws Problem {
+            if (removeMetadata) return metadata.remove(file);
+            if (output.isJson()) return file;
+            Metadata.Report report = metadata.inspect(file);
+            output.progress(file.name() + ": " + report.describe());
+            report.fields().forEach(field -> output.progress("    " + field));
+            if (report.verdict() == Metadata.Verdict.FOUND) output.progress(Text.of("metadata_advice"));
+            return file;
+        }
+
+        private void send(Invitation invitation, List<Attachment> attachments) throws Problem {
             String text = Prompts.message(message);
             Visit.checkSendable(text, attachments);
             Optional<String> earlier = Prompts.secret(PHRASE, Text.of("phrase_prompt_optional"));
@@ -113,7 +159,6 @@ final class TipCommand {
                 else if (!files.isEmpty()) System.err.println(Text.of("phrase_before_upload", phrase.revealText()));
                 report(visit.send(text, attachments, new ProgressLines(output)), phrase, earlier.isEmpty());
             });
-            return 0;
         }
 
         private void report(Visit.Sent sent, Phrase phrase, boolean isNew) throws Problem {
@@ -136,9 +181,9 @@ final class TipCommand {
                     .orElseThrow(() -> Text.problem("no_phrase", PHRASE)));
             visit(invitation, phrase, visit -> {
                 History history = visit.read();
+                history.warnings().forEach(System.err::println);
                 for (History.Reply reply : history.replies()) show(reply);
                 if (history.replies().isEmpty()) output.progress(history.whyNoReplies());
-                history.warnings().forEach(System.err::println);
                 if (!delete) return;
                 for (History.Reply reply : history.replies()) visit.delete(reply);
             });
@@ -154,11 +199,11 @@ final class TipCommand {
                             reply.from(),
                             "text",
                             letter.text(),
-                            "sent_at",
-                            letter.unixSeconds() * 1000,
+                            "day",
+                            LocalDate.ofEpochDay(letter.day()).toString(),
                             "after_gap",
                             reply.afterGap()),
-                    Text.of("letter_heading", reply.from(), Text.time(letter.unixSeconds())) + "\n"
+                    Text.of("letter_heading", reply.from(), Text.day(letter.day())) + "\n"
                             + Text.printable(letter.text()).indent(2));
         }
     }

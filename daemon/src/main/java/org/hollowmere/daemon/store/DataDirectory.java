@@ -113,7 +113,7 @@ public record DataDirectory(Path root) {
         if (Files.exists(mailFile(name))) {
             throw new Problem(
                     name + " is a mailbox, which needs its keys.",
-                    "End it first, with `hollowmere drop close` or the application socket's `delete_mailbox`.");
+                    "End it first, with the application socket's `delete_mailbox`.");
         }
         try {
             PrivateFiles.erase(destinationKeyFile(name));

@@ -160,7 +160,8 @@ class ConversationTest {
             Backup.restore(root.resolve("backup"), root.resolve("new"));
             assertThatThrownBy(() -> Desk.unlock(root.resolve("new"), "wrong")).hasMessageContaining("not the pass");
             Desk restored = newsroom.unlock(root.resolve("new"));
-            assertThat(newsroom.sync(restored)).contains(Text.of("warning_foreign_keys"));
+            assertThat(newsroom.sync(restored))
+                    .contains(Text.of("warning_foreign_keys"), Text.of("warning_unopened", 1));
             newsroom.send(source, "sealed to the new keys");
             newsroom.sync(restored);
 

@@ -13,6 +13,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.newsroom.admin.Administration;
 import org.hollowmere.daemon.newsroom.desk.Desk;
 import org.hollowmere.daemon.newsroom.net.HostClient;
 import org.hollowmere.daemon.newsroom.net.Hosts;
@@ -24,9 +25,12 @@ import org.hollowmere.newsroom.format.Directory;
 import org.hollowmere.newsroom.format.FilesKey;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.format.JournalistId;
+import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Receipt;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Request;
@@ -110,6 +114,25 @@ class HostileHostTest {
             newsroom.tamper(1, (_, _) -> new Response.Published(own));
             newsroom.stop(2);
             assertThatThrownBy(() -> newsroom.visit(newsroom.newSource())).hasMessageContaining("has not signed");
+        }
+    }
+
+    @Test
+    void withAnExpiredRosterItsJournalistIsHeardOnlyWithAWarning(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Desk ben = newsroom.hire("Ben");
+            SourceKeys source = newsroom.newSource();
+            Directory old = newsroom.dial().directory(1);
+            int expires = old.roster().terms().expires();
+            newsroom.network.daysAhead = Administration.DEFAULT_ROSTER_DAYS + 1;
+            for (int day : List.of(expires - 1, expires)) {
+                JournalistId author = ben.profile().journalist().id();
+                var letter = new Letter(source.thread(), author, 0, 0, day, "day " + day, List.of(), null);
+                Item reply = SealedLetter.reply(letter, ben.profile().key(), old, new SecureRandom());
+                Upload.store(newsroom.dial(), reply, Upload.Watcher.NONE);
+            }
+            assertThat(newsroom.replies(source)).containsExactly("Ben: day " + (expires - 1));
+            assertThat(newsroom.visit(source).read().warnings()).anyMatch(warning -> warning.contains("may have left"));
         }
     }
 

@@ -45,6 +45,11 @@ public final class Item {
             return header;
         }
 
+        /** Whether it may be stored or read today. Clocks differ, so it can have been made tomorrow. */
+        public boolean isCurrent(int today) {
+            return day <= today + 1 && today < expires;
+        }
+
         byte[] toBytes() {
             return new WireWriter()
                     .u8(Encoding.VERSION)

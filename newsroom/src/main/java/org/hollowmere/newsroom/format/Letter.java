@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param journalist who wrote it; null for the source
  * @param number its place, from 0, among the thread's tips, or among its replies
  * @param answers how many letters of the other side its author knew of
+ * @param day nothing finer is recorded, since a time could be matched with a network's logs
  * @param files where the attachments are, joined in their order; null if there are none
  */
 public record Letter(
@@ -25,7 +25,7 @@ public record Letter(
         @Nullable JournalistId journalist,
         int number,
         int answers,
-        long unixSeconds,
+        int day,
         String text,
         List<Attachment> attachments,
         @Nullable FilesLink files) {
@@ -33,9 +33,9 @@ public record Letter(
     public static final int MAX_ATTACHMENTS = 100;
     public static final int MAX_FILE_NAME_BYTES = 255;
 
-    /** By time and, within a second, by how many letters came before. */
-    public static final Comparator<Letter> IN_ORDER = Comparator.comparingLong(Letter::unixSeconds)
-            .thenComparingLong(letter -> (long) letter.number + letter.answers);
+    /** By day and, within a day, by how many letters came before. */
+    public static final Comparator<Letter> IN_ORDER =
+            Comparator.comparingInt(Letter::day).thenComparingLong(Letter::position);
 
     /** The name is whatever the author chose: never use it as a path. */
     public record Attachment(String name, long length) {
@@ -61,7 +61,7 @@ public record Letter(
         JournalistId journalist = in.flag() ? new JournalistId(in.bytes(Id.SIZE)) : null;
         int number = Encoding.number(in);
         int answers = Encoding.number(in);
-        long unixSeconds = in.i64();
+        int day = Encoding.number(in);
         String text = Encoding.text(in, MAX_TEXT_BYTES);
         List<Attachment> attachments = Encoding.list(in, MAX_ATTACHMENTS, Attachment::read);
         FilesLink files = attachments.isEmpty() ? null : FilesLink.read(in);
@@ -71,14 +71,14 @@ public record Letter(
                         != attachments.stream().mapToLong(Attachment::length).sum()) {
             throw new Malformed("the attachments do not add up");
         }
-        return new Letter(thread, journalist, number, answers, unixSeconds, text, attachments, files);
+        return new Letter(thread, journalist, number, answers, day, text, attachments, files);
     }
 
     public void write(WireWriter out) {
         thread.write(out);
         out.flag(journalist != null);
         if (journalist != null) out.bytes(journalist.reveal());
-        Encoding.writeText(out.u32(number).u32(answers).i64(unixSeconds), text);
+        Encoding.writeText(out.u32(number).u32(answers).u32(day), text);
         Encoding.writeList(out, attachments, Attachment::write);
         if (files != null) files.write(out);
     }
@@ -97,8 +97,9 @@ public record Letter(
         return journalist != null;
     }
 
-    public int day() {
-        return Days.of(TimeUnit.SECONDS.toMillis(unixSeconds));
+    /** How many letters of the thread its author knew of. */
+    public long position() {
+        return (long) number + answers;
     }
 
     @Override
@@ -107,7 +108,7 @@ public record Letter(
     }
 
     Box box() {
-        return isReply() ? thread.replyBox(day()) : thread.sourceBox(day());
+        return isReply() ? thread.replyBox(day) : thread.sourceBox(day);
     }
 
     byte[] authorKey() {

@@ -84,6 +84,12 @@ public record Roster(NewsroomId newsroom, Terms terms, byte[] signature) {
         return terms.journalists.stream().filter(each -> each.id().equals(id)).findFirst();
     }
 
+    /** The author of a reply, if this roster vouches for them on the reply's day. */
+    public Optional<Journalist> authorOf(Letter reply) {
+        JournalistId author = reply.journalist();
+        return author == null || reply.day() >= terms.expires ? Optional.empty() : journalist(author);
+    }
+
     /** One host named twice could give two receipts. */
     static List<Address> readHosts(WireReader in) throws Malformed {
         List<Address> hosts = Encoding.list(in, MAX_HOSTS, _ -> new Address(in.bytes(Id.SIZE)));

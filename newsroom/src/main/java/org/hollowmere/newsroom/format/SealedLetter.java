@@ -4,7 +4,6 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Crypto;
@@ -86,10 +85,7 @@ public final class SealedLetter {
         byte[] plain = Encoding.bytesOf(letter::write);
         if (!Arrays.equals(body, body(signature, deleteToken, plain))) throw new Malformed("it is not canonical");
         Suite.verify(letter.authorKey(), signature, "letter", context, plain);
-        if (letter.unixSeconds() / TimeUnit.DAYS.toSeconds(1) != header.day()
-                || letter.unixSeconds() < 0
-                || !letter.box().equals(header.box())
-                || !header.unlockedBy(deleteToken)) {
+        if (letter.day() != header.day() || !letter.box().equals(header.box()) || !header.unlockedBy(deleteToken)) {
             throw new Malformed("the letter does not belong to its header");
         }
         return new Opened(letter, item.tombstone(deleteToken));

@@ -13,7 +13,6 @@ import org.hollowmere.core.wire.WireWriter;
 /** The newsroom, source and letters of the test vectors. Nothing in it is random. */
 final class Example {
     static final int DAY = 20_820;
-    static final long SECONDS = DAY * 86_400L + 3600;
     static final Seed ROOT = seed(1);
     static final Seed HOST = seed(2);
     static final Seed ADA = seed(4);
@@ -91,7 +90,7 @@ final class Example {
     static Letter tipLetter() throws IOException {
         var attachments = List.of(new Letter.Attachment("ledger.csv", FILES.length()));
         return new Letter(
-                SOURCE.thread(), null, 0, 0, SECONDS, "The ledger is real.", attachments, FilesLink.of(FILES, files()));
+                SOURCE.thread(), null, 0, 0, DAY, "The ledger is real.", attachments, FilesLink.of(FILES, files()));
     }
 
     static Item tip() throws IOException, Malformed {
@@ -99,7 +98,7 @@ final class Example {
     }
 
     static Letter replyLetter() {
-        return new Letter(SOURCE.thread(), ada().id(), 0, 1, SECONDS + 60, "Thank you.", List.of(), null);
+        return new Letter(SOURCE.thread(), ada().id(), 0, 1, DAY, "Thank you.", List.of(), null);
     }
 
     static Item reply() throws Malformed {

@@ -10,7 +10,6 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Set;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Id;
@@ -106,14 +105,12 @@ public final class Desk implements AutoCloseable {
         return attachments;
     }
 
-    /** By its name, or by its id in hexadecimal, which tells two threads of one name apart. */
-    public ThreadId thread(String name) throws Problem {
-        List<ThreadId> found = inbox.threads().stream()
-                .map(Inbox.Summary::id)
-                .filter(id -> id.name().equals(name) || hex(id).equals(name))
-                .toList();
-        if (found.size() == 1) return found.getFirst();
-        throw found.isEmpty() ? Text.problem("no_thread") : Text.problem("two_threads");
+    /** By its name, or by its id in hexadecimal. */
+    public Inbox.Summary thread(String name) throws Problem {
+        return inbox.threads().stream()
+                .filter(thread -> thread.name().equals(name) || hex(thread.id()).equals(name))
+                .findFirst()
+                .orElseThrow(() -> Text.problem("no_thread"));
     }
 
     public static String hex(Id id) {

@@ -25,7 +25,6 @@ import org.hollowmere.newsroom.format.Directory;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Journalist;
-import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Prekey;
 import org.hollowmere.newsroom.format.Roster;
@@ -41,7 +40,8 @@ public final class Exchange {
     private final Inbox inbox;
     private final Hosts hosts;
     private final Object downloading = new Object();
-    private volatile boolean foreignKeys;
+    private boolean foreignKeys;
+    private int unopened;
 
     public Exchange(Desk desk, Hosts hosts) throws Problem {
         this.desk = desk;
@@ -81,6 +81,7 @@ public final class Exchange {
             if (roster.terms().expires() - today <= Roster.WARNING_DAYS) {
                 warnings.add(Text.of("warning_roster", Text.day(roster.terms().expires())));
             }
+            if (unopened > 0) warnings.add(Text.of("warning_unopened", unopened));
             if (foreignKeys) warnings.add(Text.of("warning_foreign_keys"));
             return warnings;
         } catch (IOException e) {
@@ -132,7 +133,7 @@ public final class Exchange {
                     profile.journalist().id(),
                     countOf(letters, true),
                     countOf(letters, false),
-                    hosts.now() / 1000,
+                    Days.of(hosts.now()),
                     text,
                     List.of(),
                     null);
@@ -145,6 +146,12 @@ public final class Exchange {
         } catch (IOException e) {
             throw desk.problem(e);
         }
+    }
+
+    /** What {@link #reply} returned, for people. */
+    public static String describeReceipts(int copies) {
+        if (copies == 0) return Text.of("problem_reply_kept") + " " + Text.of("problem_reply_kept_hint");
+        return Text.of(copies > 1 ? "reply_sent" : "reply_one_copy");
     }
 
     /** Says whether two hosts have now confirmed every deletion. */
@@ -179,19 +186,18 @@ public final class Exchange {
 
     private void receive(Item item, Roster roster, int today) {
         // Once an item has expired we forget having seen it, so from then on it must not be taken.
-        if (item.header().expires() <= today || item.header().day() > today + 1) return;
+        if (!item.header().isCurrent(today)) return;
         StoredLetter stored = null;
         Optional<SealedLetter.Opened> opened = desk.keyring().open(item);
         if (opened.isPresent()) {
             Letter letter = opened.get().letter();
-            JournalistId author = letter.journalist();
-            Optional<String> name =
-                    author == null ? Optional.of("") : roster.journalist(author).map(Journalist::name);
+            Optional<String> name = letter.isReply() ? roster.authorOf(letter).map(Journalist::name) : Optional.of("");
             if (name.isEmpty()) return; // A newer roster may name its author.
             stored = new StoredLetter(item.id(), name.get(), true, opened.get().tombstone(), letter);
         }
         try {
             inbox.add(item, stored, false);
+            if (stored == null) unopened++;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

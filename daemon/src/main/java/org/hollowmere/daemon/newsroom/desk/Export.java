@@ -60,9 +60,7 @@ public final class Export {
         Letter letter = saved.stored.letter();
         var text = new StringBuilder();
         if (saved.afterGap) text.append(Text.of("desk_gap")).append('\n');
-        String author = letter.isReply() ? saved.stored.author() : Text.of("desk_source");
-        text.append(Text.of("letter_heading", author, Text.time(letter.unixSeconds())))
-                .append('\n');
+        text.append(saved.stored.heading()).append('\n');
         text.append(Text.printable(letter.text()).indent(2));
         for (Path file : saved.files)
             text.append(Text.of("desk_saved_file", file)).append('\n');

@@ -1,5 +1,7 @@
 package org.hollowmere.daemon.newsroom.desk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,14 +25,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A journalist's threads, and what waits to be sent to the hosts. Only an index is in memory. */
 public final class Inbox {
-    /** A thread in a list. */
-    public record Summary(ThreadId id, int letters, int unread, long lastUnixSeconds, boolean answered) {}
+    private static final int TWIN_DIGITS = 12;
+
+    /** A thread in a list. Two whose made-up names are the same have the start of their ids added. */
+    public record Summary(ThreadId id, String name, int letters, int unread, int lastDay, boolean answered) {}
 
     /** A letter's place in the index. */
     private record Entry(
             ItemId id,
             ThreadId thread,
-            long unixSeconds,
+            int day,
+            long position,
             boolean reply,
             boolean unread,
             @Nullable FilesLink files) {}
@@ -52,17 +57,20 @@ public final class Inbox {
         attachments.deleteAllBut(files());
     }
 
-    /** The most recent first. */
+    /** The unread first, and then the most recent. */
     public synchronized List<Summary> threads() {
+        Map<ThreadId, List<Entry>> all = index.values().stream().collect(Collectors.groupingBy(Entry::thread));
+        Map<String, List<ThreadId>> named = all.keySet().stream().collect(Collectors.groupingBy(ThreadId::name));
         var threads = new ArrayList<Summary>();
-        index.values().stream().collect(Collectors.groupingBy(Entry::thread)).forEach((id, letters) -> {
-            Entry last = Collections.max(
-                    letters, Comparator.comparingLong(Entry::unixSeconds).thenComparing(Entry::reply));
-            int unread = (int) letters.stream().filter(Entry::unread).count();
-            threads.add(new Summary(id, letters.size(), unread, last.unixSeconds, last.reply));
+        named.forEach((name, twins) -> {
+            for (ThreadId id : twins) {
+                String suffix = twins.size() == 1 ? "" : "-" + Desk.hex(id).substring(0, TWIN_DIGITS);
+                threads.add(summarise(id, name + suffix, requireNonNull(all.get(id))));
+            }
         });
-        threads.sort(
-                Comparator.comparingLong(Summary::lastUnixSeconds).reversed().thenComparing(Summary::id));
+        threads.sort(Comparator.comparing((Summary thread) -> thread.unread == 0)
+                .thenComparingInt(thread -> -thread.lastDay)
+                .thenComparing(Summary::name));
         return threads;
     }
 
@@ -167,6 +175,16 @@ public final class Inbox {
         vault.delete(Vault.Kind.TOMBSTONE, tombstone.item(newsroom));
     }
 
+    private static Summary summarise(ThreadId id, String name, List<Entry> letters) {
+        Entry last = Collections.max(
+                letters,
+                Comparator.comparingInt(Entry::day)
+                        .thenComparingLong(Entry::position)
+                        .thenComparing(entry -> !entry.reply));
+        int unread = (int) letters.stream().filter(Entry::unread).count();
+        return new Summary(id, name, letters.size(), unread, last.day, last.reply);
+    }
+
     private void queue(Tombstone tombstone) throws IOException {
         vault.put(Vault.Kind.TOMBSTONE, tombstone.item(newsroom), tombstone::write);
     }
@@ -189,7 +207,8 @@ public final class Inbox {
                 new Entry(
                         stored.id(),
                         letter.thread().id(),
-                        letter.unixSeconds(),
+                        letter.day(),
+                        letter.position(),
                         letter.isReply(),
                         stored.unread(),
                         letter.files()));

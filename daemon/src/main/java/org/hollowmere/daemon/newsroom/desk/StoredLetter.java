@@ -3,6 +3,7 @@ package org.hollowmere.daemon.newsroom.desk;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.daemon.newsroom.text.Text;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
@@ -22,6 +23,11 @@ public record StoredLetter(ItemId id, String author, boolean unread, Tombstone t
         Encoding.writeText(out.bytes(id.reveal()), author);
         tombstone.write(out.flag(unread));
         letter.write(out);
+    }
+
+    /** Who wrote it, and when. */
+    public String heading() {
+        return Text.of("letter_heading", letter.isReply() ? author : Text.of("desk_source"), Text.day(letter.day()));
     }
 
     StoredLetter asRead() {

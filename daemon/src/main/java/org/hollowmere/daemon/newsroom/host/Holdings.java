@@ -80,8 +80,7 @@ final class Holdings {
         ItemId id = item.id();
         if (store.state(id).isPresent()) return progress(id);
         Item.Header header = item.header();
-        if (header.expires() <= today
-                || header.day() > today + 1
+        if (!header.isCurrent(today)
                 || (!fromHost && header.expires() > directory.roster().expiryOfItem(header.day()))) {
             return new Response.Refused(Response.Refusal.WRONG_DATE);
         }

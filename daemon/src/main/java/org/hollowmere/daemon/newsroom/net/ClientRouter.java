@@ -101,6 +101,14 @@ public final class ClientRouter implements AutoCloseable {
         }
     }
 
+    public boolean isRunning() {
+        return !loop.stopped().isDone();
+    }
+
+    public boolean hasJoined() throws Problem {
+        return isRunning() && onLoop(() -> loop.router().status().ready());
+    }
+
     public boolean isTooSmallToHideIn() throws Problem {
         return testnet || onLoop(() -> loop.router().status().knownRelays()) < RELAYS_TO_HIDE_AMONG;
     }

@@ -15,7 +15,6 @@ import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
-import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.format.Roster;
@@ -30,11 +29,11 @@ import org.hollowmere.newsroom.protocol.Request;
  *
  * @param replies oldest first
  * @param tips how many the source has sent, as far as anything still shows
- * @param unverified replies that are not shown, since their authors are not in the roster
  * @param complete false if a host did not answer or had not caught up, so that there may be more
+ * @param warnings what the source must be shown beside the replies
  */
-public record History(List<Reply> replies, int tips, int unverified, List<ResumeNote> notes, boolean complete) {
-    static final History NONE = new History(List.of(), 0, 0, List.of(), true);
+public record History(List<Reply> replies, int tips, List<ResumeNote> notes, boolean complete, List<String> warnings) {
+    static final History NONE = new History(List.of(), 0, List.of(), true, List.of());
 
     /** With {@code afterGap}, the reply before this one has expired, been deleted or been withheld. */
     public record Reply(ItemId id, String from, Letter letter, Tombstone tombstone, boolean afterGap) {}
@@ -49,20 +48,15 @@ public record History(List<Reply> replies, int tips, int unverified, List<Resume
         }
         Hosts.Survey survey = hosts.survey((_, after) -> new Request.ListBoxes(after, boxes), _ -> true);
         var reader = new Reader(roster, keys, thread);
-        boolean fetched = hosts.fetch(survey, reader::read);
-        return reader.history(survey.complete() && fetched);
+        boolean fetched = hosts.fetch(survey, item -> {
+            if (item.header().isCurrent(today)) reader.read(item);
+        });
+        return reader.history(survey.complete() && fetched, today);
     }
 
     /** It says that there are none only if every host has said so. */
     public String whyNoReplies() {
         return Text.of(!complete ? "no_replies_so_far" : tips == 0 ? "no_history" : "no_replies");
-    }
-
-    public List<String> warnings() {
-        var warnings = new ArrayList<String>();
-        if (!complete) warnings.add(Text.of("source_incomplete"));
-        if (unverified > 0) warnings.add(Text.of("source_unverified"));
-        return warnings;
     }
 
     /** How many replies there have been, as far as anything still shows. */
@@ -80,7 +74,7 @@ public record History(List<Reply> replies, int tips, int unverified, List<Resume
         private final List<Reply> replies = new ArrayList<>();
         private final List<ResumeNote> notes = new ArrayList<>();
         private int tips;
-        private int unverified;
+        private boolean unverified;
 
         Reader(Roster roster, SourceKeys keys, ThreadKeys thread) {
             this.roster = roster;
@@ -105,25 +99,31 @@ public record History(List<Reply> replies, int tips, int unverified, List<Resume
 
         private void readReply(ItemId id, SealedLetter.Opened opened) {
             Letter letter = opened.letter();
-            JournalistId author = letter.journalist();
-            if (author == null || !letter.thread().id().equals(thread.id())) return;
-            Optional<Journalist> journalist = roster.journalist(author);
+            if (!letter.isReply() || !letter.thread().id().equals(thread.id())) return;
+            Optional<Journalist> journalist = roster.authorOf(letter);
             if (journalist.isEmpty()) {
-                unverified++;
+                unverified = true;
                 return;
             }
             replies.add(new Reply(id, journalist.get().name(), letter, opened.tombstone(), false));
             tips = Math.max(tips, letter.answers());
         }
 
-        History history(boolean complete) {
+        History history(boolean complete, int today) {
             Set<Integer> numbers =
                     replies.stream().map(reply -> reply.letter.number()).collect(Collectors.toSet());
             List<Reply> ordered = replies.stream()
                     .sorted(Comparator.comparing(Reply::letter, Letter.IN_ORDER))
                     .map(it -> new Reply(it.id, it.from, it.letter, it.tombstone, it.letter.followsGapIn(numbers)))
                     .toList();
-            return new History(ordered, tips, unverified, List.copyOf(notes), complete);
+            var warnings = new ArrayList<String>();
+            // A journalist who has been removed, and has a host, can go on showing the last roster that named them.
+            int expires = roster.terms().expires();
+            if (expires <= today && !ordered.isEmpty())
+                warnings.add(Text.of("source_roster_expired", Text.day(expires)));
+            if (unverified) warnings.add(Text.of("source_unverified"));
+            if (!complete) warnings.add(Text.of("source_incomplete"));
+            return new History(ordered, tips, List.copyOf(notes), complete, warnings);
         }
     }
 }

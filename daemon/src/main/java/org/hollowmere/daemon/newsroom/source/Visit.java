@@ -187,8 +187,8 @@ public final class Visit {
             return last;
         }
         Directory fresh = freshDirectory();
-        var letter =
-                new Letter(keys.thread(), null, tips, history.answers(), hosts.now() / 1000, text, attachments, files);
+        var letter = new Letter(
+                keys.thread(), null, tips, history.answers(), Days.of(hosts.now()), text, attachments, files);
         checkOpen(fresh, letter.day());
         List<String> readers = fresh.recipients(letter.day()).keySet().stream()
                 .map(Journalist::name)

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -39,7 +40,7 @@ public final class Database implements Closeable {
         void make() throws IOException;
     }
 
-    private final java.sql.Connection connection;
+    private final Connection connection;
 
     private Database(Path file) throws IOException {
         try {

@@ -1,0 +1,28 @@
+package org.hollowmere.daemon.cli;
+
+import org.hollowmere.daemon.newsroom.text.Text;
+import org.hollowmere.daemon.newsroom.web.LocalSite;
+import org.hollowmere.daemon.problem.Problem;
+import picocli.CommandLine.Option;
+
+/** For a command that shows pages in a browser. */
+final class PageOptions {
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            converter = AppOptions.Port.class,
+            description = "The page's loopback port (default: any).")
+    private int port;
+
+    @Option(names = "--no-browser", description = "Only print the page's address.")
+    private boolean noBrowser;
+
+    /** Until Quit is pressed, or Ctrl-C. */
+    void serve(LocalSite.Pages pages) throws Problem, InterruptedException {
+        var site = new LocalSite(port, pages);
+        Runtime.getRuntime().addShutdownHook(new Thread(site::close));
+        System.out.println(Text.of("page_address", site.revealUrl()));
+        if (!noBrowser) site.openBrowser();
+        site.awaitQuit();
+    }
+}
