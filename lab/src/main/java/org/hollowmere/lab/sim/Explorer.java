@@ -40,8 +40,7 @@ record Explorer(boolean standInCrypto) {
         long began = System.nanoTime();
         long shown = began;
         int failures = 0;
-        List<Long> nearMisses = new ArrayList<>();
-        List<Long> countedApart = new ArrayList<>();
+        int countedApart = 0;
         try (var pool = Executors.newFixedThreadPool(threads)) {
             List<Future<Result>> results = LongStream.range(firstSeed, firstSeed + seeds)
                     .mapToObj(seed -> pool.submit(() -> run(RandomScenario.draw(seed))))
@@ -49,9 +48,15 @@ record Explorer(boolean standInCrypto) {
             for (int done = 0; done < seeds; done++) {
                 Result result = outcome(results.get(done));
                 List<String> problems = result.problems();
-                if (problems.isEmpty() && result.slowestRestartMillis() > NEAR_MISS_MILLIS)
-                    nearMisses.add(firstSeed + done);
-                if (result.knewNoLiveKey()) countedApart.add(firstSeed + done);
+                if (problems.isEmpty() && result.slowestRestartMillis() > NEAR_MISS_MILLIS) {
+                    console.printf(
+                            "Near miss in seed %d: a restart took %.1f s.%n",
+                            firstSeed + done, result.slowestRestartMillis() / 1000.0);
+                }
+                if (result.knewNoLiveKey()) {
+                    countedApart++;
+                    console.printf("Counted apart, seed %d: a restarted router knew no live key.%n", firstSeed + done);
+                }
                 if (!problems.isEmpty()) {
                     failures++;
                     console.printf(
@@ -65,15 +70,9 @@ record Explorer(boolean standInCrypto) {
                         done + 1, seeds, failures, left.toMinutes(), left.toSecondsPart());
             }
         }
-        if (!nearMisses.isEmpty())
-            console.printf(
-                    "A restart took over %d s, but was in time, in seeds %s.%n", NEAR_MISS_MILLIS / 1000, nearMisses);
-        if (!countedApart.isEmpty()) {
-            console.printf(
-                    "%d counted apart, since a restarted router knew no live key: %s.%n",
-                    countedApart.size(), countedApart);
-        }
-        console.printf("%,d seeds explored from %d, and %d failed.%n", seeds, firstSeed, failures);
+        console.printf(
+                "%,d seeds explored from %d: %d failed, and %d were counted apart.%n",
+                seeds, firstSeed, failures, countedApart);
         return failures;
     }
 
