@@ -9,6 +9,8 @@ import java.util.stream.Collectors;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
@@ -27,7 +29,9 @@ final class Hearsay {
     private static final int MOST_DROPPED_UNHEARD = 256;
     private static final long DROPPED_UNHEARD_OVER_MILLIS = 600_000;
     /** A network that starts all at once could not ping every card from every floodfill. */
-    private static final long FLOODFILL_TRUSTS_FOR_MILLIS = 60_000;
+    private static final long STARTING_MILLIS = 60_000;
+
+    private static final long TOGETHER_MILLIS = 25_000;
 
     /** How one answer differs from our table. */
     private record Difference(List<RouterCard> added, List<RouterCard> missing) {
@@ -83,7 +87,7 @@ final class Hearsay {
     void weigh(RouterId informant, Sync.Question question, Sync.Answer answer, IntConsumer whenDone) {
         Difference difference = compare(question, answer);
         if (presence.isFloodfill() || difference.size() == 0) {
-            apply(difference, essentials.now() - startedAt < FLOODFILL_TRUSTS_FOR_MILLIS);
+            apply(difference, isStarting());
             Difference contested = contestedPart(difference);
             // Floodfills that met two rivals in different orders come round to the majority's choice.
             if (contested.size() > 0) new Hearing(informant, question, contested, _ -> {}).callWitnesses();
@@ -147,11 +151,31 @@ final class Hearsay {
             else obituaries.admitIfAlive(card);
         } else if (incumbent.id().equals(card.id())) {
             if (card.issuedAt() > incumbent.issuedAt()) table.put(card);
+        } else if (trusted && arrivedTogether(incumbent) && rank(card) < rank(incumbent)) {
+            table.put(card);
         } else {
             // Two in one subnet. A live incumbent keeps its place: any order of cards could be won by grinding keys.
             if (card.maySucceed(incumbent)) obituaries.admitIfAlive(card);
             if (!incumbent.id().equals(presence.id())) obituaries.check(List.of(incumbent), Obituaries.Cause.ROUTINE);
         }
+    }
+
+    /**
+     * When a network starts, rivals are met in every order, and no majority would form. A fixed order then decides. It is
+     * of no use against an incumbent whose card is older than a start takes.
+     */
+    private boolean arrivedTogether(RouterCard incumbent) {
+        return isStarting() && essentials.time().now() - incumbent.issuedAt() < TOGETHER_MILLIS;
+    }
+
+    private boolean isStarting() {
+        return essentials.now() - startedAt < STARTING_MILLIS;
+    }
+
+    /** From the address, which is harder to choose than a key. */
+    private static long rank(RouterCard card) {
+        Endpoint endpoint = card.contact().endpoint();
+        return Bytes.scatter(endpoint.high() ^ Bytes.scatter(endpoint.low()));
     }
 
     /** Puts the same question to other floodfills, drawn at random, and keeps what they all say. */
@@ -202,9 +226,11 @@ final class Hearsay {
             if (heard == WITNESSES) {
                 // A marked card answers pings, and may be the latest that its floodfill has signed.
                 agreed.missing.forEach(Hearsay.this::dropUnheard);
+                // A router that is starting has the holder of a place on one informant's word, and three count for
+                // more.
                 for (RouterCard card : agreed.added) {
                     RouterCard held = table.at(table.place(card));
-                    if (held != null && held.id().equals(card.id())) table.put(card);
+                    if (held != null && (held.id().equals(card.id()) || isStarting())) table.put(card);
                 }
             }
             // A table full of invented cards has few witnesses who answer, so their silence must not lend the liar

@@ -135,6 +135,23 @@ class SimulationTest {
         return refused.get();
     }
 
+    /** Tables that never agree keep every router comparing them, and deny records that exist. */
+    @Test
+    void floodfillsThatStartTogetherInSharedSubnetsSettleOnOneTable(@TempDir Path out) throws Exception {
+        Plan plan = Scenarios.plan(
+                "real-lines",
+                "routers=200",
+                "floodfill_share=0.4",
+                "network.lines.0.per_subnet=3",
+                "destinations_per_router=0.5",
+                "warmup_s=80",
+                "duration_s=20");
+        JsonNode report = run(plan, Settings.of(THREADS, true), out);
+        assertThat(report.at("/cost/by_purpose/directory/wire_bytes_per_router_s")
+                        .asDouble())
+                .isBetween(1.0, 2000.0);
+    }
+
     @Test
     void streamsStayOpenFor25MinutesAcrossTwoGenerationsOfTunnels(@TempDir Path out) throws Exception {
         Plan plan = Scenarios.plan(
