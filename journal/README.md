@@ -28,6 +28,9 @@ then cost more. [Now there is one set](router-cpu-and-memory.md).
 - [Calling libsodium](crypto-libsodium.md) without allocating.
 - [Early frames](link-early-frames.md): sending before the handshake is answered.
 - [Repair and congestion](link-repair-and-congestion.md): how a link resends, backs off and gives up.
+- [Loss detection and the window](link-congestion-control.md) on real lines: by delay, or by delivery rate.
+- [The uplink](uplink-capacity.md): finding out what it carries, whatever neighbours say.
+- [Acks, keepalives and roaming](link-acks-and-liveness.md): fewer packets, and links that outlive an address.
 - [Invalid keys](invalid-keys.md), and retry loops that keep a dead choice.
 - [Postage](link-postage.md): why a router cannot be made to flood a bystander.
 
