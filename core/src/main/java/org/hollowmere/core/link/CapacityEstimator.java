@@ -103,10 +103,6 @@ final class CapacityEstimator implements Reflectors.Listener {
         return (int) kbit;
     }
 
-    boolean isBelowInitial() {
-        return 2 * kbit < initialKbit(limitKbit);
-    }
-
     double pacingKbit() {
         double pace = PACING_GAIN * drainGain * kbit;
         return trialStartedAt == Timers.NEVER ? pace : Math.min(pace, TRIAL_GAIN * carriedKbit);

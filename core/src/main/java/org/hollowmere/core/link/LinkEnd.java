@@ -36,7 +36,6 @@ final class LinkEnd implements Link {
     private boolean suspected;
     private int holds;
     private boolean heldByDialler;
-    private boolean apart;
 
     /** A packet must go even if it has no frames: an ack, a keepalive, a ping or a handshake message. */
     private boolean packetDue;
@@ -130,15 +129,6 @@ final class LinkEnd implements Link {
         return handshake;
     }
 
-    void markApart() {
-        apart = true;
-    }
-
-    /** Whether it carries only this router's own tunnels. */
-    boolean isApart() {
-        return apart;
-    }
-
     boolean isDialler() {
         return dialled != null;
     }
@@ -174,6 +164,12 @@ final class LinkEnd implements Link {
     void releaseAck() {
         ackDelayedAt = Timers.NEVER;
         if (acks.hasNews()) sendSoon();
+    }
+
+    void probeIfIdle() {
+        if (!isDialler() || !isHeld() || queue.count() > 0 || liveness.probes() > 0) return;
+        probeDue = true;
+        sendSoon();
     }
 
     /** Asks for an ack at once, and returns the number of the packet that will ask. */
@@ -310,7 +306,7 @@ final class LinkEnd implements Link {
     private void onPathToken(Endpoint from, long token) {
         if (isDialler()) {
             if (context.uplink().hasRoomForControl()) transmit(endpoint, Packets.PATH_TOKEN, token, null);
-            if (apart) context.table().onOwnAddressChanged(now());
+            context.table().probeHeldLinks(now());
         } else if (validator != null && validator.isPassedBy(from, token)) {
             validator = null;
             endpoint = from;
@@ -403,6 +399,7 @@ final class LinkEnd implements Link {
             close(true);
             return;
         }
+        if (isProven() && liveness.hasOutlastedAStall()) context.table().probeHeldLinks(now());
         if (liveness.probes() < PROBES_WITH_A_FRAME) queue.resendOldest();
         context.counters().probes++;
         probeDue = true;

@@ -25,7 +25,8 @@ final class LinkTable {
     /** A subnet that has dialled us more often than this loses even links that it holds. */
     private static final int SUBNET_SHARE = CAPACITY / 64;
 
-    private static final long ANNOUNCE_INTERVAL_MILLIS = 5_000;
+    /** Any neighbour can bring it about, so it is limited to what keepalives cost. */
+    private static final long PROBE_ALL_INTERVAL_MILLIS = 5_000;
 
     private final Internet internet;
     private final RandomGenerator random;
@@ -34,7 +35,7 @@ final class LinkTable {
     private final LongObjectHashMap<LinkEnd> byId = new LongObjectHashMap<>();
     private final Map<Neighbour, LinkEnd> shared = new HashMap<>();
     private final LongIntHashMap provenBySubnet = new LongIntHashMap();
-    private long announcedAt = Long.MIN_VALUE;
+    private long probedAt = Long.MIN_VALUE;
 
     LinkTable(Internet internet, RandomGenerator random) {
         this.internet = internet;
@@ -47,15 +48,13 @@ final class LinkTable {
     }
 
     /**
-     * A guard has found us at a new address, so the others must hear from it too, or what they send is lost until we
-     * miss a keepalive. Only guards are believed: anyone else could make us show a guard that it is ours.
+     * Probes every idle link that we hold, without waiting for it to miss a keepalive. Neighbours tend to die together,
+     * and when our own address has changed, each can reach us again only once it has heard from the new one.
      */
-    void onOwnAddressChanged(long now) {
-        if (now < announcedAt + ANNOUNCE_INTERVAL_MILLIS) return;
-        announcedAt = now;
-        for (LinkEnd link : List.copyOf(all)) {
-            if (link.isApart() && link.isWanted()) link.ping();
-        }
+    void probeHeldLinks(long now) {
+        if (now < probedAt + PROBE_ALL_INTERVAL_MILLIS) return;
+        probedAt = now;
+        for (LinkEnd link : all) link.probeIfIdle();
     }
 
     List<Endpoint> provenEndpoints() {

@@ -109,9 +109,7 @@ public final class Links {
 
     /** Always a new link, which {@link #dial} never returns. */
     public @Nullable Link dialApart(Contact to) {
-        LinkEnd link = open(to, null);
-        if (link != null) link.markApart();
-        return link;
+        return open(to, null);
     }
 
     /** For the lab's account of costs. */
@@ -151,11 +149,6 @@ public final class Links {
     /** What the uplink is estimated to carry. It changes, but never exceeds the operator's limit. */
     public int capacityKbit() {
         return context.capacity().kbit();
-    }
-
-    /** Whether the line has lately carried less than its operator said. */
-    public boolean isNarrowed() {
-        return context.capacity().isBelowInitial();
     }
 
     public int count() {

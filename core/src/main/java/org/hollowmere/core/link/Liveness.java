@@ -10,6 +10,9 @@ final class Liveness {
     /** Two lost in a row are rare, and the third goes out about three round trips after the frame. */
     private static final int PROBES_TO_SUSPECT = 3;
 
+    /** These take about a second, and most stalls are over by then. */
+    private static final int STALL_PROBES = 6;
+
     // Probes into silence before a link fails. A dial has nothing to lose, and takes 2 s.
     private static final int DIAL_PROBES = 14;
     /** A line that stalls for a second at each end must not cost its tunnels, so this takes over 3 s. */
@@ -80,6 +83,11 @@ final class Liveness {
 
     boolean isSuspect() {
         return probes >= PROBES_TO_SUSPECT;
+    }
+
+    /** True once in each silence. */
+    boolean hasOutlastedAStall() {
+        return silentProbes == STALL_PROBES;
     }
 
     boolean hasFailed(boolean proven) {

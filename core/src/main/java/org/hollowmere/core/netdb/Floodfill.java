@@ -36,8 +36,6 @@ final class Floodfill {
 
     private static final int MOST_QUEUED = 256;
     private static final long MOST_BACKLOG_MILLIS = 1_000;
-    /** On a line that is failing, answers would leave nothing for the router's own work, and other homes can give them. */
-    private static final long MOST_NARROWED_BACKLOG_MILLIS = 60;
 
     private final Essentials essentials;
     private final RequestOpener opener;
@@ -286,8 +284,7 @@ final class Floodfill {
 
     /** An answer that would stand in a long queue is better not made: its asker will have moved on. */
     private boolean mayWork(Link asker) {
-        long most = links.isNarrowed() ? MOST_NARROWED_BACKLOG_MILLIS : MOST_BACKLOG_MILLIS;
-        return links.queueDelayMillis(Link.Priority.PROMPT) < most
+        return links.queueDelayMillis(Link.Priority.PROMPT) < MOST_BACKLOG_MILLIS
                 && (asker.isProven() || workForUnproven.take())
                 && work.take();
     }

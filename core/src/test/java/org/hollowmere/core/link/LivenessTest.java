@@ -65,6 +65,19 @@ class LivenessTest {
     }
 
     @Test
+    void whenABusyNeighbourDiesTheIdleOnesAreCheckedAtOnce() {
+        Node c = network.add();
+        Link busy = a.connect(b);
+        Link idle = a.dial(c);
+        idle.hold();
+        network.run(500);
+        b.frozen = true;
+        c.frozen = true;
+        busy.send(Node.frame(1, 4));
+        assertThat(network.runUntil(idle::isSuspected)).isLessThan(2_000);
+    }
+
+    @Test
     void aReleasedLinkFallsSilentAndIsForgottenByTheDiallerFirst() {
         Link link = a.connect(b);
         link.hold();
