@@ -19,6 +19,7 @@ final class CapacityEstimator implements Reflectors.Listener {
     private static final double MIN_KBIT = 200;
     private static final double PACING_GAIN = 0.95;
     private static final double TRIAL_GAIN = 0.7;
+    private static final long TRIAL_MILLIS = 500;
     private static final long RETRIAL_MILLIS = 10_000;
     private static final long INTERVAL_MILLIS = 200;
 
@@ -27,6 +28,9 @@ final class CapacityEstimator implements Reflectors.Listener {
 
     /** Growth starts slowly near a rate that made a queue, and speeds up with each measurement that finds none. */
     private static final double MIN_GROWTH = 0.005;
+
+    /** An estimate that was made while most packets were lost is rough, and more often low than high. */
+    private static final double GROWTH_AFTER_COLLAPSE = 0.05;
 
     private static final double ACCELERATION = 1.2;
     private static final double MAX_GROWTH = 0.5;
@@ -49,7 +53,7 @@ final class CapacityEstimator implements Reflectors.Listener {
     private static final double GUESS_DOUBLES_IN_MILLIS = 300_000;
 
     /** The uplink's state when a measurement began. */
-    private record Point(long at, long sentBytes, long ackedBytes, long lostBytes) {}
+    private record Point(long at, long sentBytes, long frameBytes, long ackedBytes) {}
 
     private final Timers timers;
     private final Reflectors reflectors;
@@ -60,8 +64,8 @@ final class CapacityEstimator implements Reflectors.Listener {
     private double growth = MAX_GROWTH;
 
     private long sentBytes;
+    private long frameBytes;
     private long ackedBytes;
-    private long lostBytes;
     private long intervalStartedAt;
     private long sentBeforeInterval;
     /** Acks in this interval that showed a queue, less those that did not. */
@@ -70,11 +74,14 @@ final class CapacityEstimator implements Reflectors.Listener {
     private double intervalKbit;
 
     private Point current;
-    private Point previous;
-    /** What the previous measurement found, or 0 if that was no queue. */
-    private int previousDelayMillis;
 
-    /** A trial paces below what the line carried for one measurement, to see whether a standing delay is our doing. */
+    /** While there is a queue: the measurement that the next is compared with, and what it found. Otherwise that is 0. */
+    private Point anchor;
+
+    private int anchorDelayMillis;
+    private double kbitBeforeEpisode;
+
+    /** A trial paces below what the line carried, to see whether a standing delay is our doing. */
     private long trialStartedAt = Timers.NEVER;
 
     private double carriedKbit;
@@ -92,7 +99,7 @@ final class CapacityEstimator implements Reflectors.Listener {
         reflectors = new Reflectors(timers, internet, this);
         kbit = initialKbit(limitKbit);
         intervalStartedAt = timers.now();
-        previous = current = new Point(timers.now(), 0, 0, 0);
+        anchor = current = new Point(timers.now(), 0, 0, 0);
     }
 
     static int initialKbit(int limitKbit) {
@@ -110,7 +117,7 @@ final class CapacityEstimator implements Reflectors.Listener {
 
     /** A link that first met a queue would take it for part of its path. */
     void offerReflector(LinkEnd link) {
-        if (previousDelayMillis == 0) reflectors.offer(link);
+        if (anchorDelayMillis == 0) reflectors.offer(link);
     }
 
     void onSent(int bytes) {
@@ -121,8 +128,8 @@ final class CapacityEstimator implements Reflectors.Listener {
         ackedBytes += bytes;
     }
 
-    void onLost(int bytes) {
-        lostBytes += bytes;
+    void onFrameSent(int bytes) {
+        frameBytes += bytes;
     }
 
     /** What any neighbour says of our packets' delay only decides whether the reflectors are asked. */
@@ -132,9 +139,8 @@ final class CapacityEstimator implements Reflectors.Listener {
         long lasted = timers.now() - intervalStartedAt;
         if (lasted < INTERVAL_MILLIS || reflectors.isMeasuring()) return;
         intervalKbit = 8.0 * (sentBytes - sentBeforeInterval) / lasted;
-        boolean inUse = headroom * intervalKbit > kbit;
-        if (previousDelayMillis > 0 || delayedMajority > 1 || (inUse && kbit < limitKbit)) {
-            current = new Point(timers.now(), sentBytes, ackedBytes, lostBytes);
+        if (anchorDelayMillis > 0 || delayedMajority > 1 || (isInUse() && kbit < limitKbit)) {
+            current = new Point(timers.now(), sentBytes, frameBytes, ackedBytes);
             reflectors.measure();
         } else if (kbit < initialKbit(limitKbit)) {
             double doublesIn = limitKbit == Links.NO_LIMIT ? GUESS_DOUBLES_IN_MILLIS : STATED_DOUBLES_IN_MILLIS;
@@ -149,67 +155,80 @@ final class CapacityEstimator implements Reflectors.Listener {
     public void onMeasured(int delayMillis, int jitterMillis) {
         foreignMillis = timers.now() < foreignUntil ? Math.min(foreignMillis, delayMillis) : 0;
         int queueMillis = delayMillis - foreignMillis - jitterMillis;
-        if (queueMillis <= TARGET_MILLIS) {
-            if (trialStartedAt != Timers.NEVER && overflowed) lower(carriedKbit);
-            if (previousDelayMillis == 0 && queueMillis <= TARGET_MILLIS / 2) raise();
+        if (queueMillis > TARGET_MILLIS) {
+            drainGain = Math.clamp(1 - queueMillis / DRAIN_MILLIS, 0.5, 1);
+            onQueue(delayMillis, jitterMillis);
+        } else if (anchorDelayMillis > 0) {
+            // The trial has ended the delay. Without loss as well, that may be chance, so it counts for a halving at
+            // most.
+            if (trialStartedAt != Timers.NEVER) lower(overflowed ? carriedKbit : Math.max(carriedKbit, kbit / 2));
             endEpisode();
-            return;
+        } else if (queueMillis <= TARGET_MILLIS / 2 && isInUse()) {
+            kbit = Math.min(Math.min(limitKbit, headroom * intervalKbit), kbit * (1 + growth));
+            growth = Math.min(MAX_GROWTH, ACCELERATION * growth);
         }
-        growth = MIN_GROWTH;
-        drainGain = Math.clamp(1 - queueMillis / DRAIN_MILLIS, 0.5, 1);
-        if (previousDelayMillis > 0 && !judgeQueue(delayMillis - previousDelayMillis, jitterMillis)) {
-            foreignMillis = delayMillis;
-            foreignUntil = timers.now() + RETRIAL_MILLIS;
-            endEpisode();
-            return;
-        }
-        previous = current;
-        previousDelayMillis = delayMillis;
     }
 
     @Override
     public void onNotMeasured() {
-        endEpisode();
+        if (anchorDelayMillis > 0) endEpisode();
     }
 
-    /** Only so far beyond what was shown: a line that is not used says nothing about what it could carry. */
-    private void raise() {
-        if (headroom * intervalKbit <= kbit) return;
-        kbit = Math.min(Math.min(limitKbit, headroom * intervalKbit), kbit * (1 + growth));
-        growth = Math.min(MAX_GROWTH, ACCELERATION * growth);
+    /** A line that is not used says nothing about what it could carry. */
+    private boolean isInUse() {
+        return headroom * intervalKbit > kbit;
     }
 
-    /**
-     * Two pings in a row were late. If they met our queue, the line was busy from when it sent the first until it sent the
-     * second, which gives its rate. False if the delay has proved not to depend on what we send.
-     */
-    private boolean judgeQueue(int grewMillis, int jitterMillis) {
-        long apart = current.at - previous.at;
-        if (apart + grewMillis < INTERVAL_MILLIS / 2) return true; // A stall has ended.
-        double drainKbit = 8.0 * (current.sentBytes - previous.sentBytes) / (apart + grewMillis);
-        long lost = current.lostBytes - previous.lostBytes;
-        long acked = current.ackedBytes - previous.ackedBytes;
-        boolean overflowing = lost > OVERFLOW_LOSS * (lost + acked);
-        if (overflowing) drainKbit = Math.min(drainKbit, 8.0 * acked / apart);
-        if (Math.abs(grewMillis) > TARGET_MILLIS / 4 + jitterMillis) {
-            lower(drainKbit);
-        } else if (trialStartedAt == Timers.NEVER) {
-            trialStartedAt = timers.now();
-            overflowed = overflowing;
-            carriedKbit = Math.max(MIN_KBIT, drainKbit);
+    /** If two pings both met our queue, the line was busy from when it sent one until it sent the other. */
+    private void onQueue(int delayMillis, int jitterMillis) {
+        int grewMillis = delayMillis - anchorDelayMillis;
+        long apart = current.at - anchor.at;
+        if (anchorDelayMillis == 0) {
+            kbitBeforeEpisode = kbit;
+        } else if (apart + grewMillis >= INTERVAL_MILLIS / 2) { // Or else a stall has just ended.
+            double sentKbit = 8.0 * (current.sentBytes - anchor.sentBytes) / apart;
+            double drainKbit = sentKbit * apart / (apart + grewMillis);
+            double ackedKbit = sentKbit
+                    * (current.ackedBytes - anchor.ackedBytes)
+                    / Math.max(1, current.frameBytes - anchor.frameBytes);
+            boolean overflowing = ackedKbit < (1 - OVERFLOW_LOSS) * drainKbit;
+            if (Math.abs(grewMillis) <= TARGET_MILLIS / 4 + jitterMillis) {
+                onSteadyDelay(delayMillis, overflowing ? ackedKbit : drainKbit, overflowing);
+                return;
+            }
+            lower(overflowing ? ackedKbit : drainKbit);
         }
-        return previous.at < trialStartedAt;
+        anchorAt(delayMillis);
     }
 
-    private void lower(double drainKbit) {
+    private void onSteadyDelay(int delayMillis, double rateKbit, boolean overflowing) {
+        if (trialStartedAt == Timers.NEVER) {
+            trialStartedAt = timers.now();
+            carriedKbit = Math.max(MIN_KBIT, rateKbit);
+            overflowed = overflowing;
+            anchorAt(delayMillis);
+        } else if (current.at - trialStartedAt >= TRIAL_MILLIS) {
+            foreignMillis = delayMillis;
+            foreignUntil = timers.now() + RETRIAL_MILLIS;
+            endEpisode();
+        }
+    }
+
+    private void anchorAt(int delayMillis) {
+        anchor = current;
+        anchorDelayMillis = delayMillis;
+    }
+
+    private void lower(double rateKbit) {
+        kbit = Math.min(kbit, Math.max(MIN_KBIT, rateKbit));
         headroom = HEADROOM;
-        kbit = Math.min(kbit, Math.max(MIN_KBIT, drainKbit));
         trialStartedAt = Timers.NEVER;
     }
 
     private void endEpisode() {
+        growth = kbit < kbitBeforeEpisode / 2 ? GROWTH_AFTER_COLLAPSE : MIN_GROWTH;
         drainGain = 1;
         trialStartedAt = Timers.NEVER;
-        previousDelayMillis = 0;
+        anchorDelayMillis = 0;
     }
 }

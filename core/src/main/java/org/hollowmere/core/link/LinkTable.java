@@ -25,7 +25,7 @@ final class LinkTable {
     /** A subnet that has dialled us more often than this loses even links that it holds. */
     private static final int SUBNET_SHARE = CAPACITY / 64;
 
-    /** Any neighbour can bring it about, so it is limited to what keepalives cost. */
+    /** Any neighbour can bring it about, so it is limited to about what keepalives cost. */
     private static final long PROBE_ALL_INTERVAL_MILLIS = 5_000;
 
     private final Internet internet;

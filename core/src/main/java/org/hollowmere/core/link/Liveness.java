@@ -13,15 +13,14 @@ final class Liveness {
     /** These take about a second, and most stalls are over by then. */
     private static final int STALL_PROBES = 6;
 
-    // Probes into silence before a link fails. A dial has nothing to lose, and takes 2 s.
-    private static final int DIAL_PROBES = 14;
-    /** A line that stalls for a second at each end must not cost its tunnels, so this takes over 3 s. */
-    private static final int DIALLER_PROBES = 20;
+    /** Probes into silence before a link fails. They take over 2 s, so a stall of 900 ms at each end is outlasted. */
+    private static final int PROBES_TO_FAIL = 14;
 
-    private static final int RESPONDER_KEEPALIVE_MILLIS = 5_000;
+    private static final int RESPONDER_KEEPALIVE_MILLIS = 3_000;
 
     /** Long enough for a dialler that has moved to miss a keepalive, and probe from its new address. */
-    private static final int RESPONDER_PROBES = DIAL_PROBES + RESPONDER_KEEPALIVE_MILLIS / MAX_PROBE_GAP_MILLIS;
+    private static final int RESPONDER_PROBES_TO_FAIL =
+            PROBES_TO_FAIL + RESPONDER_KEEPALIVE_MILLIS / MAX_PROBE_GAP_MILLIS;
 
     /** For a neighbour that we hear, but that does not hear us. */
     private static final int PROBES_WITHOUT_ACK = 48;
@@ -91,8 +90,8 @@ final class Liveness {
     }
 
     boolean hasFailed(boolean proven) {
-        int allowed = !proven ? DIAL_PROBES : dialler ? DIALLER_PROBES : RESPONDER_PROBES;
-        return silentProbes >= allowed || probes >= Math.max(allowed, PROBES_WITHOUT_ACK);
+        int allowed = proven && !dialler ? RESPONDER_PROBES_TO_FAIL : PROBES_TO_FAIL;
+        return silentProbes >= allowed || probes >= PROBES_WITHOUT_ACK;
     }
 
     /** The first probe gets a whole timeout to be answered; later ones follow at an even pace. */

@@ -125,6 +125,7 @@ final class SendQueue {
             frame.packet = number;
             frame.sentAt = now;
             inFlight.add(frame);
+            context.capacity().onFrameSent(frame.cost());
             depart(frame);
             Bytes.putU16(packet, at, (int) frame.number);
             Bytes.putU16(packet, at + Short.BYTES, frame.length);
@@ -176,11 +177,7 @@ final class SendQueue {
     }
 
     void detectLosses(long now) {
-        while (lossAt() <= now) {
-            int cost = resendOldest();
-            window.onLost(cost);
-            context.capacity().onLost(cost);
-        }
+        while (lossAt() <= now) window.onLost(resendOldest());
     }
 
     /** When the oldest frame in flight has waited too long, unless acks are still coming in. */

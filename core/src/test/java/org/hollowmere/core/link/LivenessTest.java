@@ -23,7 +23,7 @@ class LivenessTest {
         Link link = a.connect(b);
         b.restart();
         link.send(Node.frame(1, 4));
-        assertThat(network.runUntil(() -> !link.isAlive())).isBetween(3_000L, 3_500L);
+        assertThat(network.runUntil(() -> !link.isAlive())).isBetween(2_000L, 2_500L);
         assertThat(a.suspicions).containsExactly(true);
         a.dial(b).send(Node.frame(2, 4));
         network.run(100);
@@ -37,7 +37,6 @@ class LivenessTest {
         link.hold();
         a.uplink.stalledUntil = network.now + 900;
         b.downlink.stalledUntil = network.now + 1_800;
-        b.uplink.stalledUntil = network.now + 2_700;
         link.send(Node.frame(1, 4));
         assertThat(network.runUntil(link::isSuspected)).isLessThan(10L * network.delay);
         network.run(5_000);
@@ -53,12 +52,12 @@ class LivenessTest {
         network.run(1_000);
         network.log.clear();
         network.run(300_000);
-        assertThat(network.sentBy(b)).hasSizeBetween(59, 61);
+        assertThat(network.sentBy(b)).hasSizeBetween(99, 101);
         assertThat(network.sentBy(a)).hasSizeBetween(20, 22);
 
         network.drop = _ -> true;
-        assertThat(network.runUntil(link::isSuspected)).isLessThan(5_900);
-        assertThat(network.runUntil(() -> !link.isAlive())).isLessThan(3_000);
+        assertThat(network.runUntil(link::isSuspected)).isLessThan(3_900);
+        assertThat(network.runUntil(() -> !link.isAlive())).isLessThan(2_000);
         assertThat(network.runUntil(() -> b.links.count() == 0)).isLessThan(30_000);
         assertThat(a.closings).containsExactly(true);
         assertThat(b.closings).containsExactly(true);
@@ -83,7 +82,7 @@ class LivenessTest {
         link.hold();
         network.run(40_000);
         link.release();
-        network.run(6_000);
+        network.run(4_000);
         network.log.clear();
         network.runUntil(() -> !link.isAlive());
         assertThat(network.runUntil(() -> b.links.count() == 0)).isGreaterThan(5_000);

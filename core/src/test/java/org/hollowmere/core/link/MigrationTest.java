@@ -40,7 +40,7 @@ class MigrationTest {
         hold(guard);
         phone.endpoint = ELSEWHERE;
         guard.lastHeardOn().send(Node.frame(1, 4));
-        assertThat(network.runUntil(() -> !phone.received.isEmpty())).isLessThan(6_000);
+        assertThat(network.runUntil(() -> !phone.received.isEmpty())).isLessThan(4_000);
         assertThat(guard.closings).isEmpty();
     }
 
