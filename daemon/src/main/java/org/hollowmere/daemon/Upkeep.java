@@ -16,11 +16,15 @@ final class Upkeep {
     private static final long FIRST_WARNING_MILLIS = 10_000;
     private static final long LONGEST_PAUSE_MILLIS = 120_000;
 
+    /** A quiet router makes about a megabyte of old garbage in this time, and a collection takes some 20 ms. */
+    private static final long COLLECTION_INTERVAL_MILLIS = 600_000;
+
     private final RouterLoop loop;
     private final DataDirectory directory;
     private final Worker disk;
     private final Timer timer;
     private long nextWarning;
+    private long nextCollection;
     private boolean joined;
     private long savePause = LOOK_MILLIS;
     private long tidyHeap = Runtime.getRuntime().totalMemory();
@@ -32,6 +36,7 @@ final class Upkeep {
         timer = loop.timer(this::look);
         timer.after(LOOK_MILLIS);
         nextWarning = loop.now() + FIRST_WARNING_MILLIS;
+        nextCollection = loop.now() + COLLECTION_INTERVAL_MILLIS;
     }
 
     /** A router that never joined has learned nothing, and must not replace what an earlier run knew. */
@@ -66,7 +71,8 @@ final class Upkeep {
     /** Left alone, the serial collector lets old garbage grow to the heap's limit before it looks at any. */
     private void tidy() {
         long heap = Runtime.getRuntime().totalMemory();
-        if (heap < tidyHeap + tidyHeap / 4) return;
+        if (heap < tidyHeap + tidyHeap / 4 && loop.now() < nextCollection) return;
+        nextCollection = loop.now() + COLLECTION_INTERVAL_MILLIS;
         System.gc();
         tidyHeap = Runtime.getRuntime().totalMemory();
     }
