@@ -9,7 +9,7 @@ from .apps import App
 from .routers import Router
 from .world import World
 
-FLOODFILLS = 4
+MIN_FLOODFILLS = 4
 
 
 class SmallWorld(World):
@@ -21,10 +21,10 @@ class SmallWorld(World):
         super().__init__(launcher, folder, scenario["routers"], seed)
 
     def _make_routers(self, launcher, count):
-        routers = []
+        routers, floodfills = [], max(MIN_FLOODFILLS, round(count * self.scenario["floodfill_share"]))
         for index in range(count):
             router = Router(
-                index, "floodfill" if index < FLOODFILLS else "host", 7117 + index, launcher, self.folder, self.record
+                index, "floodfill" if index < floodfills else "host", 7117 + index, launcher, self.folder, self.record
             )
             router.ip, router.testnet = f"{32 if self.public else 10}.{index + 1}.0.1", not self.public
             routers.append(router)

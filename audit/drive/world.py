@@ -63,9 +63,8 @@ class World:
             (self.folder / "bootstrap").write_bytes(b"".join(pool.map(Router.card, self.having("floodfill"))))
         self.spawn(self.record.watch_own_lag())
         for router in sorted(self.routers, key=lambda router: router.role != "floodfill"):
-            router.options += ["--up-kbit", str(up_kbit), "--console", str(router.port)]
-            router.start("new")
-            self.spawn(self._watch(router))
+            router.options += ["--up-kbit", str(up_kbit)]
+            self._launch(router)
             await asyncio.sleep(0.1)
         self.traffic = Traffic(self, largest)
         self._add_apps(odd_apps)
@@ -83,6 +82,11 @@ class World:
     def _begin_load(self):
         self.spawn(self.traffic.converse(per_second=len(self.routers) / 6))
         self.spawn(self.traffic.look_up(per_second=8))
+
+    def _launch(self, router):
+        router.options += ["--console", str(router.port)]
+        router.start("new")
+        self.spawn(self._watch(router))
 
     def _prepare(self):
         if not firewall.isolated():
