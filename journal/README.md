@@ -66,6 +66,7 @@ then cost more. [Now there is one set](router-cpu-and-memory.md).
 
 ## The daemon and its applications
 
+- [A router's CPU and memory](router-cpu-and-memory.md): one set of JVM options, and what a crowd costs a destination.
 - [A router's footprint](router-footprint.md): one thread, the quick compiler and a shared start-up cache.
 - [Fail-stop](fail-stop.md): a router that meets a bug exits.
 - [The socket and mailboxes](socket-and-mailboxes.md): handing messages over.

@@ -1,15 +1,15 @@
 # A router's CPU and memory, with the options that ship
 
 **The problem.** Every figure for CPU and memory came from `--testnet`, whose JVM had two options that a real router's lacked. With the real
-ones, `bench` at `cc99feb` gave a median PSS of **89 MB**. The 49 MB of [the earlier entry](router-footprint.md) was from a minute of pings, before the
+ones, `bench` at `cc99feb` gave a median PSS of 89 MB, and `audit/cost`, whose routers have no harness inside them, **55 MB**. The 49 MB of [the earlier entry](router-footprint.md) was from a minute of pings, before the
 optimising compiler had done much. The targets are 40 MB, flat over time, and 0.45 times that commit's CPU.
 
-All figures are real, from `./hollowmere bench scenarios/everyday.json --routers N`, with variants run side by side through `--jvm`. To give `cc99feb`
+All figures are real. Unless they say otherwise they are from `./hollowmere bench scenarios/everyday.json --routers N`, with variants run side by side through `--jvm`. To give `cc99feb`
 the options that it shipped, add `--jvm=-XX:TieredStopAtLevel=4 --jvm=-XX:ArchiveRelocationMode=1`.
 
 ## Where it went
 
-| a router of `cc99feb`, in its second minute | |
+| a router of `cc99feb` in `bench`, in its second minute | |
 | --- | --- |
 | memory that the optimising compiler (C2) had freed, and glibc kept | about 45 MB |
 | the start-up cache, made private by being moved to a random address | 23 MB |
@@ -44,6 +44,9 @@ At a fixed address, the cache's read-only part stays clean, and processes share 
 the JVM moves it to a multiple of 16 MiB below 4 GiB, which is at most 8 bits. The cache is made on each machine, so it is now *made* at one of 16,384 addresses, drawn at random, and
 stays there. The address no longer changes at a restart, but a blind guess needs 8,000 crashes on average, where it needed 256. The packages make a cache too, which they did not.
 
+That left a real router at 42 MB, since its cache also holds the command line. Leaving the rehearsal's profiles out of the cache saved 2.8 MB of a testnet router's own memory, and not linking
+its classes ahead 1.5 MB (one router each), with no more CPU at the start.
+
 **PSS is a figure for many routers on one machine.** A packaged router that runs alone shares nothing: just after its start it had 75 MB resident, of which 40 were its own and the rest were files.
 
 ## The code
@@ -53,3 +56,23 @@ stays there. The address no longer changes at a restart, but a blind guess needs
 - The harness loaded Jackson's object mapper into every router, by accident: 3 MB that no real router ever had.
 
 Not built: waiting in `poll` rather than in the JDK's selector, which would save some 6%; and holding packets back to share wake-ups, which spends the main number.
+
+## A busy router
+
+`scenarios/crowd.json` sends one destination 5,000 messages a second, a third of them first contacts. In a testnet of 24, on a 32-core machine with a load of 30 to 60:
+`./hollowmere lab busy contacts DIR/23 DIR/{15..22} --rates 1000,2500,3500,5000,5000 --seconds 12 --per-stream 3 --size 680`. One run each.
+
+| messages a second | as it ships: not confirmed, p99, cores | the receiver with `-XX:TieredStopAtLevel=4` |
+| --- | --- | --- |
+| 2,500 | 0, 0.11 s, 0.80 | 0, 0.09 s, 0.79 |
+| 3,500 | 0, 7.4 s, 0.85 | 0, 1.9 s, 0.86 |
+| 5,000 | **5,580 of 60,000**, for ever, 0.77 | 0, 6.0 s, 0.72 |
+| 5,000 again | **801**, for ever, 0.83 | 0, 2.9 s, 0.82 |
+
+Cores are averaged until the last outcome. So **a destination takes the crowd on one core, with little to spare, and only with C2**; a second core does not help, since one thread owns the router.
+As it ships, the limit was about 3,500 a second: on 8 cores, before the new congestion control, that rate had a p99 of 0.9 s at 0.79 cores, and with C2 of 0.04 s at 0.65. There 5,000 filled the machine, and had a p99 of 19 s, or 10 s with C2.
+The difference is mostly the JDK's ML-KEM, which C1 runs without its vector code. libsodium takes a quarter to a third, and collection up to 12%. The process peaked at 290 MB.
+The senders were eight destinations, so lookups were cached, and each rate lasted only 12 s.
+
+A relay, with its load generator under the same compiler, forwarded 47,000 and 58,000 cells a second with C1, and 69,000 and 59,000 with C2 (`lab busy relay --seconds 4 --threads 3`, on a full machine, before the new cells).
+The [guide](../docs/guides/run-a-relay.md#if-it-fills-a-core) tells such operators to turn C2 on. A native ML-KEM would be the next step.
