@@ -6,6 +6,10 @@ package org.hollowmere.core.stream;
  */
 final class RttEstimator {
     private static final long MIN_TIMEOUT_MILLIS = 250;
+
+    /** One very late answer inflates the variation, and a message must still get several tries before its deadline. */
+    private static final long MAX_TIMEOUT_MILLIS = 12_000;
+
     private static final long GRANULARITY_MILLIS = 80;
 
     private int smoothed;
@@ -13,7 +17,7 @@ final class RttEstimator {
 
     /** The timeout for a round trip of which nothing else is known. */
     static long timeoutFor(long roundTrip) {
-        return Math.max(MIN_TIMEOUT_MILLIS, roundTrip + roundTrip / 4 + GRANULARITY_MILLIS);
+        return Math.clamp(roundTrip + roundTrip / 4 + GRANULARITY_MILLIS, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
     }
 
     void add(int millis) {
@@ -31,6 +35,6 @@ final class RttEstimator {
     }
 
     long timeoutMillis() {
-        return Math.max(timeoutFor(smoothed), smoothed + 4L * variation);
+        return Math.min(Math.max(timeoutFor(smoothed), smoothed + 4L * variation), MAX_TIMEOUT_MILLIS);
     }
 }

@@ -1,0 +1,14 @@
+package org.hollowmere.core.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RttEstimatorTest {
+    @Test
+    void aFewVeryLateAnswersLeaveAMessageSeveralTries() {
+        var estimator = new RttEstimator();
+        for (int millis : new int[] {700, 700, 20_000, 20_000}) estimator.add(millis);
+        assertThat(estimator.timeoutMillis()).isLessThan(Stream.OUTCOME_WITHIN_MILLIS / 4);
+    }
+}
