@@ -111,3 +111,12 @@ form. The kernel's share of the relay's thread fell from 48% to 34%. Real, `lab 
 
 The echo is the same code in both, so the machine favoured the new runs; in the pair where it did not, the gain is 36%. The warning above stands:
 this helps bursts to one neighbour, as in transfers, and does nothing for a relay whose packets are spread thinly over thousands.
+
+Again after the links and the congestion control had been rebuilt (`631d58d`), alternately, in MB a second. The lab's JVM has the optimising compiler, and a shipped router does not:
+
+| `cc99feb`, optimising compiler | now, optimising compiler | now, `-XX:TieredStopAtLevel=1` as shipped |
+| --- | --- | --- |
+| 90, 79, 92 | 134, 129, 129 | 109, 101, 110 |
+
+So the target of 110 is met with the optimising compiler and narrowly missed as shipped. About 45% of the thread is now libsodium. `openssl speed` sealed 1,111 bytes in 0.6 µs
+here, against the 1.6 [measured for libsodium](crypto-libsodium.md), so a second library is the next lead; it was not tried. Far ends still allocate for each parcel.
