@@ -53,3 +53,16 @@ and tells half a bit more. The price against the old format is real, and is in [
 
 **A mistake.** At first the largest inward cell was the 1,006 bytes that the longest parcel needs. `FloodTest` then failed, with a p99 of 905 ms against 380:
 credit counts cells, and a busy gateway could pack three 256-byte parcels into one where it had packed four. So inward there is a fourth size, used only for several parcels.
+
+## What was left alone
+
+By the report's table of purposes, or by arithmetic, for `everyday` at 1,000 routers and about 20,000 bytes a router a second:
+
+| | would save, bytes a second | why not |
+| --- | --- | --- |
+| rarer or piggybacked `CREDIT` frames | at most 11 | they are already rare |
+| one cell for acknowledgement and receipt | almost nothing | they already share one: there are about 1.05 for each message |
+| smaller builds | at most 50 | |
+| a short instruction for a gateway that the tunnel has named before | about 380 | it needs state at the endpoint that survives reordering, and more cell sizes to gain anything |
+| sizes for parcels of 384 and 672 in place of 512 | about 600 | tells a guard more |
+| no leases in the first acknowledgement | about 300 | the receiver does not know which version the sender looked up |

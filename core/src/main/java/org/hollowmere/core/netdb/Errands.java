@@ -107,6 +107,10 @@ public final class Errands {
         return tunnels.load().isCongested();
     }
 
+    boolean hasFailedRecently() {
+        return tunnels.load().hasFailedRecently();
+    }
+
     /** Requests that join a jam make it longer. A few still do, or streams that keep it up would shut lookups out. */
     boolean mayAsk() {
         return !tunnels.outbound().stream().allMatch(Tunnel.Outbound::isJammed) || jamPasses.take();

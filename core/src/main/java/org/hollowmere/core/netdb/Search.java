@@ -110,7 +110,7 @@ final class Search {
         unanswered.clear();
         boolean crowded = errands.isCrowded();
         int count = crowded ? 1 : AT_ONCE + Math.min(rounds / 2, 2);
-        if (asks == 0 && !crowded && hasFronts() && listener.isFirstContact()) {
+        if (asks == 0 && !crowded && errands.hasFailedRecently() && hasFronts() && listener.isFirstContact()) {
             rivals = 1;
             count += rivals;
         }

@@ -1,8 +1,8 @@
 package org.hollowmere.core.stream;
 
 /**
- * When a message goes on two routes at once, rather than on a second after a delay. The receiver answers as it was
- * asked, so this is the whole policy: raise the second limit to copy always, or zero both never to.
+ * Which messages go on two routes at once after a recent failure, rather than on a second after a delay. The receiver answers as it was
+ * asked, so the policy is the sender's alone.
  */
 final class Copies {
     private static final int MAX_PIECES_AT_FIRST_CONTACT = 5;

@@ -199,6 +199,7 @@ final class Courier {
         boolean timedOut = flight.expire();
         resendIf(flight.awaited() < before);
         if (timedOut) {
+            around.load().onFailure();
             // A destination that is flooded with openings drops some without a word.
             if (peerAsksForWork && !session.isEstablished()) peer().rate.onCongestion(flight.timeoutMillis());
             else offer.suspect();
@@ -335,6 +336,7 @@ final class Courier {
         boolean asks = end == null && (questions.isDue() || !slices.isEmpty());
         boolean copyData = !slices.isEmpty()
                 && flight.timeouts() == 0
+                && around.load().hasFailedRecently()
                 && Copies.areWorthIt(!session.isEstablished(), slices.getLast().piecesInMessage());
         boolean copyAnswer = answers.isWantedTwice();
         Route twin = (copyData || copyAnswer) && mayHedge()

@@ -26,6 +26,9 @@ public final class LoadState {
     /** The network may have shrunk, so that what it carried before is now too much. */
     private static final double USUAL_RATE_HALF_LIFE_MILLIS = 240_000;
 
+    /** Relays die together, and this is about as long as their tunnels and leases take to be replaced. */
+    private static final long FAILURE_MEMORY_MILLIS = 60_000;
+
     private final Timers timers;
     private final long createdAt;
     private final RateMeter streams = new RateMeter(USUAL_SPAN_MILLIS);
@@ -37,10 +40,12 @@ public final class LoadState {
     private double nextUsualStreamAt;
     private long limitedSince;
     private long queueDelay;
+    private long failedAt;
 
     public LoadState(Timers timers) {
         this.timers = timers;
         this.createdAt = timers.now();
+        this.failedAt = createdAt; // A new destination has no evidence that its paths work.
         this.transfers = new RateController(timers, FIRST_TRANSFER_RATE, TRANSFER_DOUBLING_MILLIS);
         this.total = new RateController(timers, AMPLE_RATE, DOUBLING_MILLIS);
         this.retries = new RetryBudget(timers);
@@ -54,6 +59,16 @@ public final class LoadState {
     /** Whether nothing should be sent twice, nor sent again in a hurry. */
     public boolean isCongested() {
         return queueDelay > 0 || retries.isHalfSpent();
+    }
+
+    /** A tunnel was lost, or a parcel went unanswered. */
+    public void onFailure() {
+        failedAt = timers.now();
+    }
+
+    /** Whether a first try is likely enough to be lost that a hedged copy is worth its bytes. */
+    public boolean hasFailedRecently() {
+        return timers.now() - failedAt < FAILURE_MEMORY_MILLIS;
     }
 
     /** Admits one more stream, if the rate has room for it or it is no more than the network carried before. */

@@ -235,6 +235,7 @@ public final class TunnelPool implements Tunnels {
 
     void onLost(OwnTunnel tunnel) {
         if (tunnel.isInService() && !tunnel.isDue()) tunnel.circuit.guard.onTunnelCutShort();
+        load.onFailure();
         laneOf(tunnel).onLost(tunnel);
     }
 

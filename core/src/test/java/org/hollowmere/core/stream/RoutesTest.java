@@ -32,6 +32,24 @@ class RoutesTest {
     }
 
     @Test
+    void aFirstContactIsNotCopiedAfterAMinuteWithoutFailuresAndIsAgainAfterOne() {
+        world.run(61_000);
+        send(100);
+        assertThat(world.sentBy(alice, 0).stream().map(Wire::tunnel).distinct()).hasSize(1);
+
+        alice.tunnels().outs.forEach(out -> out.dead = true);
+        alice.app().send(stream, 100);
+        world.run(2_000);
+        alice.tunnels().outs.forEach(out -> out.dead = false);
+        world.run(10_000);
+        long since = world.now();
+        alice.app().send(alice.app().connect(bob.address), 100);
+        world.run(4_000);
+        assertThat(world.sentBy(alice, since).stream().map(Wire::tunnel).distinct())
+                .hasSize(2);
+    }
+
+    @Test
     void aLaterMessageCostsOneParcelEachWayAndClosingOneMore() {
         send(100);
         long since = world.now();
