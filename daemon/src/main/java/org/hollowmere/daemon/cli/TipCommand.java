@@ -157,7 +157,13 @@ final class TipCommand implements Callable<Integer> {
                 if (earlier.isPresent()) visit.read();
                 // Even for programs: one that is killed in the middle needs the phrase in order to go on.
                 else if (!files.isEmpty()) System.err.println(Text.of("phrase_before_upload", phrase.revealText()));
-                report(visit.send(text, attachments, new ProgressLines(output)), phrase, earlier.isEmpty());
+                try {
+                    report(visit.send(text, attachments, new ProgressLines(output)), phrase, earlier.isEmpty());
+                } catch (Problem e) {
+                    // It may have arrived all the same, and then be answered.
+                    if (earlier.isEmpty()) System.err.println(Text.of("phrase_after_sending", phrase.revealText()));
+                    throw e;
+                }
             });
         }
 

@@ -5,20 +5,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.newsroom.admin.Administration;
 import org.hollowmere.daemon.newsroom.desk.Desk;
 import org.hollowmere.daemon.newsroom.net.HostClient;
 import org.hollowmere.daemon.newsroom.net.Hosts;
 import org.hollowmere.daemon.newsroom.net.Upload;
 import org.hollowmere.daemon.newsroom.source.Visit;
+import org.hollowmere.daemon.newsroom.text.Text;
 import org.hollowmere.newsroom.format.Credential;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Directory;
@@ -133,6 +141,31 @@ class HostileHostTest {
             }
             assertThat(newsroom.replies(source)).containsExactly("Ben: day " + (expires - 1));
             assertThat(newsroom.visit(source).read().warnings()).anyMatch(warning -> warning.contains("may have left"));
+        }
+    }
+
+    @Test
+    void byListingJunkAndAnsweringSlowlyItCannotKeepBackWhatTheOtherHas(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Desk ada = newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip");
+            var random = new SplittableRandom(1);
+            List<Response.Listing.Entry> junk = IntStream.range(0, Response.Listing.PAGE)
+                    .mapToObj(_ -> new Response.Listing.Entry(new ItemId(Bytes.random(random, Id.SIZE)), 0))
+                    .toList();
+            newsroom.tamper(1, (request, response) -> switch (request) {
+                case Request.ListLetters _ -> new Response.Listing(Cursor.START, false, true, 0, 0, junk, List.of());
+                case Request.Get _ -> {
+                    if (ada.inbox().threads().isEmpty())
+                        LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+                    yield response;
+                }
+                default -> response;
+            });
+            var sync = new FutureTask<>(() -> newsroom.sync(ada));
+            Thread.startVirtualThread(sync);
+            Run.await("the tip", () -> !ada.inbox().threads().isEmpty());
+            assertThat(sync.get()).contains(Text.of("warning_incomplete"));
         }
     }
 

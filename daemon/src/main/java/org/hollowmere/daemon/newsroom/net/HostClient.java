@@ -1,10 +1,12 @@
 package org.hollowmere.daemon.newsroom.net;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Item;
@@ -40,6 +42,11 @@ public final class HostClient implements AutoCloseable {
         }
     }
 
+    /** The time given to {@link #endAfter} is up. */
+    static final class OutOfTime extends IOException {
+        private static final long serialVersionUID = 1;
+    }
+
     @FunctionalInterface
     public interface Step<T> {
         void accept(int index, T value) throws IOException;
@@ -54,6 +61,7 @@ public final class HostClient implements AutoCloseable {
     private final NewsroomId newsroom;
     private final Address address;
     private final Network.Channel channel;
+    private BooleanSupplier outOfTime = () -> false;
 
     public HostClient(Network network, NewsroomId newsroom, Address address) {
         this.network = network;
@@ -64,6 +72,12 @@ public final class HostClient implements AutoCloseable {
 
     public Address address() {
         return address;
+    }
+
+    /** Once this long has passed, no further response is waited for. */
+    void endAfter(Duration turn) {
+        long startedAt = System.nanoTime();
+        outOfTime = () -> Futures.hasPassed(turn, startedAt);
     }
 
     /** A refusal is returned like any other response. */
@@ -125,6 +139,7 @@ public final class HostClient implements AutoCloseable {
 
     private Response await(CompletableFuture<byte[]> response) throws IOException {
         try {
+            if (outOfTime.getAsBoolean()) throw new OutOfTime();
             return Response.parse(Futures.await(response, network.timeouts().response()), newsroom);
         } catch (Malformed e) {
             throw new BadResponse(e.getMessage());

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.newsroom.net;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,6 +24,7 @@ import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Request;
@@ -35,6 +37,7 @@ public final class Hosts {
     private static final int MAX_WANTED = 20_000;
 
     private static final int MAX_PAGES = 1000;
+    private static final int MAX_TURNS = 8;
 
     /** What to do at each host. It is repeated after a failure. */
     @FunctionalInterface
@@ -131,19 +134,31 @@ public final class Hosts {
                 logs.values().stream().mapToInt(Log::percentFull).max().orElse(0));
     }
 
-    /** Fetches each item from one of its holders, and says whether all came. */
+    /**
+     * Fetches each item from one of its holders, and says whether all came. The hosts take turns, so one that answers
+     * slowly, or lists junk, cannot keep back what the others have.
+     */
     public boolean fetch(Survey survey, Consumer<Item> onItem) {
         var missing = new LinkedHashMap<>(survey.holders);
-        for (Address address : responsiveFirst()) {
+        var turns = new ArrayDeque<>(responsiveFirst());
+        for (int turn = 0; turn < MAX_TURNS && !turns.isEmpty(); turn++) {
+            Address address = turns.remove();
             List<ItemId> ids = missing.entrySet().stream()
                     .filter(holders -> holders.getValue().contains(address))
                     .map(Map.Entry::getKey)
                     .toList();
             try (HostClient host = connect(address)) {
+                host.endAfter(network.timeouts().straggler());
                 host.getItems(ids, (i, found) -> {
+                    // Or a host could fill a journalist's disk for nothing.
+                    if (ProofOfWork.effort(ids.get(i), found.proof()) < ProofOfWork.baseEffort(found.item())) {
+                        throw new HostClient.BadResponse("an item has no proof of work");
+                    }
                     onItem.accept(found.item());
                     missing.remove(ids.get(i));
                 });
+            } catch (HostClient.OutOfTime _) {
+                turns.add(address);
             } catch (IOException _) {
                 // Whatever it left out is asked of the next.
             }

@@ -107,7 +107,11 @@ public final class Visit {
         Files files = attachments.isEmpty() ? null : prepare(joined, watcher);
         int copies = files == null ? Integer.MAX_VALUE : upload(files, joined, watcher);
         Unsettled tip = seal(text, joined.list(), files == null ? null : files.link);
-        copies = Math.min(copies, Upload.store(hosts, tip.item, files == null ? watcher : Upload.Watcher.NONE));
+        int letterCopies = Upload.store(hosts, tip.item, files == null ? watcher : Upload.Watcher.NONE);
+        // A host that was away for the files is back.
+        if (files != null && copies < letterCopies && copies < hosts.copiesWanted())
+            copies = upload(files, joined, watcher);
+        copies = Math.min(copies, letterCopies);
 
         tips = Math.max(tips, Letter.after(tip.letter.number()));
         if (copies >= hosts.copiesWanted()) unsettled = null;
