@@ -29,6 +29,11 @@ class GuidesIT {
     }
 
     @Test
+    void hostAChatRoomOrAForum() throws Exception {
+        assertThat(follow("host-a-chat-room-or-forum.md")).contains("<alice> Is this thing on?", "Forum");
+    }
+
+    @Test
     void writeAnApplication() throws Exception {
         assertThat(follow("write-an-application.md")).contains("They have it.", "They say: IS ANYONE THERE?");
     }

@@ -86,12 +86,20 @@ class RealClientsIT {
                 .address(new SodiumCrypto())
                 .revealText();
         assertSocksError("http://localhost:" + webPort, 2);
-        assertSocksError("http://" + nobody, 4);
-        assertSocksError("http://" + serve(HOST, "closed", FreePorts.next()), 5);
+        assertSocksError("http://" + nobody + ":8080", 4);
+        String closed = serve(HOST, "closed", FreePorts.next());
+        assertSocksError("http://" + closed + ":8080", 5);
+        assertThat(curl("-i", "http://" + nobody).out()).contains("502 Bad Gateway", "not online");
+        assertThat(curl("http://" + closed).out()).contains("not a web site");
     }
 
     @Test
-    void chromiumLoadsAPageAndItsScript() throws Exception {
+    void chromiumLoadsAPageAndItsScriptOrSaysWhyNot() throws Exception {
+        assertThat(inChromium(site)).contains("Published anonymously");
+        assertThat(inChromium("mistyped.hollow")).contains("The address is mistyped");
+    }
+
+    private String inChromium(String address) throws Exception {
         try (Run chromium = Run.program(
                 "chromium",
                 "--headless",
@@ -100,8 +108,8 @@ class RealClientsIT {
                 "--proxy-server=socks5://127.0.0.1:" + socksPort,
                 "--host-resolver-rules=MAP * ~NOTFOUND , EXCLUDE 127.0.0.1",
                 "--dump-dom",
-                "http://" + site + "/")) {
-            assertThat(chromium.finish().out()).contains("Published anonymously");
+                "http://" + address + "/")) {
+            return chromium.finish().out();
         }
     }
 

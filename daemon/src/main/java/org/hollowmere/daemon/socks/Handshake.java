@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -127,22 +128,31 @@ final class Handshake implements LocalSocket.Handler {
         try {
             Name name = Name.parse(text);
             Host host = visitors.visiting(name.id(), login);
-            name.find(host, address -> call(host, address, port), reason -> fail(Reply.of(reason)));
+            name.find(host, address -> call(host, address, port), reason -> fail(reason, port));
         } catch (Malformed _) {
-            fail(Reply.HOST_UNREACHABLE);
+            fail(Reason.BAD_ADDRESS, port);
         } catch (Refused refused) {
-            fail(Reply.of(refused.reason()));
+            fail(refused.reason(), port);
         }
     }
 
     private void call(Host host, Address site, int port) {
-        var replies = new Splice.Replies(
-                Reply.SUCCEEDED.toBytes(), reason -> Reply.of(reason).toBytes());
+        var replies = new Splice.Replies(Reply.SUCCEEDED.toBytes(), reason -> failure(reason, port));
         try {
             Splice.call(socket, host.connect(site, new Ports(0, port)), replies, reactor);
         } catch (Refused refused) {
-            fail(Reply.of(refused.reason()));
+            fail(refused.reason(), port);
         }
+    }
+
+    private void fail(Reason reason, int port) {
+        socket.closeWith(failure(reason, port));
+    }
+
+    private static byte[] failure(Reason reason, int port) {
+        return port == ErrorPage.HTTP_PORT
+                ? ErrorPage.of(reason)
+                : Reply.of(reason).toBytes();
     }
 
     private void fail(Reply reply) {

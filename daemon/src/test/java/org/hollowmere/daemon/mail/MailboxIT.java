@@ -158,7 +158,7 @@ class MailboxIT {
         String address = create(8);
 
         try (Run curl = Run.program("curl", "-sS", "-m", "90", "--socks5-hostname", "127.0.0.1:" + socks, address)) {
-            assertThat(curl.finish().err()).contains("SOCKS5", "(5)");
+            assertThat(curl.finish().out()).contains("not a web site");
         }
         assertThat(readAll(8, 0)).isEmpty();
     }

@@ -40,7 +40,7 @@ class SitesTest {
         Bench.Server chat = bench.server();
         Bench.Server web = bench.server();
         Sites.Offer onOnePort = offer("site:67", chat);
-        assertThat(visit(80, "")).isEqualTo(REFUSED);
+        assertThat(visit(70, "")).isEqualTo(REFUSED);
         Sites.Offer onTheRest = offer("site", web);
 
         assertThat(visit(67, "talk\n")).isEqualTo(SUCCEEDED);

@@ -41,7 +41,7 @@ class SocksProxyTest {
         assertThat(bench.reactor.now() - start).isLessThan(3 * ONE_WAY_MILLIS);
         assertThat(server.accept().readLine()).isEqualTo("GET /");
         assertThat(bench.network.messages).hasSize(1);
-        assertThat(calls.getFirst().ports().to()).isEqualTo(80);
+        assertThat(calls.getFirst().ports().to()).isEqualTo(70);
     }
 
     @Test
@@ -155,8 +155,9 @@ class SocksProxyTest {
         return calls.getLast().peer();
     }
 
+    /** Not the web's port, where a failure is a page. */
     private static String request(String host) {
-        return "\5\1\0\3" + (char) host.length() + host + "\0" + (char) 80;
+        return "\5\1\0\3" + (char) host.length() + host + "\0" + (char) 70;
     }
 
     private static Reply code(App client) {
