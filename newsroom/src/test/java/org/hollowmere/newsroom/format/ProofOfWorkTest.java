@@ -1,0 +1,26 @@
+package org.hollowmere.newsroom.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.hollowmere.core.wire.Id;
+import org.junit.jupiter.api.Test;
+
+class ProofOfWorkTest {
+    @Test
+    void thePriceDoublesWithEachSixteenthPastHalf() {
+        assertThat(IntStream.of(0, 799, 800, 899, 900, 1200, 1499, 1500, 1600, 5000)
+                        .map(used -> ProofOfWork.price(used, 1600)))
+                .containsExactly(1, 1, 2, 2, 4, 32, 128, 256, 256, 256);
+    }
+
+    @Test
+    void oneTryInEffortIsThatGood() {
+        var item = new ItemId(new byte[Id.SIZE]);
+        assertThat(LongStream.range(0, 400)
+                        .filter(nonce -> ProofOfWork.effort(item, nonce) >= 8)
+                        .count())
+                .isBetween(30L, 70L);
+    }
+}
