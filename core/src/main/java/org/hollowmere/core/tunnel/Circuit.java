@@ -19,7 +19,6 @@ final class Circuit {
     /** Longer than a hop waits for the next, so that silence here means that the guard itself did not answer. */
     private static final long BUILD_WITHIN_MILLIS = 8_000;
 
-    private static final long SHUN_UNREACHABLE_MILLIS = 120_000;
     private static final long SHUN_DECLINED_MILLIS = 10_000;
     private static final int LONGEST_RETRY_SECONDS = 120;
 
@@ -103,7 +102,7 @@ final class Circuit {
             try {
                 layers.add(BuildRequest.layer(crypto, secrets.getLast(), relay, order));
             } catch (Malformed _) {
-                circuits.reputation().shun(relay, SHUN_UNREACHABLE_MILLIS);
+                circuits.reputation().onUnreachable(relay);
                 essentials.timers().defer(this::onUnreachable);
                 return;
             }
@@ -152,7 +151,7 @@ final class Circuit {
     }
 
     void onLinkFailed() {
-        circuits.reputation().shun(hops.getFirst().id(), SHUN_UNREACHABLE_MILLIS);
+        circuits.reputation().onUnreachable(hops.getFirst().id());
         onUnreachable();
     }
 
@@ -231,7 +230,7 @@ final class Circuit {
         if (answer instanceof BuildAnswer.NextDeclined) {
             onRefused(hop + 1, SHUN_DECLINED_MILLIS);
         } else {
-            circuits.reputation().shun(hops.get(hop + 1).id(), SHUN_UNREACHABLE_MILLIS);
+            circuits.reputation().onUnreachable(hops.get(hop + 1).id());
             fail(TunnelObserver.BuildResult.UNREACHABLE);
         }
     }
@@ -264,7 +263,7 @@ final class Circuit {
             if (notice.kind() == Notice.Kind.BROKEN) {
                 circuits.reputation().doubt(hops.get(hop).id());
                 if (hop + 1 < Onion.HOPS) {
-                    circuits.reputation().shun(hops.get(hop + 1).id(), SHUN_UNREACHABLE_MILLIS);
+                    circuits.reputation().onUnreachable(hops.get(hop + 1).id());
                 }
                 tunnel.onLost();
             } else if (notice.isForAnyHop() || hop + 1 == Onion.HOPS) {

@@ -20,12 +20,16 @@ final class Reputation {
     /** A tunnel that carries nothing does not show which hop is at fault. A hop of several in a row probably is. */
     private static final int SILENT_TUNNELS_TO_SHUN = 2;
 
-    private static final long SHUN_SILENT_MILLIS = 60_000;
+    /** A relay that fails once has often only restarted, and a small network cannot do without it for long. */
+    private static final long FIRST_BACKOFF_MILLIS = 15_000;
+
+    private static final long MAX_BACKOFF_MILLIS = 240_000;
 
     private static final class Standing {
         double weight = 1;
         long shunnedAt;
         long shunnedUntil = Long.MIN_VALUE;
+        long backoff = FIRST_BACKOFF_MILLIS;
         int silentTunnels;
     }
 
@@ -60,6 +64,15 @@ final class Reputation {
         standing.shunnedUntil = timers.now() + millis;
     }
 
+    /** Shuns it with exponential backoff. Tunnels that fail together count once. */
+    void onUnreachable(RouterId relay) {
+        Standing standing = touch(relay);
+        standing.shunnedAt = timers.now();
+        if (isShunned(relay)) return;
+        standing.shunnedUntil = timers.now() + standing.backoff;
+        standing.backoff = Math.min(2 * standing.backoff, MAX_BACKOFF_MILLIS);
+    }
+
     /** The relay had a part in a failure that may not have been its fault. */
     void doubt(RouterId relay) {
         Standing standing = touch(relay);
@@ -68,7 +81,7 @@ final class Reputation {
 
     void onCarriedNothing(RouterId relay) {
         doubt(relay);
-        if (++touch(relay).silentTunnels >= SILENT_TUNNELS_TO_SHUN) shun(relay, SHUN_SILENT_MILLIS);
+        if (++touch(relay).silentTunnels >= SILENT_TUNNELS_TO_SHUN) onUnreachable(relay);
     }
 
     /** A tunnel through it, whose build began at {@code builtAt}, has carried a parcel. */
@@ -76,7 +89,9 @@ final class Reputation {
         Standing standing = standings.get(relay);
         if (standing == null) return;
         standing.silentTunnels = 0;
-        if (builtAt > standing.shunnedAt) standing.shunnedUntil = Long.MIN_VALUE;
+        if (builtAt <= standing.shunnedAt) return;
+        standing.shunnedUntil = Long.MIN_VALUE;
+        standing.backoff = FIRST_BACKOFF_MILLIS;
     }
 
     private Standing touch(RouterId relay) {
