@@ -38,6 +38,18 @@ lease. It also ends a peer's probing for endpoints.
 - *Shunned relays were preferred to those in use* (0.03 against 0.01), a patch for relays that carried nothing. With six alive, it sent
   most builds to the dead. A relay in two silent tunnels is now shunned like a dead one, and that patch is gone.
 
+## What the first 200 seeds showed
+
+`./hollowmere sim scenarios/small.json --seeds 200 --seed 1`, simulated, after the new link layer and congestion control had landed: no
+violation, but 2.09 in 1,000 messages failed, twice the limit. All were among routers that counted four relays and not five. With so few
+there is no margin, and one router's guard was another's gateway. There were two causes, and neither was in the rule.
+
+- **A reachable router never found out that it was.** The test needs a dial from a stranger. The first router to join had nobody to dial it,
+  and was then sent to dial each later one, which left it no strangers. It now waits for the next to join (`DialBacks`).
+- **The restarted router was shunned for two minutes**, like a dead one. Shunning now starts at 15 s and doubles.
+
+With both mended, 0.20 in 1,000 failed. The rest are messages whose first tries were made in the seconds when the roles were moving.
+
 ## What it costs
 
 An attacker chooses its role by choosing its subnets. With thirds, it holds both ends of 2.25 times as many tunnels as it would with no

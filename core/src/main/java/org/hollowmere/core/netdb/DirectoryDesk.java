@@ -8,9 +8,7 @@ import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.Essentials;
-import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +21,6 @@ final class DirectoryDesk {
 
     private static final long SETTLING_MILLIS = 6_000;
     private static final int FEW_FLOODFILLS = 10;
-    private static final int VISITORS_PER_PROBE = 2;
     private static final int MOST_QUEUED = 700;
     private static final int SHORTEST_PROBE = 41;
 
@@ -36,7 +33,7 @@ final class DirectoryDesk {
     /** By place, so a subnet has one entry however many identities it makes. Whoever has it keeps it by registering. */
     private final Expiring<Long, RouterCard> relays;
 
-    private final Expiring<Endpoint, Link> recentAskers;
+    private final DialBacks dialBacks;
     private final Allowance cardsServed;
     private final Allowance probes;
     private long firstRegistrationAt = Timers.NEVER / 2;
@@ -57,7 +54,7 @@ final class DirectoryDesk {
         this.cardReader = cardReader;
         Timers timers = essentials.timers();
         relays = new Expiring<>(timers, REGISTRATION_MILLIS, 4 * Sync.MOST_RELAYS);
-        recentAskers = new Expiring<>(timers, 20_000, 16);
+        dialBacks = new DialBacks(essentials, table);
         cardsServed = new Allowance(timers, upKbit / 4.0, Math.max(2_000, upKbit)); // About a third of the line.
         probes = new Allowance(timers, 1, 8);
     }
@@ -68,9 +65,9 @@ final class DirectoryDesk {
         if (asker != null) {
             directory.introduce(asker.contact());
             directory.onAnnounced(asker);
-            if (question.wantsProbe()) arrangeVisits(asker);
+            if (question.wantsProbe()) dialBacks.arrange(asker.contact(), link);
         }
-        if (asker == null || !asker.isFloodfill() || table.isSmall()) recentAskers.put(link.endpoint(), link);
+        if (asker == null || !asker.isFloodfill() || table.isSmall()) dialBacks.onAsker(link);
         var buckets = new LinkedHashMap<Integer, List<RouterCard>>();
         int cards = 0;
         for (int i = 0; i < question.digests().length && cards < Sync.MOST_FLOODFILLS; i++) {
@@ -119,19 +116,5 @@ final class DirectoryDesk {
     private @Nullable RouterCard readOwnCard(Link link, byte[] bytes) throws Malformed {
         RouterCard card = cardReader.read(bytes);
         return card.contact().endpoint().equals(link.endpoint()) ? card : null;
-    }
-
-    private void arrangeVisits(RouterCard subject) {
-        List<Link> others = recentAskers.values().stream()
-                .filter(link -> link.isAlive()
-                        && !link.endpoint().equals(subject.contact().endpoint()))
-                .toList();
-        for (Link visitor : essentials.sample(others, VISITORS_PER_PROBE)) {
-            if (visitor.queued() < MOST_QUEUED) {
-                visitor.send(subject.contact()
-                        .write(new WireWriter().u8(NetDbFrame.PROBE))
-                        .toBytes());
-            }
-        }
     }
 }

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 
 class RelayRolesTest {
     private final Random random = new Random(1);
-    private final Reputation reputation = new Reputation(new Timers(0));
+    private final Timers timers = new Timers(0);
+    private final Reputation reputation = new Reputation(timers);
 
     @Test
     void whicheverHalfOfTwelveDiesNoSurvivorIsAGuardToOneRouterAndAFarEndToAnother() {
@@ -86,6 +87,18 @@ class RelayRolesTest {
         RelayRoles roles = rolesAmong(all);
         assertThat(having(Role.GUARD, roles, all)).hasSizeBetween(2, 8);
         assertThat(having(Role.FAR_END, roles, all)).hasSizeBetween(2, 8);
+    }
+
+    /** A message waits 45 s, and among six routers it may need the one that has restarted. */
+    @Test
+    void aRelayThatFailsOnceSoonCountsAgainButNotOneThatKeepsFailing() {
+        RouterId relay = relays(1).getFirst().contact().id();
+        for (int tunnel = 0; tunnel < 4; tunnel++) reputation.onUnreachable(relay);
+        timers.advance(20_000);
+        assertThat(reputation.isShunned(relay)).isFalse();
+        reputation.onUnreachable(relay);
+        timers.advance(40_000);
+        assertThat(reputation.isShunned(relay)).isTrue();
     }
 
     private RelayRoles rolesAmong(List<Entry> relays) {

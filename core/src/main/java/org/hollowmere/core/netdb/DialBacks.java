@@ -1,0 +1,71 @@
+package org.hollowmere.core.netdb;
+
+import java.util.List;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.time.Expiring;
+import org.hollowmere.core.tunnel.Essentials;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.WireWriter;
+
+/**
+ * A floodfill's part in {@link ReachabilityCheck}: it has other routers dial the one under test. Only a dial from a
+ * router that it has not sent to proves anything, and a new network has few of those. So the first routers to join
+ * wait for later ones, and are not sent to dial anyone meanwhile.
+ */
+final class DialBacks {
+    private static final int DIALLERS = 2;
+    private static final long REMEMBER_MILLIS = 20_000;
+    private static final int MAX_REMEMBERED = 16;
+    private static final int MAX_QUEUED = 64;
+
+    private record Waiting(Contact subject, int diallersMissing) {}
+
+    private final Essentials essentials;
+    private final FloodfillTable table;
+    private final Expiring<Endpoint, Link> recentAskers;
+    private final Expiring<Endpoint, Waiting> waiting;
+
+    DialBacks(Essentials essentials, FloodfillTable table) {
+        this.essentials = essentials;
+        this.table = table;
+        recentAskers = new Expiring<>(essentials.timers(), REMEMBER_MILLIS, MAX_REMEMBERED);
+        waiting = new Expiring<>(essentials.timers(), REMEMBER_MILLIS, DIALLERS + 1);
+    }
+
+    void onAsker(Link link) {
+        recentAskers.put(link.endpoint(), link);
+    }
+
+    void arrange(Contact subject, Link subjectLink) {
+        List<Link> free = recentAskers.values().stream()
+                .filter(link ->
+                        link.isAlive() && !link.endpoint().equals(subject.endpoint()) && !waiting.has(link.endpoint()))
+                .toList();
+        List<Link> likelyStrangers = free.stream()
+                .filter(link -> table.at(table.place(link.endpoint())) == null)
+                .toList();
+        for (Link dialler : essentials.sample(likelyStrangers.isEmpty() ? free : likelyStrangers, DIALLERS)) {
+            askToDial(dialler, subject);
+        }
+        if (recentAskers.has(subject.endpoint())) return;
+        serveWaiting(subjectLink);
+        if (likelyStrangers.size() < DIALLERS) {
+            waiting.put(subject.endpoint(), new Waiting(subject, DIALLERS - likelyStrangers.size()));
+        }
+    }
+
+    private void serveWaiting(Link newcomer) {
+        for (Waiting next : waiting.values()) {
+            askToDial(newcomer, next.subject);
+            if (next.diallersMissing == 1) waiting.remove(next.subject.endpoint());
+            else waiting.put(next.subject.endpoint(), new Waiting(next.subject, next.diallersMissing - 1));
+        }
+    }
+
+    private static void askToDial(Link dialler, Contact subject) {
+        if (dialler.queued() < MAX_QUEUED) {
+            dialler.send(subject.write(new WireWriter().u8(NetDbFrame.PROBE)).toBytes());
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package org.hollowmere.core.netdb;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.router.Intruder;
+import org.hollowmere.core.router.Town;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.junit.jupiter.api.Test;
+
+class DialBacksTest {
+    private final Town town = new Town(0, 0);
+    private final List<Joiner> joiners = new ArrayList<>();
+
+    /** A router that has dialled another is no stranger to it, so a request each way would prove nothing to either. */
+    @Test
+    void eachOfTheFirstRoutersIsDialledByOneThatItIsNotAskedToDial() {
+        var floodfill = new Arranger();
+        while (joiners.size() < 6) {
+            joiners.add(new Joiner(floodfill));
+            town.run(500);
+        }
+        for (Joiner subject : joiners) {
+            assertThat(joiners).anyMatch(other -> other.wasAskedToDial(subject) && !subject.wasAskedToDial(other));
+        }
+    }
+
+    private final class Arranger extends Intruder {
+        private final DialBacks dialBacks = new DialBacks(essentials, new FloodfillTable(Internet.PUBLIC));
+
+        Arranger() {
+            super(DialBacksTest.this.town);
+        }
+
+        @Override
+        public void onFrame(Link link, byte[] buffer, int offset, int length) {
+            dialBacks.arrange(joiners.getLast().contact(), link);
+            dialBacks.onAsker(link);
+        }
+    }
+
+    private final class Joiner extends Intruder {
+        private final List<Contact> toDial = new ArrayList<>();
+
+        Joiner(Arranger floodfill) {
+            super(DialBacksTest.this.town);
+            requireNonNull(links.dial(floodfill.contact().withoutEarlyKey())).send(new byte[1]);
+        }
+
+        @Override
+        public void onFrame(Link link, byte[] buffer, int offset, int length) throws Malformed {
+            toDial.add(Contact.read(new WireReader(buffer, offset + 1, length - 1)));
+        }
+
+        boolean wasAskedToDial(Joiner other) {
+            return toDial.stream().anyMatch(contact -> contact.endpoint().equals(other.endpoint));
+        }
+    }
+}
