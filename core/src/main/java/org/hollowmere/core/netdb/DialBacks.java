@@ -1,6 +1,10 @@
 package org.hollowmere.core.netdb;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Expiring;
@@ -24,12 +28,14 @@ final class DialBacks {
     private final Essentials essentials;
     private final FloodfillTable table;
     private final Expiring<Endpoint, Link> recentAskers;
+    private final Expiring<Endpoint, Boolean> tested;
     private final Expiring<Endpoint, Waiting> waiting;
 
     DialBacks(Essentials essentials, FloodfillTable table) {
         this.essentials = essentials;
         this.table = table;
         recentAskers = new Expiring<>(essentials.timers(), REMEMBER_MILLIS, MAX_REMEMBERED);
+        tested = new Expiring<>(essentials.timers(), REMEMBER_MILLIS, MAX_REMEMBERED);
         waiting = new Expiring<>(essentials.timers(), REMEMBER_MILLIS, DIALLERS + 1);
     }
 
@@ -38,21 +44,28 @@ final class DialBacks {
     }
 
     void arrange(Contact subject, Link subjectLink) {
-        List<Link> free = recentAskers.values().stream()
+        waiting.keys().stream().filter(this::isFloodfill).forEach(waiting::remove);
+        Map<Boolean, List<Link>> free = recentAskers.values().stream()
                 .filter(link ->
                         link.isAlive() && !link.endpoint().equals(subject.endpoint()) && !waiting.has(link.endpoint()))
-                .toList();
-        List<Link> likelyStrangers = free.stream()
-                .filter(link -> table.at(table.place(link.endpoint())) == null)
-                .toList();
-        for (Link dialler : essentials.sample(likelyStrangers.isEmpty() ? free : likelyStrangers, DIALLERS)) {
-            askToDial(dialler, subject);
+                .collect(Collectors.partitioningBy(link -> isFloodfill(link.endpoint())));
+        // A floodfill is less likely to be a stranger, since the subject may have it in its bootstrap list.
+        List<Link> likelyStrangers = requireNonNull(free.get(false));
+        for (Link dialler : essentials.sample(likelyStrangers, DIALLERS)) askToDial(dialler, subject);
+        if (likelyStrangers.size() < DIALLERS) {
+            for (Link dialler : essentials.sample(requireNonNull(free.get(true)), 2 * DIALLERS))
+                askToDial(dialler, subject);
         }
-        if (recentAskers.has(subject.endpoint())) return;
+        if (tested.has(subject.endpoint())) return;
+        tested.put(subject.endpoint(), true);
         serveWaiting(subjectLink);
         if (likelyStrangers.size() < DIALLERS) {
             waiting.put(subject.endpoint(), new Waiting(subject, DIALLERS - likelyStrangers.size()));
         }
+    }
+
+    private boolean isFloodfill(Endpoint router) {
+        return table.at(table.place(router)) != null;
     }
 
     private void serveWaiting(Link newcomer) {

@@ -35,6 +35,9 @@ final class Directory {
     private static final long COLD_START_MILLIS = 1_500;
 
     private static final long WAIT_FOR_VISIT_MILLIS = 1_500;
+    /** Well before the link gives up, since a restart is waiting. A late answer is still used. */
+    private static final long SLICE_OVERDUE_MILLIS = 2_000;
+
     private static final long SILENCE_COUNTS_MILLIS = 4_000;
 
     private static final int SYNCS_AFTER_ONE_SILENCE = 3;
@@ -325,9 +328,12 @@ final class Directory {
                 || !relays.isWide()
                 || essentials.random().nextLong(LIST_INTERVAL_MILLIS) < interval;
         var question = new Sync.Question(firstBucket, digests, wantsRelays, probe, presence.cardToShow(probe));
+        Timer overdue = essentials.timers().timer(() -> passOver(peer));
+        if (!isCaughtUp()) overdue.after(SLICE_OVERDUE_MILLIS);
         calls.call(peer.withoutEarlyKey(), NetDbFrame.SYNC, question.toBytes(), new Calls.Caller() {
             @Override
             public void onAnswer(WireReader in) throws Malformed {
+                overdue.cancel();
                 Sync.Answer answer = Sync.Answer.read(in, cardReader);
                 Runnable use = () -> Directory.this.onAnswer(peer, question, answer);
                 long wait = waitForVisit(answer);
@@ -338,11 +344,8 @@ final class Directory {
             @Override
             public void onFailure() {
                 relays.forget(peer.withoutEarlyKey());
-                if (!isCaughtUp()) {
-                    // Its slice goes to another peer at once, with those of any others that fail in the same moment.
-                    if (!silent.has(peer.id())) next.noLaterThan(essentials.now() + FIRST_INTERVAL_MILLIS / 4);
-                    silent.put(peer.id(), true);
-                }
+                overdue.cancel();
+                passOver(peer);
                 if (isInTable(peer) && (table.isSmall() || unanswered > 1)) audit();
                 if (isCaughtUp() && mayProbe && (unanswered > 0 || isInTable(peer))) {
                     interval = Math.min(interval, FLOODFILL_INTERVAL_MILLIS);
@@ -350,6 +353,13 @@ final class Directory {
                 }
             }
         });
+    }
+
+    /** Its slice goes to another peer at once, with those of any others that are passed over in the same moment. */
+    private void passOver(Contact peer) {
+        if (isCaughtUp()) return;
+        if (!silent.has(peer.id())) next.noLaterThan(essentials.now() + FIRST_INTERVAL_MILLIS / 4);
+        silent.put(peer.id(), true);
     }
 
     /**

@@ -31,6 +31,10 @@ class DialBacksTest {
         }
     }
 
+    private static Contact contactOf(Intruder router) {
+        return new Contact(router.links.id(), router.endpoint, null);
+    }
+
     private final class Arranger extends Intruder {
         private final DialBacks dialBacks = new DialBacks(essentials, new FloodfillTable(Internet.PUBLIC));
 
@@ -39,8 +43,8 @@ class DialBacksTest {
         }
 
         @Override
-        public void onFrame(Link link, byte[] buffer, int offset, int length) {
-            dialBacks.arrange(joiners.getLast().contact(), link);
+        protected void onFrame(Link link, int type, WireReader in) {
+            dialBacks.arrange(contactOf(joiners.getLast()), link);
             dialBacks.onAsker(link);
         }
     }
@@ -50,12 +54,12 @@ class DialBacksTest {
 
         Joiner(Arranger floodfill) {
             super(DialBacksTest.this.town);
-            requireNonNull(links.dial(floodfill.contact().withoutEarlyKey())).send(new byte[1]);
+            requireNonNull(links.dial(contactOf(floodfill))).send(new byte[1]);
         }
 
         @Override
-        public void onFrame(Link link, byte[] buffer, int offset, int length) throws Malformed {
-            toDial.add(Contact.read(new WireReader(buffer, offset + 1, length - 1)));
+        protected void onFrame(Link link, int type, WireReader in) throws Malformed {
+            toDial.add(Contact.read(in));
         }
 
         boolean wasAskedToDial(Joiner other) {
