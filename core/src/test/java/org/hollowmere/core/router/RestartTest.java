@@ -36,8 +36,12 @@ class RestartTest {
         }
         town.floodfills.stream().skip(1).forEach(floodfill -> town.cutOff.add(floodfill.endpoint));
         List<Machine> wiped = Stream.generate(() -> town.join(cards)).limit(10).toList();
-        town.run(TWO_SILENCES_MILLIS);
-        assertThat(wiped).allMatch(machine -> machine.router().status().ready());
+        // Later they find that only one floodfill is left, and rightly say that the network is too small.
+        var neverReady = new ArrayList<>(wiped);
+        for (long end = town.now() + TWO_SILENCES_MILLIS; town.now() < end; town.run(100)) {
+            neverReady.removeIf(machine -> machine.router().status().ready());
+        }
+        assertThat(neverReady).isEmpty();
     }
 
     @Test
