@@ -132,7 +132,9 @@ final class RelaySample implements RelayList {
                 byPlace.put(place, relay);
             }
         });
-        if (floodfills.isSmall() || (byPlace.size() < PLENTY && floodfills.size() < 2 * PLENTY)) {
+        // Not before the lists have come, or the floodfills would be all that there is to draw guards from.
+        boolean thin = lists.size() >= ENOUGH_LISTS && byPlace.size() < PLENTY;
+        if (floodfills.isSmall() || (thin && floodfills.size() < 2 * PLENTY)) {
             // Floodfills may be most of the relays that there are. Every router knows them all, and the table learns of
             // a death long before the lists do.
             byPlace.values().removeIf(RouterCard::isFloodfill);
