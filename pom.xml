@@ -66,6 +66,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <forkCount>0.25C</forkCount>
           <systemPropertyVariables>
             <hollowmere.libsodium>${libsodium}</hollowmere.libsodium>
           </systemPropertyVariables>
