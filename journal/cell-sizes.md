@@ -66,3 +66,16 @@ By the report's table of purposes, or by arithmetic, for `everyday` at 1,000 rou
 | a short instruction for a gateway that the tunnel has named before | about 380 | it needs state at the endpoint that survives reordering, and more cell sizes to gain anything |
 | sizes for parcels of 384 and 672 in place of 512 | about 600 | tells a guard more |
 | no leases in the first acknowledgement | about 300 | the receiver does not know which version the sender looked up |
+
+## Where it ended
+
+Simulated at `e92bd46`, with that day's changes to links, renewals and [hedging](stream-hedging.md) too. 4,000 routers, one run each:
+
+| | measured | target |
+| --- | --- | --- |
+| `everyday --duration 240`: wire bytes a confirmed byte | 23.7 | 24 |
+| packets a router a second | 56.6 | 55, **missed** |
+| p99 over the floor's | 0.884 | 0.95 |
+| `idle`: bytes a router a second | 2,090 | 2,000, **missed** |
+
+Link keepalives are 6.5 packets and about 400 bytes a second of both. They had just gone from every 5 s to every 3 s, to notice deaths sooner. Before that, 1,000 routers gave 51.7 packets and 1,870 bytes.
