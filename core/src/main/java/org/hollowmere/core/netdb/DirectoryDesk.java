@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
@@ -114,7 +115,11 @@ final class DirectoryDesk {
 
     /** Null unless it came from the address that it names. */
     private @Nullable RouterCard readOwnCard(Link link, byte[] bytes) throws Malformed {
-        RouterCard card = cardReader.read(bytes);
+        long place = table.place(link.endpoint());
+        // The same card comes again and again, and its signature need be checked only once.
+        RouterCard card = relays.get(place);
+        if (card == null || !Arrays.equals(card.toBytes(), bytes)) card = table.at(place);
+        if (card == null || !Arrays.equals(card.toBytes(), bytes)) card = cardReader.read(bytes);
         return card.contact().endpoint().equals(link.endpoint()) ? card : null;
     }
 }

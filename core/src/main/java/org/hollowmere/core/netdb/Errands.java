@@ -33,10 +33,11 @@ public final class Errands {
         }
     }
 
-    private record Awaited(ReturnAddress address, Parts parts, Consumer<Reply> listener) {}
+    private record Awaited(ReturnAddress address, Parts parts, long expectedAt, Consumer<Reply> listener) {}
 
     private final Essentials essentials;
     private final Tunnels tunnels;
+    private final ReplyMargin margin = new ReplyMargin();
     private final Allowance retries;
     private final Allowance jamPasses;
     private final Expiring<Long, Awaited> awaited;
@@ -63,6 +64,7 @@ public final class Errands {
             if (sealed == null) return true;
             Reply opened = reply.address.open(essentials.crypto(), sealed);
             awaited.remove(name);
+            margin.onReply(essentials.now() - reply.expectedAt);
             reply.listener.accept(opened);
         } catch (Malformed _) {
             // As good as lost: the asker's own timer deals with it.
@@ -103,6 +105,11 @@ public final class Errands {
         return !tunnels.outbound().isEmpty() && !tunnels.inbound().isEmpty();
     }
 
+    /** What to allow for a reply beyond {@link Way#expectedMillis}. */
+    long marginMillis(Way way) {
+        return margin.millis(way.out.queueDelayMillis() + way.in.queueDelayMillis());
+    }
+
     boolean isCrowded() {
         return tunnels.load().isCongested();
     }
@@ -138,8 +145,10 @@ public final class Errands {
 
     ReturnAddress awaitReply(Way way, Consumer<Reply> listener) {
         var address = new ReturnAddress(way.in.lease(), essentials.randomKey());
+        long expectedAt = essentials.now() + way.expectedMillis();
         awaited.put(
-                address.name(essentials.crypto()), new Awaited(address, new Parts(Parts.MOST_FOR_A_RECORD), listener));
+                address.name(essentials.crypto()),
+                new Awaited(address, new Parts(Parts.MOST_FOR_A_RECORD), expectedAt, listener));
         return address;
     }
 

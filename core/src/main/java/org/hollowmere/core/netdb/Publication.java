@@ -28,9 +28,11 @@ final class Publication {
 
     private static final int MOST_HOMES = 16;
     private static final int ACKS_NEEDED = 3;
-    private static final long SLACK_MILLIS = 1_800;
-    /** Each false alarm sends the whole record to one more home, just when the network can least carry it. */
-    private static final long CROWDED_SLACK_MILLIS = 6_000;
+    /** Longer than a lookup waits: each false alarm sends the whole record to one more home. */
+    private static final int MARGINS = 4;
+
+    /** A lost round must be repeated before the proofs that it should have replaced lapse. */
+    private static final long MAX_MARGIN_MILLIS = 6_000;
 
     interface Listener {
         void onAcknowledged(long version);
@@ -213,8 +215,8 @@ final class Publication {
 
     private ReturnAddress awaitReply(Home home, Errands.Way way, long version) {
         long sentAt = essentials.now();
-        long slack = errands.isCrowded() ? CROWDED_SLACK_MILLIS : SLACK_MILLIS;
-        Timer timeout = essentials.timers().after(way.expectedMillis() + slack, () -> {
+        long margin = Math.min(MARGINS * errands.marginMillis(way), MAX_MARGIN_MILLIS);
+        Timer timeout = essentials.timers().after(way.expectedMillis() + margin, () -> {
             if (home.doubted || home.answeredAt > sentAt) return;
             way.suspect();
             doubt(home);

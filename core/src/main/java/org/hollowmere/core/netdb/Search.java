@@ -14,10 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class Search {
     private static final long GIVE_UP_MILLIS = 9_000;
     private static final int AT_ONCE = 2;
-    /** For the three links between the tunnels, and a resend on one of them. */
-    private static final long SLACK_MILLIS = 450;
-
-    private static final long CROWDED_SLACK_MILLIS = 3_000;
+    /** When nobody could be asked. */
+    private static final long RETRY_MILLIS = 450;
     /** In a smaller network even the hottest key's homes carry less than four times their share. */
     private static final int FRONTS_FROM = 48;
     /** A key's fronts are the quarter of the floodfills whose places start with its first two bits. */
@@ -93,7 +91,7 @@ final class Search {
 
     void onUnreachable(long floodfill) {
         if (unanswered.removeIf(ask -> ask.floodfill.id().revealPrefix() == floodfill) && unanswered.isEmpty()) {
-            timer.noLaterThan(essentials.now() + SLACK_MILLIS / 4);
+            timer.noLaterThan(essentials.now() + RETRY_MILLIS / 4);
         }
     }
 
@@ -114,17 +112,17 @@ final class Search {
             rivals = 1;
             count += rivals;
         }
-        long patience = 0;
+        long timeout = 0;
         for (int i = 0; i < count && (rounds == 0 ? errands.mayAsk() : errands.mayRetry()); i++) {
             // In a storm many lookups of a hot key come this far, so even now only every other ask goes to a home.
             boolean throughFront = hasFronts() && (rounds < ROUNDS_THROUGH_FRONTS || i % 2 == 1);
-            patience = Math.max(patience, ask(throughFront, true));
+            timeout = Math.max(timeout, ask(throughFront, true));
         }
-        if (patience > 0) rounds++;
-        timer.after(patience + (crowded && patience > 0 ? CROWDED_SLACK_MILLIS : SLACK_MILLIS));
+        if (timeout > 0) rounds++;
+        timer.after(timeout > 0 ? timeout : RETRY_MILLIS);
     }
 
-    /** Says how long the reply should take, or 0 if nobody could be asked. */
+    /** Says how long to wait for the reply, or 0 if nobody could be asked. */
     private long ask(boolean throughFront, boolean mayRepeat) {
         int turn = Math.max(0, asks - rivals);
         RouterCard home = canvass.next(this::isReachable, throughFront, mayRepeat);
@@ -140,7 +138,7 @@ final class Search {
         ReturnAddress replyTo = errands.awaitReply(way, reply -> onReply(ask, direct ? home : null, reply));
         var label = new Label(Label.Purpose.LOOKUP, this, List.of(0L), home.contact());
         errands.send(way, front, new Request.Lookup(key, table.place(home), replyTo), label);
-        return Math.max(1, way.expectedMillis());
+        return way.expectedMillis() + errands.marginMillis(way);
     }
 
     /** {@code home} is null if a front was asked: its "not found" may not be the home's, so it does not count. */
