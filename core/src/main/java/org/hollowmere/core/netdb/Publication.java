@@ -28,6 +28,7 @@ final class Publication {
 
     private static final int MOST_HOMES = 16;
     private static final int ACKS_NEEDED = 3;
+    private static final int MAX_SILENT_ROUNDS = 2;
     /** Longer than a lookup waits: each false alarm sends the whole record to one more home. */
     private static final int MARGINS = 4;
 
@@ -78,6 +79,7 @@ final class Publication {
 
     private boolean troubled;
     private int turn;
+    private int answeredTurn;
 
     Publication(
             Essentials essentials,
@@ -110,16 +112,18 @@ final class Publication {
         turn++;
         List<Home> due = due(newest.version());
         // One acknowledgement a round tests the tunnels; a home that is dead or empty shows by a bounce.
-        Home witness = due.stream()
+        // After silence a second one tells a silent home from a silent tunnel.
+        List<Home> witnesses = due.stream()
                 .filter(home -> !home.doubted)
-                .min(Comparator.comparingLong(home -> home.answeredAt))
-                .orElse(null);
+                .sorted(Comparator.comparingLong(home -> home.answeredAt))
+                .limit(troubled ? 2 : 1)
+                .toList();
         // Where hardly any answer, the fault is probably ours, and they could not ask for a new version either.
         long unasked =
                 ACKS_NEEDED - homes.stream().filter(home -> !home.doubted).count();
         for (Home home : due) {
             home.refilled = home.doubted && home.sentVersion != newest.version() && unasked-- > 0;
-            send(home, record, home == witness);
+            send(home, record, witnesses.contains(home));
         }
         troubled = false;
     }
@@ -215,17 +219,32 @@ final class Publication {
 
     private ReturnAddress awaitReply(Home home, Errands.Way way, long version) {
         long sentAt = essentials.now();
+        int round = turn;
         long margin = Math.min(MARGINS * errands.marginMillis(way), MAX_MARGIN_MILLIS);
         Timer timeout = essentials.timers().after(way.expectedMillis() + margin, () -> {
             if (home.doubted || home.answeredAt > sentAt) return;
             way.suspect();
-            doubt(home);
+            onTimeout(home, round);
         });
         return errands.awaitReply(way, reply -> {
             timeout.cancel();
             home.answeredAt = essentials.now();
+            answeredTurn = Math.max(answeredTurn, round);
             onReply(home, version, reply);
         });
+    }
+
+    /**
+     * Silence is the home's fault if another has answered. Otherwise it is more likely a tunnel's, and more homes would
+     * only add to its queue, so the round is repeated through other tunnels first.
+     */
+    private void onTimeout(Home home, int round) {
+        if (answeredTurn >= round || (round - answeredTurn > MAX_SILENT_ROUNDS && !errands.isCrowded())) {
+            doubt(home);
+        } else if (round == turn) {
+            troubled = true;
+            listener.onTrouble();
+        }
     }
 
     private void onReply(Home home, long version, Reply reply) {
