@@ -18,8 +18,11 @@ final class Search {
     private static final long RETRY_MILLIS = 450;
     /** In a smaller network even the hottest key's homes carry less than four times their share. */
     private static final int FRONTS_FROM = 48;
-    /** A key's fronts are the quarter of the floodfills whose places start with its first two bits. */
-    private static final int FRONT_BITS = 2;
+    /**
+     * A key's fronts are the floodfills whose places start with its first bit, so they carry at most twice the mean. From
+     * this many floodfills on it is two bits: no key draws most lookups there, and every front is work for the homes.
+     */
+    private static final int FEWER_FRONTS_FROM = 512;
 
     private static final int ROUNDS_THROUGH_FRONTS = 2;
     private static final long WAIT_FOR_THE_SILENT_MILLIS = 3_000;
@@ -127,7 +130,9 @@ final class Search {
         int turn = Math.max(0, asks - rivals);
         RouterCard home = canvass.next(this::isReachable, throughFront, mayRepeat);
         if (home == null) return 0;
-        RouterCard front = throughFront ? table.anyNear(key.revealPrefix(), FRONT_BITS, essentials.random()) : null;
+        RouterCard front = throughFront
+                ? table.anyNear(key.revealPrefix(), table.size() < FEWER_FRONTS_FROM ? 1 : 2, essentials.random())
+                : null;
         if (front == null || errands.way(exposure, turn, front, home) == null) front = home;
         Errands.Way way = Objects.requireNonNull(errands.way(exposure, turn, front, home));
         asks++;
