@@ -78,7 +78,7 @@ public final class Errands {
     }
 
     /**
-     * Successive turns take different tunnels, starting with the quickest. Null if no way may show the request to all of
+     * Successive turns take different tunnels, starting with the quickest, and a stalled one only if no other will do. Null if no way may show the request to all of
      * these floodfills, given the {@code exposure} of the lookup or publication that it is part of.
      */
     @Nullable
@@ -183,14 +183,16 @@ public final class Errands {
 
     private static <T extends Tunnel> @Nullable T pick(
             List<T> tunnels, int turn, List<Contact> floodfills, BiPredicate<T, Contact> allowed) {
+        T stalled = null;
         candidates:
         for (int i = 0; i < tunnels.size(); i++) {
             T tunnel = tunnels.get((turn + i) % tunnels.size());
             for (Contact floodfill : floodfills) {
                 if (!allowed.test(tunnel, floodfill)) continue candidates;
             }
-            return tunnel;
+            if (!tunnel.isStalled()) return tunnel;
+            if (stalled == null) stalled = tunnel;
         }
-        return null;
+        return stalled;
     }
 }
