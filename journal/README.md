@@ -52,6 +52,7 @@ then cost more. [Now there is one set](router-cpu-and-memory.md).
 - [The table](netdb-table.md): knowing the floodfills, the relays and the time.
 - [A cold start](netdb-cold-start.md): a network that started as two.
 - [Promotion](netdb-promotion.md): relays that become floodfills when there are too few.
+- [What the database costs](netdb-cost.md): renewals, lookups and lists, and their timeouts.
 - [Junk](netdb-junk.md): publishing at a floodfill that an attacker has filled.
 - [Marking](marking-by-floodfills.md): what a floodfill may tell one router alone.
 

@@ -51,4 +51,4 @@ routers with 60 floodfills, seed 1, before and after (the latter with the [third
 
 **What is left.** Each *new* reader of an absent address still asks its homes. When 25 new conversations a second went on being begun to the dead destination, among 60 floodfills,
 the busiest had 5,697 requests in a minute, against 24,450 before. That is 95 a second, of the 3,000 that it will take, but far over four times an ordinary
-mean. Spreading those too would need homes to sign their denials, so that fronts could hand them on.
+mean. Spreading those too would need homes to sign their denials, so that fronts could hand them on. [That came later](netdb-cost.md#a-crowd-at-an-absent-address).
