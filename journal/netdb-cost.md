@@ -30,7 +30,7 @@ apart, so that a new version sends about 230 bytes of ciphertext and not 1,480. 
 With the new link layer as well (`1274f47`), `idle` was 1,838.
 
 **What it costs.** A home's proof is up to 17 s old and not 9, so a cached record lasts about 4 s less, a front notices a silent owner 8 s later, and a new floodfill says
-"unsure" for 20 s and not 12. A floodfill can see whether a new version changed the opening key. The usual reply to a lookup is under four times
+"unsure" for 24 s and not 12. A floodfill can see whether a new version changed the opening key. The usual reply to a lookup is under four times
 the request, and the longest seven, towards a gateway that has completed a handshake. A router's sample of relays is older, so about 2% of first tunnels' hops are dead (arithmetic).
 
 ## A crowd at an absent address

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores other destinations' records, and answers lookups, without ever seeing an address. */
 final class Floodfill {
-    /** A little over the time between two renewals here: until then, "not found" might only mean "not yet told". */
-    private static final long YOUTH_MILLIS = 20_000;
+    /** Until a renewal has come, failed on an old link and been repeated, "not found" might only mean "not yet told". */
+    static final long YOUTH_MILLIS = Proof.GOOD_FOR_MILLIS;
     /** Many are promoted together, and may be all of a record's homes before its owner has heard of any. */
     private static final long PROMOTED_YOUTH_MILLIS = 45_000;
     /**
