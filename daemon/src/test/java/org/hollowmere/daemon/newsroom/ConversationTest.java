@@ -12,6 +12,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.newsroom.desk.Backup;
 import org.hollowmere.daemon.newsroom.desk.Desk;
+import org.hollowmere.daemon.newsroom.desk.Exchange;
 import org.hollowmere.daemon.newsroom.desk.Export;
 import org.hollowmere.daemon.newsroom.net.Upload;
 import org.hollowmere.daemon.newsroom.source.History;
@@ -171,6 +172,23 @@ class ConversationTest {
                             .getLast()
                             .afterGap())
                     .isTrue();
+        }
+    }
+
+    @Test
+    void aDownloadThatOutlivesItsDeskErasesNothing(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Desk locked = newsroom.hire("Ada");
+            Exchange late = newsroom.connect(locked);
+            locked.close();
+            SourceKeys source = newsroom.newSource();
+            var file = FakeNewsroom.InMemory.random("a", 10);
+            newsroom.send(source, "", file);
+            Desk unlocked = newsroom.unlock(root.resolve("Ada"));
+            newsroom.sync(unlocked);
+
+            late.download(Upload.Watcher.NONE);
+            assertThat(FakeNewsroom.attachment(unlocked, source)).isEqualTo(file.bytes());
         }
     }
 

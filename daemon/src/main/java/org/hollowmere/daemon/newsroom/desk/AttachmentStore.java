@@ -35,6 +35,7 @@ public final class AttachmentStore {
     private final Path folder;
     private final Vault vault;
     private final NewsroomId newsroom;
+    private boolean closed;
 
     AttachmentStore(Path folder, Vault vault, NewsroomId newsroom) throws IOException {
         this.folder = folder;
@@ -96,7 +97,13 @@ public final class AttachmentStore {
         PrivateFiles.publish(partOf(files), fileOf(files));
     }
 
-    void deleteAllBut(List<FilesLink> kept) throws IOException {
+    /** A download that outlives the desk must not tidy up by an index that is no longer the folder's. */
+    synchronized void close() {
+        closed = true;
+    }
+
+    synchronized void deleteAllBut(List<FilesLink> kept) throws IOException {
+        if (closed) return;
         var names = new HashSet<Path>();
         for (FilesLink files : kept) names.addAll(List.of(fileOf(files), partOf(files)));
         try (var all = Files.list(folder)) {

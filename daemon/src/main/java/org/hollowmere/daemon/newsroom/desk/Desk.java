@@ -166,6 +166,7 @@ public final class Desk implements AutoCloseable {
 
     @Override
     public void close() {
+        attachments.close();
         closeQuietly(vault);
         closeQuietly(lock);
     }

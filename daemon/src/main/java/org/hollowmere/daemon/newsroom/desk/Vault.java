@@ -152,14 +152,13 @@ final class Vault implements Closeable {
     @Override
     public synchronized void close() throws IOException {
         database.close();
-        Arrays.fill(key, (byte) 0);
     }
 
     private static Vault create(Path file, Master master, byte[] key) throws IOException {
         Files.deleteIfExists(file);
         Database database = Database.open(file, VERSION, SCHEMA);
         database.update("INSERT INTO master VALUES (?, ?)", master.salt, master.wrapped);
-        return new Vault(database, master, key.clone());
+        return new Vault(database, master, key);
     }
 
     private List<Row> page(Kind kind, byte[] after) throws IOException {

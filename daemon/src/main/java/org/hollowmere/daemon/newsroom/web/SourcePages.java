@@ -37,7 +37,7 @@ public final class SourcePages implements LocalSite.Pages {
 
     private final Joining joining;
     private volatile String invitationText;
-    private @Nullable ClientRouter router;
+    private volatile @Nullable ClientRouter router;
     private volatile @Nullable Newsroom newsroom;
     private volatile @Nullable Conversation conversation;
     private volatile @Nullable History history;
@@ -72,7 +72,7 @@ public final class SourcePages implements LocalSite.Pages {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
         if (sending != null) sending.cancel();
         if (router != null) router.close();
     }
