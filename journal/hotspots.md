@@ -55,3 +55,10 @@ contact, where there are fronts, in an uncrowded network. Fronts are still drawn
 
 Cold keys now pay nothing that can be measured. On the first 170 s of `hotspot` at 1,000 routers, seeds 21 to 23, first contacts to the others had a p99 of 1,621, 1,606 and 1,619 ms, against
 1,626, 1,607 and 1,623 with fronts and the third ask switched off. The price has moved to packets: 75 a second against 71 in that scenario, which is half first contacts.
+
+## Where `crowd`'s tail comes from
+
+Simulated, `crowd --duration 80` at `e5507a8`: the p99 is 4,382 ms, 2.6 times the floor's, against a target of 1.25. By tens of seconds it is 7,918, 2,242, 1,613, and from then
+on 1,330 to 1,370, which is 0.8 times the floor's. So the load itself is carried, and the miss is the step from nothing to 5,000 messages a second onto two small tunnels.
+The destination starts to build at 1.5 s, and publishes larger lease sets at 2.7 and 3.7 s. More than 1% of the run's messages have been sent by then.
+Not tried: handing the newer leases to senders that are bounced as busy, in place of their looking them up again.
