@@ -8,8 +8,9 @@ import org.hollowmere.core.tunnel.Lease;
  *
  * @param version grows with every change
  * @param incarnation random at each start of the destination; a stream is bound to one
+ * @param startedBy a time on the owner's clock, no later than {@code version}, by which this incarnation had begun
  * @param leases the quickest first
  */
-public record LeaseSet(long version, long incarnation, OpeningKey openingKey, List<Lease> leases) {
+public record LeaseSet(long version, long incarnation, long startedBy, OpeningKey openingKey, List<Lease> leases) {
     public static final int MAX_LEASES = 16;
 }

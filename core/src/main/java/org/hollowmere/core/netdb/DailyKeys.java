@@ -42,6 +42,7 @@ record DailyKeys(byte[] blindingFactor, byte[] recordKey) {
     byte[] encrypt(Essentials essentials, byte[] keyPart, LeaseSet leaseSet) {
         var out = new WireWriter()
                 .i64(leaseSet.incarnation())
+                .u8((int) ((leaseSet.version() - leaseSet.startedBy()) / 1000))
                 .u8(leaseSet.openingKey().effort())
                 .u8(leaseSet.leases().size());
         int end = out.length() + Math.max(2, leaseSet.leases().size()) * Lease.MAX_SIZE;
@@ -57,13 +58,14 @@ record DailyKeys(byte[] blindingFactor, byte[] recordKey) {
         WireReader keys = open(crypto, whole.bytes(LeaseRecord.KEY_PART));
         WireReader in = open(crypto, whole.rest());
         long incarnation = in.i64();
+        long startedBy = record.proof().version() - 1000L * in.u8();
         OpeningKey openingKey = OpeningKey.read(
                 new WireReader(new WireWriter().bytes(keys.rest()).u8(in.u8()).toBytes()));
         int count = in.u8();
         if (count > LeaseSet.MAX_LEASES) throw new Malformed("too many leases");
         var leases = new ArrayList<Lease>(count);
         while (leases.size() < count) leases.add(Lease.read(in));
-        return new LeaseSet(record.proof().version(), incarnation, openingKey, List.copyOf(leases));
+        return new LeaseSet(record.proof().version(), incarnation, startedBy, openingKey, List.copyOf(leases));
     }
 
     private byte[] seal(Essentials essentials, WireWriter plain) {

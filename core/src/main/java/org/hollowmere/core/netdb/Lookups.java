@@ -106,7 +106,9 @@ public final class Lookups {
         LeaseSet all = known.leaseSet;
         List<Lease> live =
                 all.leases().stream().filter(lease -> lease.isLive(time)).toList();
-        return live.isEmpty() ? null : new LeaseSet(all.version(), all.incarnation(), all.openingKey(), live);
+        return live.isEmpty()
+                ? null
+                : new LeaseSet(all.version(), all.incarnation(), all.startedBy(), all.openingKey(), live);
     }
 
     private final class Pending implements Search.Listener {

@@ -35,6 +35,9 @@ public final class Publisher implements Publication.Listener {
      * above all that were announced before a restart, however quick, even if the clock's error has swung right across.
      */
     private static final long FIRST_VERSION_LEAD_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS + 1_000;
+    /** After this no sender can still be using the incarnation before, and uptime is nobody's business. */
+    private static final long MAX_STATED_AGE_MILLIS = 90_000;
+
     /** Around midnight both days' records are kept up, for readers whose clocks differ and lookups in flight. */
     private static final long DAY_OVERLAP_MILLIS = 30_000;
 
@@ -53,6 +56,7 @@ public final class Publisher implements Publication.Listener {
             Seed seed, Address address, long incarnation, Supplier<OpeningKey> openingKey, Tunnels tunnels) {}
 
     private final Essentials essentials;
+    private final long createdAt;
     private final FloodfillTable table;
     private final Errands errands;
     private final Subject subject;
@@ -78,6 +82,7 @@ public final class Publisher implements Publication.Listener {
             LookupObserver observer,
             Listener listener) {
         this.essentials = essentials;
+        this.createdAt = essentials.now();
         this.table = table;
         this.errands = errands;
         this.subject = subject;
@@ -196,8 +201,10 @@ public final class Publisher implements Publication.Listener {
             return old;
         }
         long version = old == null || outranked ? second + FIRST_VERSION_LEAD_MILLIS : second;
-        current = new LeaseSet(
-                Math.max(version, old == null ? 0 : old.version() + 1), subject.incarnation, openingKey, leases);
+        version = Math.max(version, old == null ? 0 : old.version() + 1);
+        long startedAt = essentials.time().now() - (essentials.now() - createdAt);
+        long startedBy = version - startedAt <= MAX_STATED_AGE_MILLIS ? Math.min(startedAt, version) : version;
+        current = new LeaseSet(version, subject.incarnation, startedBy, openingKey, leases);
         observer.onPublishing(current);
         return current;
     }

@@ -9,6 +9,7 @@ import org.hollowmere.core.stream.Cloves.End;
 import org.hollowmere.core.stream.Inbox.Fate;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.Exposure;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
     private final Address peer;
     private final Outbox outbox;
     private final Inbox inbox;
+    private final Exposure exposure = new Exposure();
     private final LookupPacer lookups;
     private final Timer timer;
     private final long began;
@@ -55,7 +57,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
 
     /** Makes this the far end of a session that the peer opened. */
     void adopt(Session session, long peerIncarnation) {
-        courier = new Courier(around, host.scheduler(), this, session, outbox, inbox);
+        courier = new Courier(around, host.scheduler(), this, session, outbox, inbox, exposure);
         incarnation = peerIncarnation;
         knownToListener = false;
         rearm();
@@ -135,6 +137,10 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
             version = Math.max(version, found.version());
             host.sessions().pay(courier.session(), found);
             courier.onLookedUp(found);
+        } else if (found.version() > version && courier.wasSilentUntil(found.startedBy())) {
+            // The incarnation that it was sent to had gone by then, so nobody can have read it.
+            outbox.rewind();
+            open(found);
         } else if (version == NO_VERSION ? around.now() - began > STALE_LOOKUP_MILLIS : found.version() > version) {
 
             end(Reason.PEER_RESTARTED, NOT_KNOWN, false);
@@ -221,7 +227,7 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
                 courier.leaveQueues();
                 host.sessions().forget(courier.session());
             }
-            courier = new Courier(around, host.scheduler(), this, session, outbox, inbox);
+            courier = new Courier(around, host.scheduler(), this, session, outbox, inbox, exposure);
             courier.onLookedUp(found);
             incarnation = found.incarnation();
             version = found.version();

@@ -11,8 +11,10 @@ import org.hollowmere.core.stream.Cloves.End;
 import org.hollowmere.core.stream.Outbox.Slice;
 import org.hollowmere.core.stream.Routes.Need;
 import org.hollowmere.core.stream.SendScheduler.Progress;
+import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.Bounce;
+import org.hollowmere.core.tunnel.Exposure;
 import org.hollowmere.core.tunnel.Label;
 import org.hollowmere.core.tunnel.Lease;
 import org.hollowmere.core.tunnel.RateController;
@@ -62,10 +64,21 @@ final class Courier {
     private boolean lacksLeases;
     private boolean piecesStranded;
     private long lookedUpAt = Long.MIN_VALUE;
+
+    /** On the network's clock. */
+    private long firstSentAt = Timers.NEVER;
+
     private long retryAt = Timers.NEVER;
     private @Nullable End end;
 
-    Courier(Surroundings around, SendScheduler scheduler, Owner owner, Session session, Outbox outbox, Inbox inbox) {
+    Courier(
+            Surroundings around,
+            SendScheduler scheduler,
+            Owner owner,
+            Session session,
+            Outbox outbox,
+            Inbox inbox,
+            Exposure exposure) {
         this.around = around;
         this.scheduler = scheduler;
         this.owner = owner;
@@ -73,7 +86,7 @@ final class Courier {
         this.outbox = outbox;
         this.answers = new Answers(session.received(), inbox);
         this.offer = new Offer(around);
-        this.routes = new Routes(around, offer, outbox);
+        this.routes = new Routes(around, offer, outbox, exposure);
         this.flight = new LossDetector(around, scheduler.roundTrips(), outbox, routes);
         this.questions = new Questions(around);
     }
@@ -91,6 +104,11 @@ final class Courier {
     /** Whether the peer may know of this stream. */
     boolean hasSpoken() {
         return session.counter() > 0 || session.isEstablished();
+    }
+
+    /** Whether nothing left before that time on the peer's clock, however wrong both clocks may be. */
+    boolean wasSilentUntil(long time) {
+        return !session.isEstablished() && firstSentAt - 2 * NetworkTime.MAX_ERROR_MILLIS > time;
     }
 
     boolean isPeerFull() {
@@ -373,6 +391,7 @@ final class Courier {
     }
 
     private void transmit(Route route, byte[] parcel, Label label) {
+        firstSentAt = Math.min(firstSentAt, around.time().now());
         route.tunnel.send(route.lease, parcel, label);
         scheduler.onSent(this, route.lease.id());
         if (label.purpose() != Label.Purpose.ACK) scheduler.charge(peer(), parcel.length);

@@ -198,6 +198,18 @@ final class Outbox {
         }
     }
 
+    /** Forgets that anything was sent. Only for when nobody can have read it. */
+    void rewind() {
+        lost.clear();
+        unsent.clear();
+        unsentBytes = 0;
+        for (Entry entry : waiting) {
+            entry.piecesSent = 0;
+            unsent.add(entry);
+            unsentBytes += entry.size;
+        }
+    }
+
     /** Fails everything. Messages from {@code neverHandedOver} on, and those not all sent, certainly did not arrive. */
     List<Failure> failAll(long neverHandedOver) {
         var failures = new ArrayList<Failure>(waiting.size());

@@ -8,7 +8,10 @@ import org.hollowmere.core.tunnel.RateController;
 
 /** What a destination's streams to one address share: one flow in the fair queue, and one rate (RFC 3124). */
 final class Peer {
-    /** In bytes a second: a lively conversation. */
+    /** In bytes a second: one parcel. */
+    private static final double MIN_RATE = 1_000;
+
+    /** A lively conversation. */
     private static final double FIRST_RATE = 8_000;
 
     /** About the time that a busy destination needs to build and publish more tunnels. */
@@ -27,7 +30,7 @@ final class Peer {
 
     Peer(Timers timers, Consumer<Peer> onSendable) {
         this.timers = timers;
-        this.rate = new RateController(timers, FIRST_RATE, DOUBLING_MILLIS);
+        this.rate = new RateController(timers, MIN_RATE, FIRST_RATE, DOUBLING_MILLIS);
         this.paced = timers.timer(() -> onSendable.accept(this));
     }
 

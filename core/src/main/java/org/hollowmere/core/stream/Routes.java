@@ -45,13 +45,14 @@ final class Routes {
     private final Offer offer;
     private final Outbox outbox;
     private final List<Route> used = new ArrayList<>(2);
-    private final Exposure exposure = new Exposure();
+    private final Exposure exposure;
     private List<Lease> leases = List.of();
     private @Nullable Route preferred;
     private @Nullable Route lastSilent;
     private Obstacle obstacle = Obstacle.NO_LEASE;
 
-    Routes(Surroundings around, Offer offer, Outbox outbox) {
+    Routes(Surroundings around, Offer offer, Outbox outbox, Exposure exposure) {
+        this.exposure = exposure;
         this.outbox = outbox;
         this.around = around;
         this.offer = offer;

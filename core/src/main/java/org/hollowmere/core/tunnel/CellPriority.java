@@ -1,6 +1,9 @@
 package org.hollowmere.core.tunnel;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.Links;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timers;
 
@@ -13,14 +16,37 @@ final class CellPriority {
     /** A first contact with a short message. */
     private static final int SPARSE_CELLS = 4;
 
-    private final Allowance reservation;
+    /** A router's own transfers leave a shorter queue than this. */
+    private static final long MAX_OWN_WAIT_MILLIS = 400;
 
-    CellPriority(Timers timers, RateClass reserved) {
-        reservation = new Allowance(timers, reserved.cellsPerSecond, Math.max(1, reserved.cellsPerSecond / 4));
+    private final Allowance reservation;
+    private final IntSupplier sparseCells;
+
+    private CellPriority(Timers timers, RateClass reserved, IntSupplier sparseCells) {
+        this.reservation = new Allowance(timers, reserved.cellsPerSecond, Math.max(1, reserved.cellsPerSecond / 4));
+        this.sparseCells = sparseCells;
+    }
+
+    /** A relay that is shedding load keeps its promises, and no more. */
+    static CellPriority relayed(Timers timers, RateClass reserved, BooleanSupplier shedding) {
+        return new CellPriority(timers, reserved, () -> shedding.getAsBoolean() ? 0 : SPARSE_CELLS);
+    }
+
+    /**
+     * What relays have reserved can be more than our own line has, so it counts for nothing here. But our cells never
+     * join a long queue of other people's: their tunnels can move to another line, and ours cannot.
+     */
+    static CellPriority own(Timers timers, Links links) {
+        return new CellPriority(
+                timers,
+                RateClass.CHAT,
+                () -> links.queueDelayMillis(Link.Priority.SPARE) > MAX_OWN_WAIT_MILLIS
+                        ? Integer.MAX_VALUE
+                        : SPARSE_CELLS);
     }
 
     /** For a cell that has {@code waiting} others of its tunnel before it. */
     Link.Priority next(int waiting) {
-        return reservation.take() || waiting < SPARSE_CELLS ? Link.Priority.PROMPT : Link.Priority.SPARE;
+        return reservation.take() || waiting < sparseCells.getAsInt() ? Link.Priority.PROMPT : Link.Priority.SPARE;
     }
 }

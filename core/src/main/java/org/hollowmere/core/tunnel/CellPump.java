@@ -85,7 +85,13 @@ public final class CellPump implements LinkListener {
         private final HopCipher cipher;
 
         Source(Link link, long hopId, HopCipher cipher) {
-            this.sender = new CellSender(essentials.timers(), link, hopId, RATE, this);
+            this.sender = new CellSender(
+                    essentials.timers(),
+                    link,
+                    hopId,
+                    RATE,
+                    CellPriority.relayed(essentials.timers(), RATE, () -> false),
+                    this);
             this.cipher = cipher;
         }
 

@@ -56,15 +56,11 @@ final class CellSender implements Link.Departure {
     private long limit;
     private long lastCredit;
 
-    CellSender(Timers timers, Link link, long hopId, RateClass rateClass, Listener listener) {
-        this(timers, link, hopId, rateClass, rateClass, listener);
-    }
-
-    CellSender(Timers timers, Link link, long hopId, RateClass rateClass, RateClass reserved, Listener listener) {
+    CellSender(Timers timers, Link link, long hopId, RateClass rateClass, CellPriority priorities, Listener listener) {
         this.timers = timers;
         this.link = link;
         this.hopId = hopId;
-        this.priorities = new CellPriority(timers, reserved);
+        this.priorities = priorities;
         this.listener = listener;
         this.stall = timers.timer(listener::onStalled);
         this.limit = rateClass.burst;

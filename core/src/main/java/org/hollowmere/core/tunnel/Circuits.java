@@ -108,7 +108,11 @@ public final class Circuits {
 
     /** Whether even prompt frames have a long wait for this router's uplink. */
     boolean isLineBehind() {
-        return CoDel.isBacklogged(links);
+        return CoDel.isBacklogged(links, Link.Priority.PROMPT);
+    }
+
+    CellPriority ownPriorities() {
+        return CellPriority.own(essentials.timers(), links);
     }
 
     /** Null if no path can be drawn just now. */

@@ -17,9 +17,9 @@ final class CoDel {
 
     private long reportAt = Timers.NEVER;
 
-    /** Whether even reserved traffic has a standing wait for this router's uplink. */
-    static boolean isBacklogged(Links links) {
-        return links.queueDelayMillis(Link.Priority.PROMPT) >= TARGET_MILLIS && links.busyMillis() >= INTERVAL_MILLIS;
+    /** Whether frames of this priority have a standing wait for this router's uplink. */
+    static boolean isBacklogged(Links links, Link.Priority priority) {
+        return links.queueDelayMillis(priority) >= TARGET_MILLIS && links.busyMillis() >= INTERVAL_MILLIS;
     }
 
     /** Takes one cell's wait, and says whether to report it: once an interval, while no wait is under the target. */

@@ -24,7 +24,7 @@ final class EndpointHop extends Hop implements RelayInstruments.Onward {
         super(relay, terms);
         this.ferry = ferry;
         window = new CreditWindow(relay.timers(), terms.near(), terms.nearId(), terms.rateClass());
-        priorities = new CellPriority(relay.timers(), terms.rateClass());
+        priorities = relay.prioritiesFor(terms.rateClass());
     }
 
     @Override

@@ -31,7 +31,13 @@ final class GatewayHop extends Hop implements CellSender.Listener {
     GatewayHop(Relay relay, Terms terms, long leaseId) {
         super(relay, terms);
         this.leaseId = leaseId;
-        sender = new CellSender(relay.timers(), terms.near(), terms.nearId(), terms.rateClass(), this);
+        sender = new CellSender(
+                relay.timers(),
+                terms.near(),
+                terms.nearId(),
+                terms.rateClass(),
+                relay.prioritiesFor(terms.rateClass()),
+                this);
         packer = new CellPacker(relay.timers(), sender, CellFormat.INWARD, this::emit);
 
         reservation = terms.rateClass().reservation(relay.timers());

@@ -19,6 +19,10 @@ final class Lane {
     private static final long OUTBOUND_LINGER_MILLIS = 10_000;
 
     private static final long INBOUND_LINGER_MILLIS = 100_000;
+
+    /** Until it is closed, peers go on loading the relay that it was moved off, and wait in its queues. */
+    private static final long FAILING_LINGER_MILLIS = 2_000;
+
     private static final long LAST_CALL_MILLIS = 10_000;
     private static final long OVERDUE_MILLIS = 1_700;
     private static final long URGENT_PAUSE_MILLIS = 3_000;
@@ -101,6 +105,11 @@ final class Lane {
         if (!serving.contains(tunnel)) return;
         putFailingLast();
         pool.onChanged();
+    }
+
+    /** For a tunnel that has been retired. */
+    void closeSoon(OwnTunnel tunnel) {
+        alarm(tunnel).noLaterThan(essentials.now() + FAILING_LINGER_MILLIS);
     }
 
     void onProven(OwnTunnel tunnel) {
@@ -319,7 +328,9 @@ final class Lane {
 
     private void retire(OwnTunnel tunnel, TunnelObserver.Ending ending) {
         leave(tunnel, ending);
-        alarm(tunnel).after(Math.min(timeLeft(tunnel), inbound ? INBOUND_LINGER_MILLIS : OUTBOUND_LINGER_MILLIS));
+        long linger =
+                tunnel.isFailing() ? FAILING_LINGER_MILLIS : inbound ? INBOUND_LINGER_MILLIS : OUTBOUND_LINGER_MILLIS;
+        alarm(tunnel).after(Math.min(timeLeft(tunnel), linger));
     }
 
     private void leave(OwnTunnel tunnel, TunnelObserver.Ending ending) {

@@ -11,16 +11,22 @@ import org.hollowmere.core.time.Timers;
  */
 public final class LoadState {
     /** Slowly, because a conversation that is let in adds its load over half a minute. */
-    private static final long DOUBLING_MILLIS = 8_000;
+    private static final long DOUBLING_MILLIS = 14_000;
 
     /** In bytes a second. Above this, the lookup and the opening of one more stream do not matter. */
     private static final double AMPLE_RATE = 4_000;
+
+    /** About what the smallest tunnels have reserved, in cells of the usual mix of sizes. */
+    private static final double MIN_RATE = 600;
+
+    /** A stream's later messages wait behind a long one, so even that should take only seconds. */
+    private static final double MIN_TRANSFER_RATE = 4_000;
 
     private static final double FIRST_TRANSFER_RATE = 64_000;
     private static final long TRANSFER_DOUBLING_MILLIS = 4_000;
 
     private static final long USUAL_SPAN_MILLIS = 60_000;
-    private static final double USUAL_BURST_MILLIS = 5_000;
+    private static final long USUAL_BURST_MILLIS = 10_000;
     private static final double MIN_USUAL_STREAMS = 0.01;
 
     /** The network may have shrunk, so that what it carried before is now too much. */
@@ -46,8 +52,8 @@ public final class LoadState {
         this.timers = timers;
         this.createdAt = timers.now();
         this.failedAt = createdAt; // A new destination has no evidence that its paths work.
-        this.transfers = new RateController(timers, FIRST_TRANSFER_RATE, TRANSFER_DOUBLING_MILLIS);
-        this.total = new RateController(timers, AMPLE_RATE, DOUBLING_MILLIS);
+ this.transfers = new RateController(timers, MIN_TRANSFER_RATE, FIRST_TRANSFER_RATE, TRANSFER_DOUBLING_MILLIS);
+        this.total = new RateController(timers, MIN_RATE, AMPLE_RATE, DOUBLING_MILLIS);
         this.retries = new RetryBudget(timers);
     }
 
@@ -77,7 +83,7 @@ public final class LoadState {
         if (total.bytesPerSecond() <= Math.min(AMPLE_RATE, sent.perSecond(now))) {
             if (now < nextUsualStreamAt) return false;
             double gap = 1000 / usualStreams * StrictMath.pow(2, (now - limitedSince) / USUAL_RATE_HALF_LIFE_MILLIS);
-            nextUsualStreamAt = Math.max(nextUsualStreamAt, now - USUAL_BURST_MILLIS) + gap;
+            nextUsualStreamAt = Math.max(nextUsualStreamAt, now - Math.max(gap, USUAL_BURST_MILLIS) - gap) + gap;
         }
         streams.add(1, now);
         return true;
@@ -123,6 +129,6 @@ public final class LoadState {
         double age = (double) Math.max(limitedSince - createdAt, USUAL_SPAN_MILLIS / 2);
         usualStreams = Math.max(
                 MIN_USUAL_STREAMS, streams.perSecond(limitedSince) / -StrictMath.expm1(-age / USUAL_SPAN_MILLIS));
-        nextUsualStreamAt = limitedSince + 1000 / usualStreams;
+        nextUsualStreamAt = limitedSince - Math.max(1000 / usualStreams, USUAL_BURST_MILLIS);
     }
 }

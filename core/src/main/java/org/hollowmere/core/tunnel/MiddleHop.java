@@ -41,7 +41,12 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
         keepaliveRequests = IdleTimeout.requestLimit(timers);
         boolean inbound = terms.inbound();
         sender = new CellSender(
-                timers, inbound ? terms.near() : far, inbound ? terms.nearId() : farId, terms.rateClass(), this);
+                timers,
+                inbound ? terms.near() : far,
+                inbound ? terms.nearId() : farId,
+                terms.rateClass(),
+                relay.prioritiesFor(terms.rateClass()),
+                this);
         window = new CreditWindow(
                 timers, inbound ? far : terms.near(), inbound ? farId : terms.nearId(), terms.rateClass());
     }

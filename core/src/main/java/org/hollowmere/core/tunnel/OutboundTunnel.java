@@ -30,8 +30,9 @@ final class OutboundTunnel extends OwnTunnel implements Tunnel.Outbound, CellSen
     OutboundTunnel(TunnelPool pool, Circuit circuit, int number, Essentials essentials) {
         super(pool, circuit, number, essentials);
         crypto = essentials.crypto();
-        // A transfer's reservations can add up to more than a home line has, so on our own line none counts.
-        sender = new CellSender(essentials.timers(), circuit.link, circuit.id, circuit.rateClass, RateClass.CHAT, this);
+
+        sender = new CellSender(
+                essentials.timers(), circuit.link, circuit.id, circuit.rateClass, pool.ownPriorities(), this);
 
         timers = essentials.timers();
 

@@ -144,7 +144,8 @@ abstract sealed class OwnTunnel implements Tunnel, Circuit.User permits Outbound
         if (circuit.isClosed()) return;
         health.onCongestion(queueMillis);
         pool.load().onCongestion(queueMillis);
-        if (health.isSlow()) pool.onSlow(this, hop);
+        if (!inService) pool.onCongestedInRetirement(this);
+        else if (health.isSlow()) pool.onSlow(this, hop);
     }
 
     abstract void onBounce(long target, Bounce bounce, long waitMillis);

@@ -9,8 +9,6 @@ import org.hollowmere.core.time.Timers;
  * needs no acknowledgements, so no peer can stall it, and it can go far below one parcel a round trip.
  */
 public final class RateController {
-    /** In bytes a second, like all rates here. This much is reserved for a destination's smallest tunnels. */
-    private static final double MIN_RATE = 1_000;
 
     /** A decrease is meant to drain the reported queue in this time. */
     private static final double DRAIN_MILLIS = 800;
@@ -24,6 +22,7 @@ public final class RateController {
     private static final long BURST_MILLIS = 200;
 
     private final Timers timers;
+    private final double minRate;
     private final double firstRate;
     private final long doublingMillis;
     private final RateMeter sent = new RateMeter(1_000);
@@ -32,8 +31,12 @@ public final class RateController {
     private long holdUntil = Long.MIN_VALUE;
     private double sendableAt;
 
-    /** A sender of less than {@code firstRate} is cut from there, so that only a run of reports can slow it. */
-    public RateController(Timers timers, double firstRate, long doublingMillis) {
+    /**
+     * Rates are in bytes a second. A sender of less than {@code firstRate} is cut from there, so that only a run of reports
+     * can slow it, and never to below {@code minRate}.
+     */
+    public RateController(Timers timers, double minRate, double firstRate, long doublingMillis) {
+        this.minRate = minRate;
         this.firstRate = firstRate;
         this.timers = timers;
         this.doublingMillis = doublingMillis;
@@ -67,7 +70,7 @@ public final class RateController {
         if (now < holdUntil) return;
         double inUse = Math.min(bytesPerSecond(), Math.max(sent.perSecond(now), firstRate));
         double factor = Math.max(MIN_DECREASE_FACTOR, DRAIN_MILLIS / (DRAIN_MILLIS + queueMillis));
-        rateAtDecrease = Math.max(MIN_RATE, factor * inUse);
+        rateAtDecrease = Math.max(minRate, factor * inUse);
         decreasedAt = now;
         holdUntil = now + CoDel.INTERVAL_MILLIS + Math.min(queueMillis, MAX_HOLD_MILLIS);
     }

@@ -59,7 +59,8 @@ public final class Relay {
         this.instruments = instruments;
         spareFrames = new SpareFrames(essentials.timers());
 
-        shedder = new LoadShedder(essentials.timers(), () -> CoDel.isBacklogged(links), links::capacityKbit, others);
+        shedder = new LoadShedder(
+                essentials.timers(), () -> CoDel.isBacklogged(links, Link.Priority.SPARE), links::capacityKbit, others);
         admission = new Admission(essentials.timers(), links::capacityKbit, this::isUplinkFull);
         desk = new BuildDesk(essentials, identity, links, ferry, admission, instruments, this);
     }
@@ -206,8 +207,12 @@ public final class Relay {
         return essentials.timers();
     }
 
+    CellPriority prioritiesFor(RateClass rateClass) {
+        return CellPriority.relayed(timers(), rateClass, shedder::isShedding);
+    }
+
     private boolean isUplinkFull() {
-        return shedder.isShedding() || CoDel.isBacklogged(links);
+        return shedder.isShedding() || CoDel.isBacklogged(links, Link.Priority.PROMPT);
     }
 
     private void askToLeave() {

@@ -20,6 +20,12 @@ final class TunnelHealth {
     /** After one missed echo the tunnel is avoided, after these it is replaced, and after twice as many given up. */
     private static final int MISSES_TO_REPLACE = 2;
 
+    /** After this a replacement is built, long before the link gives up. Relays' lines seldom stall and recover. */
+    private static final long MAX_STALL_MILLIS = 300;
+
+    /** Our own line may be Wi-Fi or a phone's, so there is time for that, and for all tunnels to show it. */
+    private static final long MAX_OWN_STALL_MILLIS = 1_200;
+
     /** A published destination sends something about this often, and so would have had another report. */
     private static final long REPORT_LIFETIME_MILLIS = 8_000;
 
@@ -29,6 +35,7 @@ final class TunnelHealth {
     private final Timers timers;
     private final OwnTunnel tunnel;
     private final Timer echoTimeout;
+    private final Timer stallTimeout;
     private final Timer reportExpiry;
     private final RateMeter cells = new RateMeter(2_000);
     private final RateMeter reportedDelay = new RateMeter(REPORT_LIFETIME_MILLIS);
@@ -47,6 +54,7 @@ final class TunnelHealth {
         this.tunnel = tunnel;
         this.echoTimeout = timers.timer(this::onEchoMissed);
 
+        this.stallTimeout = timers.timer(() -> tunnel.pool.onLongStall(tunnel));
         this.reportExpiry = timers.timer(() -> setQueueDelay(0));
         this.roundTrip = buildMillis;
     }
@@ -97,7 +105,10 @@ final class TunnelHealth {
     /** A link on the path has stopped answering. The tunnel is stalled until something gets through. */
     void onStall() {
         if (!echoTimeout.isSet()) sendEcho();
+        if (stalled) return;
         setStalled(true);
+        stallTimeout.after(tunnel.circuit.link.isSuspected() ? MAX_OWN_STALL_MILLIS : MAX_STALL_MILLIS);
+        tunnel.pool.probeAll(); // Relays often fail together, and an idle tunnel would not show it for seconds.
     }
 
     /** Sends an echo, unless the tunnel was seen to work a moment ago. */
@@ -123,12 +134,14 @@ final class TunnelHealth {
         echoesMissed = 0;
         echoWasRepeated = false;
         echoTimeout.cancel();
+        stallTimeout.cancel();
         setStalled(false);
     }
 
     void close() {
         echoTimeout.cancel();
 
+        stallTimeout.cancel();
         reportExpiry.cancel();
     }
 

@@ -132,6 +132,10 @@ public final class TunnelPool implements Tunnels {
         return circuits.isLineBehind();
     }
 
+    CellPriority ownPriorities() {
+        return circuits.ownPriorities();
+    }
+
     int nextNumber() {
         return numbers++;
     }
@@ -170,11 +174,11 @@ public final class TunnelPool implements Tunnels {
         return load;
     }
 
-    /** Those that are here to stay, or may be soon. */
+    /** Those that are here to stay, or may be soon, and those whose hops are failing. */
     static List<Circuit> circuitsOf(Lane lane) {
         var circuits = new ArrayList<>(lane.building());
         for (OwnTunnel tunnel : lane.serving()) {
-            if (!tunnel.isDue()) circuits.add(tunnel.circuit);
+            if (!tunnel.isDue() || tunnel.isFailing()) circuits.add(tunnel.circuit);
         }
         return circuits;
     }
@@ -219,14 +223,29 @@ public final class TunnelPool implements Tunnels {
         laneOf(tunnel).abandon(tunnel);
     }
 
+    void probeAll() {
+        inUse().toList().forEach(tunnel -> tunnel.health.probe());
+    }
+
+    /** When all stall together, or queues are long everywhere, new tunnels would do no better. */
+    void onLongStall(OwnTunnel tunnel) {
+        if (!tunnel.isInService() || load.queueDelayMillis() > 0 || inUse().allMatch(Tunnel::isStalled)) return;
+        replaceNow(tunnel);
+    }
+
     /** It counts against the guard like any early end, or a guard could slow each path that it did not like. */
     void onSlow(OwnTunnel tunnel, Contact hop) {
-        if (!tunnel.isInService() || tunnel.isDue() || circuits.isLineBehind()) return;
+        if (tunnel.isDue() || circuits.isLineBehind()) return;
 
         if (!moves.has()) return;
         moves.spend(load.wasCongested() ? COST_OF_A_MOVE_IF_CONGESTED : 1);
         circuits.reputation().doubt(hop.id());
         replaceNow(tunnel);
+    }
+
+    /** Senders that hold an old lease set look for the newer tunnels only once this one is gone. */
+    void onCongestedInRetirement(OwnTunnel tunnel) {
+        laneOf(tunnel).closeSoon(tunnel);
     }
 
     void onMisplaced(OwnTunnel tunnel) {
@@ -273,6 +292,10 @@ public final class TunnelPool implements Tunnels {
         listener.onBounce(target, bounce, waitMillis);
     }
 
+    private Stream<OwnTunnel> inUse() {
+        return Stream.concat(outboundLane.inUse().stream(), inboundLane.inUse().stream());
+    }
+
     private Lane laneOf(OwnTunnel tunnel) {
         return tunnel.circuit.inbound ? inboundLane : outboundLane;
     }
@@ -281,8 +304,8 @@ public final class TunnelPool implements Tunnels {
         outbound = quickestFirst(outboundLane, Tunnel.Outbound.class);
         inbound = quickestFirst(inboundLane, Tunnel.Inbound.class);
         // What peers send us is for them to slow down.
-        load.setQueueDelays(Stream.concat(outboundLane.inUse().stream(), inboundLane.inUse().stream())
-                .mapToLong(tunnel -> tunnel.circuit.inbound && tunnel.health.isBusy() ? 0 : tunnel.queueDelayMillis())
+        load.setQueueDelays(inUse().mapToLong(
+                        tunnel -> tunnel.circuit.inbound && tunnel.health.isBusy() ? 0 : tunnel.queueDelayMillis())
                 .toArray());
     }
 

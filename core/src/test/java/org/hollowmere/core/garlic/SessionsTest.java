@@ -43,7 +43,8 @@ class SessionsTest {
         }
 
         Session open(End peer) throws Malformed {
-            return sessions.open(peer.address, new LeaseSet(1, peer.incarnation, peer.keys.current(), List.of()), this);
+            return sessions.open(
+                    peer.address, new LeaseSet(1, peer.incarnation, 1, peer.keys.current(), List.of()), this);
         }
 
         void take(List<byte[]> parcels) {

@@ -36,7 +36,7 @@ class TollTest {
         boolean crowded;
 
         LeaseSet leaseSet() {
-            return new LeaseSet(1, 1, keys.current(), List.of());
+            return new LeaseSet(1, 1, 1, keys.current(), List.of());
         }
 
         Session open(LeaseSet leaseSet) throws Malformed {

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.tunnel.Tunnel;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A relay stops answering  for a second. */
+/** A relay stops answering  . */
 class FailoverTest {
     private final Town town = new Town(4, 24);
     private final Machine home = town.relays.getFirst();
@@ -16,20 +17,34 @@ class FailoverTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void aStalledTunnelIsAvoidedAtOnceAndKeptIfItRecovers(int hop) {
+    void aStalledTunnelIsAvoidedAtOnceAndSoonReplaced(int hop) {
         Tunnel.Outbound tunnel = alice.tunnels().outbound().getFirst();
         Contact relay = pathOf(tunnel).get(hop);
         town.run(6_000);
         town.cutOff.add(relay.endpoint());
         tunnel.suspect();
-        town.run(1_000);
-        assertThat(tunnel.isStalled()).isTrue();
+        long since = town.now();
+        town.runUntil(tunnel::isStalled);
+        assertThat(town.now() - since).isLessThan(700);
         assertThat(alice.tunnels().outbound().getFirst()).isNotSameAs(tunnel);
 
+        town.runUntil(() -> !tunnel.isInService());
+
+        assertThat(town.now() - since).as("replaced before the link gives up").isLessThan(2_500);
+    }
+
+    @Test
+    void aStallOfOurOwnLineCostsNoTunnel() {
+        town.run(6_000);
+        List<Tunnel.Outbound> before = alice.tunnels().outbound();
+        int builds = alice.paths.size();
+        town.cutOff.add(home.endpoint);
+        before.getFirst().suspect();
+        town.run(2_000);
         town.cutOff.clear();
         town.run(3_000);
-        assertThat(tunnel.isStalled()).isFalse();
-        assertThat(tunnel.isInService()).isTrue();
+        assertThat(before).allMatch(tunnel -> tunnel.isInService() && !tunnel.isStalled());
+        assertThat(alice.paths).hasSize(builds);
     }
 
     private List<Contact> pathOf(Tunnel.Outbound tunnel) {

@@ -7,6 +7,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Ledger.Letter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which outcome each situation gives. The {@link Ledger} and the {@link App} check the promise all along. */
@@ -152,6 +153,20 @@ class OutcomesTest {
         bob.restart();
         world.run(5_000);
         assertThat(letter.delivered).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, false", "6000, true"})
+    void aFirstContactIsSentAgainOnlyIfItProvablyLeftAfterTheRestart(long millisAfter, boolean delivered) {
+        world.run(30_000);
+        bob.restart();
+        world.run(millisAfter);
+        world.staleLookup = 1;
+        Letter letter = sendAndRun(100, world.lookupMillis + 1);
+        world.staleLookup = 0;
+        world.run(10_000);
+        assertThat(letter.delivered).isEqualTo(delivered);
+        if (!delivered) assertFailed(letter, Outcome.UNKNOWN, Reason.PEER_RESTARTED);
     }
 
     @Test

@@ -35,6 +35,7 @@ final class Site implements NetworkTime, Resolver {
     private final TreeMap<Long, LeaseSet> publications = new TreeMap<>();
     private final ArrayDeque<Runnable> missed = new ArrayDeque<>();
     private @Nullable Life life;
+    private long startedAt;
     private long frozenUntil;
     private long alarm = Timers.NEVER;
 
@@ -67,6 +68,7 @@ final class Site implements NetworkTime, Resolver {
             life.app.onKilled();
         }
         missed.clear();
+        startedAt = World.EPOCH + world.now() + clockError;
         frozenUntil = 0;
         var timers = new Timers(world.now());
         var keys = new OpeningKeys(world.crypto, world.random, timers, this::publish);
@@ -165,7 +167,7 @@ final class Site implements NetworkTime, Resolver {
         var leases = tunnels().ins.stream().map(Tunnel.Inbound::lease).toList();
         publications.put(
                 world.now(),
-                new LeaseSet(version, life().incarnation, life().keys.current(), leases));
+                new LeaseSet(version, life().incarnation, startedAt, life().keys.current(), leases));
     }
 
     private Life life() {

@@ -26,8 +26,8 @@ class LoadStateTest {
     @Test
     void aSurgeIsHeldToATrickleAndLetGoWhenTheReportsStop() {
         admitted(5, 2, true);
-        assertThat(admitted(60, 2, true)).isBetween(5, 20);
-        admitted(20, 2, false);
+        assertThat(admitted(60, 2, true)).isBetween(3, 20);
+        admitted(45, 2, false);
         assertThat(admitted(10, 2, false)).isEqualTo(20);
     }
 

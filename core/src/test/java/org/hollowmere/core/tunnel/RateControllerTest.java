@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class RateControllerTest {
     private final Timers timers = new Timers(0);
-    private final RateController rate = new RateController(timers, 8_000, 4_000);
+    private final RateController rate = new RateController(timers, 1_000, 8_000, 4_000);
 
     @Test
     void itCutsFromWhatIsSentAndMoreForALongerQueue() {

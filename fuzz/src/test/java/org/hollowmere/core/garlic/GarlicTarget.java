@@ -28,7 +28,7 @@ public final class GarlicTarget implements Target, Sessions.Acceptor, Sessions.R
 
     @Override
     public void run(Input in) throws Malformed {
-        Session session = sender.open(seed.address(crypto), new LeaseSet(1, 1, keys.current(), List.of()), this);
+        Session session = sender.open(seed.address(crypto), new LeaseSet(1, 1, 1, keys.current(), List.of()), this);
         for (int step = 0; step < 16 && in.hasMore(); step++) {
             switch (in.below(6)) {
                 case 0 -> victim.onParcel(in.padded(in.below(1000)));

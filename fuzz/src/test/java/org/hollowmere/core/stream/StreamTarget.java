@@ -36,7 +36,7 @@ public final class StreamTarget extends Echo implements Target, Resolver, Sessio
 
     public StreamTarget() throws Malformed {
         var peer = new Sessions(crypto, random, clock.timers, Seed.generate(random), 2, keys, this);
-        session = peer.open(seed.address(crypto), new LeaseSet(1, 1, keys.current(), List.of()), (_, _) -> true);
+        session = peer.open(seed.address(crypto), new LeaseSet(1, 1, 1, keys.current(), List.of()), (_, _) -> true);
         session.opening(random).forEach(victim::onParcel);
     }
 
@@ -92,7 +92,7 @@ public final class StreamTarget extends Echo implements Target, Resolver, Sessio
         asker = null;
         if (answer == null) return;
         if (in.flag()) answer.onFailed(Reason.NOT_FOUND);
-        else answer.onFound(new LeaseSet(in.u8(), in.below(3), keys.current(), leases(in)));
+        else answer.onFound(new LeaseSet(in.u8(), in.below(3), 0, keys.current(), leases(in)));
     }
 
     private void say(List<Lease> leases, List<Piece> pieces) {
