@@ -86,6 +86,10 @@ final class LinkEnd implements Link {
         return suspected;
     }
 
+    void markOwn() {
+        sender.markOwn();
+    }
+
     @Override
     public void hold() {
         if (holds++ == 0) reschedule();

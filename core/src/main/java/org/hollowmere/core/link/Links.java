@@ -107,9 +107,11 @@ public final class Links {
         return link;
     }
 
-    /** Always a new link, which {@link #dial} never returns. */
+    /** Always a new link, which {@link #dial} never returns. It is for our own tunnels, and has its own share of the uplink. */
     public @Nullable Link dialApart(Contact to) {
-        return open(to, null);
+        LinkEnd link = open(to, null);
+        if (link != null) link.markOwn();
+        return link;
     }
 
     /** For the lab's account of costs. */

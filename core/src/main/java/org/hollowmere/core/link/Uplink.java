@@ -1,6 +1,7 @@
 package org.hollowmere.core.link;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import org.hollowmere.core.link.Link.Departure;
 import org.hollowmere.core.link.Link.Priority;
 import org.hollowmere.core.time.Timer;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Paces all that a router sends to just under its line's rate (RFC 3124), so that the queue forms here and not in a
- * modem. Acks go first, then prompt frames, then spare ones, and within a class the links share a {@link FairQueue}.
+ * modem. Acks go first. The other classes take turns, most of which go to prompt frames, and within a class the links
+ * share a {@link FairQueue}.
  */
 final class Uplink {
     // How much may be waiting in the line's own queue for each class still to add to it.
@@ -23,12 +25,17 @@ final class Uplink {
         private final LinkEnd link;
         private final FairQueue.Flow<Sender> prompt = new FairQueue.Flow<>(this);
         private final FairQueue.Flow<Sender> spare = new FairQueue.Flow<>(this);
+        private boolean own;
         private boolean waitsForControl;
         private int promptBacklog;
         private int spareBacklog;
 
         Sender(LinkEnd link) {
             this.link = link;
+        }
+
+        void markOwn() {
+            own = true;
         }
     }
 
@@ -40,11 +47,22 @@ final class Uplink {
     private final ArrayDeque<Sender> control = new ArrayDeque<>();
     private final FairQueue<Sender> prompt = new FairQueue<>(Packets.MAX_SIZE);
     private final FairQueue<Sender> spare = new FairQueue<>(Packets.MAX_SIZE);
+
+    /** The prompt frames of the router's own tunnels, which cannot move to another line. */
+    private final FairQueue<Sender> own = new FairQueue<>(Packets.MAX_SIZE);
+
+    /**
+     * No class can starve another. Behind strict priority a spare cell could wait until its tunnel was given up, while
+     * prompt ones filled the line and reported no queue. Prompt frames get the half that a relay may reserve.
+     */
+    private final List<FairQueue<Sender>> turns = List.of(prompt, own, prompt, spare);
+
     private final ArrayDeque<Departure> departures = new ArrayDeque<>();
     private final byte[] packet = new byte[Packets.MAX_SIZE];
     private final Runnable flush = this::flush;
     private final Timer timer;
     private final long origin;
+    private int turn;
     private boolean flushDue;
     private long busySince = Timers.NEVER;
     private long busyUntilNanos;
@@ -72,7 +90,7 @@ final class Uplink {
             sender.waitsForControl = true;
             control.add(sender);
         }
-        prompt.setActive(sender.prompt, next == Priority.PROMPT);
+        (sender.own ? own : prompt).setActive(sender.prompt, next == Priority.PROMPT);
         spare.setActive(sender.spare, next == Priority.SPARE);
 
         promptBacklog -= sender.promptBacklog;
@@ -133,10 +151,10 @@ final class Uplink {
     }
 
     private boolean serveOne() {
-        FairQueue.Flow<Sender> flow = prompt.next();
-        Priority priority = flow == null ? Priority.SPARE : Priority.PROMPT;
-        if (flow == null) flow = spare.next();
-        long maxLead = priority == Priority.PROMPT ? PROMPT_LEAD_NANOS : SPARE_LEAD_NANOS;
+        FairQueue<Sender> queue = nextQueue();
+        FairQueue.Flow<Sender> flow = queue.next();
+        Priority priority = queue == spare || flow == null ? Priority.SPARE : Priority.PROMPT;
+        long maxLead = prompt.next() != null || own.next() != null ? PROMPT_LEAD_NANOS : SPARE_LEAD_NANOS;
         boolean roomForFrames = leadNanos() <= maxLead;
         if (!control.isEmpty()) {
             if (!hasRoomForControl()) return sleep(CONTROL_LEAD_NANOS);
@@ -149,11 +167,18 @@ final class Uplink {
             return false;
         } else if (roomForFrames) {
             int bytes = flow.owner().link.takeTurn(priority);
-            (priority == Priority.PROMPT ? prompt : spare).onSent(flow, bytes);
+            queue.onSent(flow, bytes);
+            turn = (turn + 1) % turns.size();
         } else {
             return sleep(maxLead);
         }
         return true;
+    }
+
+    /** Passes over those that are empty. */
+    private FairQueue<Sender> nextQueue() {
+        for (int i = 0; i < turns.size() && turns.get(turn).next() == null; i++) turn = (turn + 1) % turns.size();
+        return turns.get(turn);
     }
 
     /** Until half the lead is used up, so that one wake-up sends several packets. */

@@ -183,7 +183,8 @@ final class Courier {
         if (route.inFlight == 0) return;
         flight.onCongestion(route);
         // No window helps when many streams, each with little in flight, share the gateway.
-        if (busy && flight.awaited() <= 2 * CongestionWindow.MIN) peer().rate.onCongestion(waitMillis);
+        if (busy && flight.awaited() <= 2 * CongestionWindow.MIN)
+            peer().onBusy(waitMillis, route.tunnel.roundTripMillis());
         if (busy && !session.isEstablished()) lacksLeases |= !around.load().isCongested();
     }
 

@@ -27,11 +27,19 @@ final class Peer {
     final LinkedHashMap<Courier, Long> ready = new LinkedHashMap<>(2);
 
     private final Timers timers;
+    private long nextReportAt = Long.MIN_VALUE;
 
     Peer(Timers timers, Consumer<Peer> onSendable) {
         this.timers = timers;
         this.rate = new RateController(timers, MIN_RATE, FIRST_RATE, DOUBLING_MILLIS);
         this.paced = timers.timer(() -> onSendable.accept(this));
+    }
+
+    /** Bounces come a tunnel's round trip after their parcels, so those within one are about the same traffic. */
+    void onBusy(long waitMillis, long tunnelRoundTrip) {
+        if (timers.now() < nextReportAt) return;
+        nextReportAt = timers.now() + tunnelRoundTrip + Math.min(waitMillis, tunnelRoundTrip);
+        rate.onCongestion(waitMillis);
     }
 
     /** How long another stream would wait behind those that are there. */

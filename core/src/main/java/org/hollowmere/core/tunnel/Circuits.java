@@ -108,7 +108,7 @@ public final class Circuits {
 
     /** Whether even prompt frames have a long wait for this router's uplink. */
     boolean isLineBehind() {
-        return CoDel.isBacklogged(links, Link.Priority.PROMPT);
+        return links.queueDelayMillis(Link.Priority.PROMPT) >= CoDel.TARGET_MILLIS;
     }
 
     CellPriority ownPriorities() {

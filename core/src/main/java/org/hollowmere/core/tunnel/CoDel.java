@@ -1,7 +1,5 @@
 package org.hollowmere.core.tunnel;
 
-import org.hollowmere.core.link.Link;
-import org.hollowmere.core.link.Links;
 import org.hollowmere.core.time.Timers;
 
 /**
@@ -9,18 +7,13 @@ import org.hollowmere.core.time.Timers;
  * verdict is reported to whoever can send less.
  */
 final class CoDel {
-    /** About a tenth of the round trip between two destinations. */
-    static final long TARGET_MILLIS = 80;
+    /** A message crosses fourteen links, so even this adds half a second where all are full. */
+    static final long TARGET_MILLIS = 40;
 
-    /** About the time that a report takes to reach a tunnel's owner, and its effect to come back. */
-    static final long INTERVAL_MILLIS = 400;
+    /** About one link's round trip: a burst that a hop can absorb is gone by then. */
+    static final long INTERVAL_MILLIS = 150;
 
     private long reportAt = Timers.NEVER;
-
-    /** Whether frames of this priority have a standing wait for this router's uplink. */
-    static boolean isBacklogged(Links links, Link.Priority priority) {
-        return links.queueDelayMillis(priority) >= TARGET_MILLIS && links.busyMillis() >= INTERVAL_MILLIS;
-    }
 
     /** Takes one cell's wait, and says whether to report it: once an interval, while no wait is under the target. */
     boolean shouldReport(long sojournMillis, long now) {

@@ -19,8 +19,11 @@ public final class LoadState {
     /** About what the smallest tunnels have reserved, in cells of the usual mix of sizes. */
     private static final double MIN_RATE = 600;
 
+    /** Every second in which a surge is let in costs ten of queues, so the first report must already bite. */
+    private static final double FIRST_RATE = 1_200;
+
     /** A stream's later messages wait behind a long one, so even that should take only seconds. */
-    private static final double MIN_TRANSFER_RATE = 4_000;
+    private static final double MIN_TRANSFER_RATE = 2_000;
 
     private static final double FIRST_TRANSFER_RATE = 64_000;
     private static final long TRANSFER_DOUBLING_MILLIS = 4_000;
@@ -52,8 +55,8 @@ public final class LoadState {
         this.timers = timers;
         this.createdAt = timers.now();
         this.failedAt = createdAt; // A new destination has no evidence that its paths work.
- this.transfers = new RateController(timers, MIN_TRANSFER_RATE, FIRST_TRANSFER_RATE, TRANSFER_DOUBLING_MILLIS);
-        this.total = new RateController(timers, MIN_RATE, AMPLE_RATE, DOUBLING_MILLIS);
+        this.transfers = new RateController(timers, MIN_TRANSFER_RATE, FIRST_TRANSFER_RATE, TRANSFER_DOUBLING_MILLIS);
+        this.total = new RateController(timers, MIN_RATE, FIRST_RATE, DOUBLING_MILLIS);
         this.retries = new RetryBudget(timers);
     }
 
@@ -83,6 +86,7 @@ public final class LoadState {
         if (total.bytesPerSecond() <= Math.min(AMPLE_RATE, sent.perSecond(now))) {
             if (now < nextUsualStreamAt) return false;
             double gap = 1000 / usualStreams * StrictMath.pow(2, (now - limitedSince) / USUAL_RATE_HALF_LIFE_MILLIS);
+            if (queueDelay == 0) gap /= 2; // The rate recovers slowly, and need not once the reports have stopped.
             nextUsualStreamAt = Math.max(nextUsualStreamAt, now - Math.max(gap, USUAL_BURST_MILLIS) - gap) + gap;
         }
         streams.add(1, now);
@@ -100,7 +104,7 @@ public final class LoadState {
 
     /** Whether congestion has been widespread in the last half minute or so. */
     boolean wasCongested() {
-        return transfers.isLimiting() || total.isLimiting();
+        return transfers.isLimiting();
     }
 
     void onCellSent(int bytes) {
@@ -129,6 +133,6 @@ public final class LoadState {
         double age = (double) Math.max(limitedSince - createdAt, USUAL_SPAN_MILLIS / 2);
         usualStreams = Math.max(
                 MIN_USUAL_STREAMS, streams.perSecond(limitedSince) / -StrictMath.expm1(-age / USUAL_SPAN_MILLIS));
-        nextUsualStreamAt = limitedSince - Math.max(1000 / usualStreams, USUAL_BURST_MILLIS);
+        nextUsualStreamAt = limitedSince - USUAL_BURST_MILLIS + 1000 / usualStreams;
     }
 }

@@ -19,6 +19,8 @@ import org.hollowmere.core.wire.WireReader;
 
 /** Other people's tunnels through this router: it finds the hop that each frame is for. */
 public final class Relay {
+    /** Well above CoDel's target: a queue that senders can drain is no reason to refuse the replacement of a tunnel. */
+    private static final long MAX_BACKLOG_MILLIS = 500;
 
     private static final long TAKE_BACK_GAP_MILLIS = 250;
 
@@ -59,8 +61,7 @@ public final class Relay {
         this.instruments = instruments;
         spareFrames = new SpareFrames(essentials.timers());
 
-        shedder = new LoadShedder(
-                essentials.timers(), () -> CoDel.isBacklogged(links, Link.Priority.SPARE), links::capacityKbit, others);
+        shedder = new LoadShedder(essentials.timers(), this::hasStandingQueue, links::capacityKbit, others);
         admission = new Admission(essentials.timers(), links::capacityKbit, this::isUplinkFull);
         desk = new BuildDesk(essentials, identity, links, ferry, admission, instruments, this);
     }
@@ -211,8 +212,13 @@ public final class Relay {
         return CellPriority.relayed(timers(), rateClass, shedder::isShedding);
     }
 
+    private boolean hasStandingQueue() {
+        return links.busyMillis() > MAX_BACKLOG_MILLIS
+                && links.queueDelayMillis(Link.Priority.SPARE) > 2 * CoDel.TARGET_MILLIS;
+    }
+
     private boolean isUplinkFull() {
-        return shedder.isShedding() || CoDel.isBacklogged(links, Link.Priority.PROMPT);
+        return shedder.isShedding() || links.queueDelayMillis(Link.Priority.PROMPT) > MAX_BACKLOG_MILLIS;
     }
 
     private void askToLeave() {

@@ -17,9 +17,6 @@ public final class TunnelPool implements Tunnels {
     /** A hop that reports congestion must not be able to make us draw new paths at will. */
     private static final double MOVES_PER_SECOND = 1 / 60.0;
 
-    /** Where all lines are full, moving only adds builds and publications. */
-    private static final int COST_OF_A_MOVE_IF_CONGESTED = 5;
-
     /** Congested tunnels hide the demand for them, so a stream that gets through stands for this many cells. */
     private static final int CELLS_BEHIND_A_STREAM = 250;
 
@@ -237,8 +234,7 @@ public final class TunnelPool implements Tunnels {
     void onSlow(OwnTunnel tunnel, Contact hop) {
         if (tunnel.isDue() || circuits.isLineBehind()) return;
 
-        if (!moves.has()) return;
-        moves.spend(load.wasCongested() ? COST_OF_A_MOVE_IF_CONGESTED : 1);
+        if (load.wasCongested() || !moves.take()) return; // Where all lines are full, moving only adds to the load.
         circuits.reputation().doubt(hop.id());
         replaceNow(tunnel);
     }

@@ -25,7 +25,7 @@ final class FakeTunnels implements Tunnels {
 
     // As in OutboundTunnel.
     private static final int QUEUE_PARCELS = 8;
-    private static final long TARGET_MILLIS = 80;
+    private static final long TARGET_MILLIS = 40;
 
     final List<Out> outs = new ArrayList<>();
     final List<In> ins = new ArrayList<>();

@@ -10,13 +10,13 @@ class CoDelTest {
     @Test
     void aBurstThatDrainsIsNotReported() {
         for (int now = 0; now < 10_000; now++)
-            assertThat(queue.shouldReport(now % 400, now)).isFalse();
+            assertThat(queue.shouldReport(now % 150, now)).isFalse();
     }
 
     @Test
     void aStandingQueueIsReportedOnceAnInterval() {
         int reports = 0;
-        for (int now = 0; now < 4_000; now += 10) if (queue.shouldReport(100, now)) reports++;
+        for (int now = 0; now < 1_500; now += 10) if (queue.shouldReport(50, now)) reports++;
         assertThat(reports).isEqualTo(10);
     }
 

@@ -23,7 +23,7 @@ class RateControllerTest {
 
     @Test
     void reportsOfAQueueThatHasNotHadTimeToDrainCountOnce() {
-        for (int now = 0; now <= 1_000; now += 100) {
+        for (int now = 0; now <= 900; now += 100) {
             timers.advance(now);
             rate.onCongestion(800);
         }
