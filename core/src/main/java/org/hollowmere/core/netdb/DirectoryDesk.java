@@ -89,9 +89,14 @@ final class DirectoryDesk {
         if (!table.isAmongClosest(presence.id(), place, RelaySample.REGISTRARS + 1)) return;
         RouterCard card = readOwnCard(link, bytes);
         firstRegistrationAt = Math.min(firstRegistrationAt, essentials.now());
+        if (card != null && mayTake(place, card)) relays.put(place, card);
+    }
+
+    /** While the first registrations come in, a race for a subnet's place would favour the relay with the least latency. */
+    private boolean mayTake(long place, RouterCard card) {
         RouterCard incumbent = relays.get(place);
-        if (card != null && (incumbent == null ? !relays.isFull() : card.maySucceed(incumbent)))
-            relays.put(place, card);
+        if (incumbent == null) return !relays.isFull();
+        return card.maySucceed(incumbent) || (!hasHeardFromAll() && card.winsTieWith(incumbent));
     }
 
     void onProbe(Link link, Contact subject) {

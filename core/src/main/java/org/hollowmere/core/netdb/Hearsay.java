@@ -9,8 +9,6 @@ import java.util.stream.Collectors;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Expiring;
 import org.hollowmere.core.tunnel.Essentials;
-import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
@@ -151,7 +149,7 @@ final class Hearsay {
             else obituaries.admitIfAlive(card);
         } else if (incumbent.id().equals(card.id())) {
             if (card.issuedAt() > incumbent.issuedAt()) table.put(card);
-        } else if (trusted && arrivedTogether(incumbent) && rank(card) < rank(incumbent)) {
+        } else if (trusted && arrivedTogether(incumbent) && card.winsTieWith(incumbent)) {
             table.put(card);
         } else {
             // Two in one subnet. A live incumbent keeps its place: any order of cards could be won by grinding keys.
@@ -170,12 +168,6 @@ final class Hearsay {
 
     private boolean isStarting() {
         return essentials.now() - startedAt < STARTING_MILLIS;
-    }
-
-    /** From the address, which is harder to choose than a key. */
-    private static long rank(RouterCard card) {
-        Endpoint endpoint = card.contact().endpoint();
-        return Bytes.scatter(endpoint.high() ^ Bytes.scatter(endpoint.low()));
     }
 
     /** Puts the same question to other floodfills, drawn at random, and keeps what they all say. */

@@ -108,6 +108,15 @@ public final class RouterCard {
         return id().equals(older.id()) || contact.endpoint().equals(older.contact.endpoint());
     }
 
+    /** Orders rivals for a subnet's place that came together. By address, which is harder to choose than a key. */
+    boolean winsTieWith(RouterCard rival) {
+        return rank(contact.endpoint()) < rank(rival.contact.endpoint());
+    }
+
+    private static long rank(Endpoint endpoint) {
+        return Bytes.scatter(endpoint.high() ^ Bytes.scatter(endpoint.low()));
+    }
+
     long issuedAt() {
         return issuedAt;
     }
