@@ -91,3 +91,4 @@ then cost more. [Now there is one set](router-cpu-and-memory.md).
 - [Real against simulated](lab-bench-against-sim.md): the first figures from real processes.
 - [Fuzzing](fuzzing.md): reaching the parsers behind the cryptography.
 - [The newsroom format](newsroom-format.md): items, tombstones, boxes and prekeys.
+- [Newsroom hosts, uploads and pages](newsroom-hosts-and-pages.md): choices, speed, memory and faults.
