@@ -1,5 +1,7 @@
 # How a link repairs losses, backs off and gives up
 
+The window and the reordering allowance here have been [replaced](link-congestion-control.md).
+
 Unless it says otherwise, each figure is from virtual time on the test network of `core.link`, with one seed, driven by a
 throwaway loop. `mvn -pl core test -Dtest='PacingTest,LivenessTest'` runs the same set-ups, the lossy one more briefly.
 

@@ -1,5 +1,7 @@
 # A line that narrows, and relays that step aside
 
+The gauge and the witnesses have been [replaced](uplink-capacity.md).
+
 Everything here is simulated. [The fault search](sim-fault-search.md) had twelve seeds in which a restart took over 45 s because some line was full
 while servers stood idle.
 
