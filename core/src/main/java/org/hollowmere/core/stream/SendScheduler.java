@@ -80,7 +80,11 @@ final class SendScheduler {
         Peer peer = peers.get(address);
         if (peer != null && canSend() && peer.waitMillis() > MAX_WAIT_MILLIS) return false;
         LoadState load = around.load();
-        return bytesOutstanding <= MAX_BACKLOG_SECONDS * load.transfers().bytesPerSecond() && load.takeStream();
+        // The fair queue serves a peer with nothing waiting at once, however much waits for the others.
+        boolean backlogged = peer != null
+                && peer.waitMillis() > 0
+                && bytesOutstanding > MAX_BACKLOG_SECONDS * load.transfers().bytesPerSecond();
+        return !backlogged && load.takeStream();
     }
 
     /** Queues a stream that owes an acknowledgement, or needs one. */
