@@ -43,7 +43,7 @@ class ModulesTest {
                 .check(ALL);
         noClasses()
                 .that()
-                .resideOutsideOfPackage("org.hollowmere.daemon.mail")
+                .resideOutsideOfPackages("org.hollowmere.daemon.mail", "org.hollowmere.daemon.newsroom.sql")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("org.sqlite..", "java.sql..")
