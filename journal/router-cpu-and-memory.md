@@ -45,7 +45,7 @@ the JVM moves it to a multiple of 16 MiB below 4 GiB, which is at most 8 bits. T
 stays there. The address no longer changes at a restart, but a blind guess needs 8,000 crashes on average, where it needed 256. The packages make a cache too, which they did not.
 
 That left a real router at 42 MB, since its cache also holds the command line. Leaving the rehearsal's profiles out of the cache saved 2.8 MB of a testnet router's own memory, and not linking
-its classes ahead 1.5 MB (one router each), with no more CPU at the start.
+its classes ahead 1.5 MB (one router each), with no more CPU at the start. Under load, though, the gain did not show: 42.0 MB after six minutes before, and 42.0 after eight with it.
 
 **PSS is a figure for many routers on one machine.** A packaged router that runs alone shares nothing: just after its start it had 75 MB resident, of which 40 were its own and the rest were files.
 
@@ -56,6 +56,29 @@ its classes ahead 1.5 MB (one router each), with no more CPU at the start.
 - The harness loaded Jackson's object mapper into every router, by accident: 3 MB that no real router ever had.
 
 Not built: waiting in `poll` rather than in the JDK's selector, which would save some 6%; and holding packets back to share wake-ups, which spends the main number.
+
+## The result: CPU is missed, and memory is met only in `bench`
+
+A hundred routers of each version, side by side on 8 cores. These include the new cells, links and congestion control.
+
+| | `cc99feb`: CPU, ms a second; PSS, MB | now | CPU ratio (target 0.45) |
+| --- | --- | --- | --- |
+| `bench`, 300 s, before the new congestion control and renewals | 21.1; 87.6 | 16.6; 36.2 | 0.79 |
+| `bench`, 300 s, the router of `0aebd70` | 18.9; 87.4 | 12.7; 35.3 | **0.67** |
+| `audit/cost --routers 100 --minutes 6`, that of `631d58d` | 15.9; 55.1 | 11.3; 42.0 | 0.71 |
+| the same for 8 minutes, that of `0aebd70` | 15.8; 55.9 | 11.3; **42.0** | **0.72** |
+
+In the last run five of 42,900 messages were refused, and none with `cc99feb`. These runs are short, so they count much of the old router's compiling, and a longer one would be kinder to it.
+Of a router's 80 turns a second in `bench`, 39 were for input, 34 the harness's, and only 8 for its own timers. So the rest must come from fewer packets.
+
+**Over time.** Two networks of 30, without churn, for 46 minutes and not two hours:
+
+| median PSS in minute | 5 | 15 | 25 | 35 | 46 |
+| --- | --- | --- | --- | --- | --- |
+| collecting when the heap has grown by a quarter | 36.3 | 37.0 | 38.3 | 38.8 | 39.5 |
+| **and also every ten minutes** | 36.2 | 36.9 | 37.8 | 38.0 | 38.3 |
+
+It still rose by 0.5 MB in the last 20 minutes, perhaps with compiled code. Flat memory is not shown.
 
 ## A busy router
 
