@@ -68,6 +68,7 @@ then cost more. [Now there is one set](router-cpu-and-memory.md).
 
 ## The daemon and its applications
 
+- [A small network on real processes](small-network-on-real-processes.md): half of twelve routers die, and what still fails.
 - [A router's CPU and memory](router-cpu-and-memory.md): one set of JVM options, and what a crowd costs a destination.
 - [A router's footprint](router-footprint.md): one thread, the quick compiler and a shared start-up cache.
 - [Fail-stop](fail-stop.md): a router that meets a bug exits.
