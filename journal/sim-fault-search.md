@@ -70,7 +70,7 @@ router). Moving off every relay that says that it is crowded doubled the builds,
 taken out again. At 1,000 routers `everyday` and `storm` have p99s of 1,419 and 1,424 ms, no failure, and 85.1 and 97.3
 packets per router a second.
 
-## What remains
+## What remained at `8be0f1e`
 
 | seeds | why | reached after |
 | --- | --- | --- |
@@ -90,3 +90,46 @@ were up at the first start. A wiped router then knows no key that any live route
 An operator can do better than the lab, since any router's card will do: put relays on the list too. The same explains `everyday` at
 30 routers with `floodfill_share=0.3` and 30% wiped at 10, 20, 30 and 40 s: all nine floodfills lose their identities, and the ten
 routers that never became sure of the time had nobody to ask.
+
+## From twelve routers up
+
+Since `f197665` the search draws 12 to 40 routers, and in a third of the seeds kills half of them or all the floodfills. That renumbered the seeds, so
+those that once failed are kept as files in `scenarios/regressions/`. [Two rules](../docs/lab.md#the-fault-search) bound it. About 4% of the seeds are
+counted apart, since a router is wiped while its whole bootstrap list is dead. A second reader ran the 15 plans in 5,000 that the other rule redraws
+for leaving five relays though half of all routers are up: two missed the promise. All runs here are simulated, with `sim --explore --seed FIRST`.
+
+| commit | first seed | seeds | broke a promise |
+| --- | --- | --- | --- |
+| `f197665` | 1000000 | 1,145 | 4, and 14 more through faults of the lab's own |
+| `55e2d00` | 1100000 | 632 | 1 |
+| `f694cea` | 1200000 | 1,382 | 0 |
+| `631d58d` | 1300000 | 1,460 | 1 |
+| `b335730` | 1400000 | 886 | 0 |
+| `0aebd70` | 1500000 | 525 | 0 |
+
+The router was being rewritten meanwhile, so these do not add up to a claim about any one commit.
+
+| seed | mechanism | cure |
+| --- | --- | --- |
+| 1000244 | Guards came back with new keys. Their old entries, one to a subnet, kept them out of the sample, and no other relay had the role | A guard that is down and unlisted does not bar its subnet (`55e2d00`) |
+| 1000259 | All floodfills died. Nobody can dial a router behind NAT to tell it of the promoted ones, and with an empty table it believed in no relay to ask | It asks the relays that it last heard of, in every round (`55e2d00`) |
+| 1000234, and probably 1100206 | A gateway discarded its overfull queue | It withdraws the lease, and passes on what it holds |
+| 1300087 | A congested sender made five asks for one lookup in 27 s, since its streams had spent the retry budget on the stale leases | Lookups have a budget of their own. The seed was not seen to pass: it took 54 s before that change |
+| 1420, 3217 | After a surge, a sender refused a 64-byte probe for 40 s because of its backlog to *other* peers | That rule now needs a backlog to this peer (`7b7e0d4`) |
+| 1000454 | 45.9 s, after four rounds of kills | Not traced |
+
+**The lab's own faults.** An event for the hot destinations' floodfills could pick a promoted one, which the plan had chosen as a prober or had not
+prepared for betrayal. It now picks among the planned floodfills only.
+
+**Overload is not cured.** The three hardest regressions, each with its own seed and three others (adding 7,919), took so many seconds just before and
+after the change of `7b7e0d4`:
+
+| scenario | before | after |
+| --- | --- | --- |
+| 1420 | **62**, **51**, **53**, 28 | 42, **53**, 42, 33 |
+| 3217 | 14, 32, 36, 12 | 8, 23, 12, 16 |
+| 500912 | 16, 14, **47**, 23 | 16, 14, **47**, 23 |
+
+`overload` at 150 routers was unchanged by it. In 1420 a second cause was traced: a sender's usual rate of new streams is frozen when congestion begins, there
+at 0.11 a second, and is given to whoever asks first. It refused 25 probes in a row, for much of the time with no queue reported and 1 kB outstanding.
+Turns among peers would cure that. They would also admit more under a lasting overload, and that was not measured, so they were not built.
