@@ -86,6 +86,7 @@ then cost more. [Now there is one set](router-cpu-and-memory.md).
 - [A line that narrows](narrow-lines.md), and relays that step aside.
 - [The fault search](sim-fault-search.md): what it has found.
 - [Real lines](lab-real-lines.md): their model, computing time, and the calm search.
+- [The calm search](calm-search.md): its distribution, and the disagreements between routers that it found.
 - [The history](lab-history.md): small enough to keep, carry and check.
 - [The checker](lab-checker.md): showing that it can fail.
 - [Cost by purpose](lab-cost-by-purpose.md): where bytes, packets and time go.

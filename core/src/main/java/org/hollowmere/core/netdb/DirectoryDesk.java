@@ -96,7 +96,9 @@ final class DirectoryDesk {
     private boolean mayTake(long place, RouterCard card) {
         RouterCard incumbent = relays.get(place);
         if (incumbent == null) return !relays.isFull();
-        return card.maySucceed(incumbent) || (!hasHeardFromAll() && card.winsTieWith(incumbent));
+        if (card.maySucceed(incumbent)) return true;
+        // Each registrar has an order of its own, so that several of a subnet's relays share its load.
+        return !hasHeardFromAll() && card.winsTieWith(incumbent, presence.id().revealPrefix());
     }
 
     void onProbe(Link link, Contact subject) {

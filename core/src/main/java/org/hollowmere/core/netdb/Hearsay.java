@@ -149,7 +149,7 @@ final class Hearsay {
             else obituaries.admitIfAlive(card);
         } else if (incumbent.id().equals(card.id())) {
             if (card.issuedAt() > incumbent.issuedAt()) table.put(card);
-        } else if (trusted && arrivedTogether(incumbent) && card.winsTieWith(incumbent)) {
+        } else if (trusted && arrivedTogether(incumbent) && card.winsTieWith(incumbent, 0)) {
             table.put(card);
         } else {
             // Two in one subnet. A live incumbent keeps its place: any order of cards could be won by grinding keys.

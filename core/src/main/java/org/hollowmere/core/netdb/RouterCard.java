@@ -108,13 +108,16 @@ public final class RouterCard {
         return id().equals(older.id()) || contact.endpoint().equals(older.contact.endpoint());
     }
 
-    /** Orders rivals for a subnet's place that came together. By address, which is harder to choose than a key. */
-    boolean winsTieWith(RouterCard rival) {
-        return rank(contact.endpoint()) < rank(rival.contact.endpoint());
+    /**
+     * Orders rivals for a subnet's place that came together. By address, which is harder to choose than a key. Those who
+     * use the same {@code salt} agree.
+     */
+    boolean winsTieWith(RouterCard rival, long salt) {
+        return rank(contact.endpoint(), salt) < rank(rival.contact.endpoint(), salt);
     }
 
-    private static long rank(Endpoint endpoint) {
-        return Bytes.scatter(endpoint.high() ^ Bytes.scatter(endpoint.low()));
+    private static long rank(Endpoint endpoint, long salt) {
+        return Bytes.scatter(salt ^ endpoint.high() ^ Bytes.scatter(endpoint.low()));
     }
 
     long issuedAt() {
