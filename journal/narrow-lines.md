@@ -1,6 +1,6 @@
 # A line that narrows, and relays that step aside
 
-The gauge and the witnesses have been [replaced](uplink-capacity.md).
+*The gauge and the witnesses have been [replaced](uplink-capacity.md), and so has [the retreat](congestion-control.md).*
 
 Everything here is simulated. [The fault search](sim-fault-search.md) had twelve seeds in which a restart took over 45 s because some line was full
 while servers stood idle.

@@ -1,5 +1,7 @@
 # Overload: who must yield, and how soon
 
+*What this page says of tunnels and streams has been [replaced](congestion-control.md).*
+
 **The aim.** In a surge, confirmed messages a second never fall below the rate before it, and waits are normal 30 s after it.
 The first is met in the scenario, but not at the start of the audit's harsher surge. **The second is missed**; see the end.
 

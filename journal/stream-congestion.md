@@ -1,5 +1,7 @@
 # Transfers, busy gateways and overload
 
+*What this page says of tunnels and streams has been [replaced](congestion-control.md).*
+
 Everything here is simulated, with one seed.
 
 **Transfers.** A window for each route steers toward 120 ms of queue. In `LoadTest` (1 MiB messages for 62 s, start included, at a

@@ -2,8 +2,8 @@ package org.hollowmere.core.tunnel;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.hollowmere.core.link.Link;
-import org.hollowmere.core.link.Links;
 import org.hollowmere.core.time.Allowance;
 import org.hollowmere.core.time.Timers;
 
@@ -36,13 +36,11 @@ final class CellPriority {
      * What relays have reserved can be more than our own line has, so it counts for nothing here. But our cells never
      * join a long queue of other people's: their tunnels can move to another line, and ours cannot.
      */
-    static CellPriority own(Timers timers, Links links) {
+    static CellPriority own(Timers timers, LongSupplier spareQueueMillis) {
         return new CellPriority(
                 timers,
                 RateClass.CHAT,
-                () -> links.queueDelayMillis(Link.Priority.SPARE) > MAX_OWN_WAIT_MILLIS
-                        ? Integer.MAX_VALUE
-                        : SPARSE_CELLS);
+                () -> spareQueueMillis.getAsLong() > MAX_OWN_WAIT_MILLIS ? Integer.MAX_VALUE : SPARSE_CELLS);
     }
 
     /** For a cell that has {@code waiting} others of its tunnel before it. */

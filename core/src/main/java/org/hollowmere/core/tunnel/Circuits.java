@@ -112,7 +112,7 @@ public final class Circuits {
     }
 
     CellPriority ownPriorities() {
-        return CellPriority.own(essentials.timers(), links);
+        return CellPriority.own(essentials.timers(), () -> links.queueDelayMillis(Link.Priority.SPARE));
     }
 
     /** Null if no path can be drawn just now. */

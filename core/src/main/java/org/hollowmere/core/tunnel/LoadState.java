@@ -28,6 +28,10 @@ public final class LoadState {
     private static final double FIRST_TRANSFER_RATE = 64_000;
     private static final long TRANSFER_DOUBLING_MILLIS = 4_000;
 
+    private static final double SURGE_FACTOR = 2;
+    private static final double MIN_SURGE_PER_SECOND = 0.03;
+    private static final double SURGE_BURST = 2;
+
     private static final long USUAL_SPAN_MILLIS = 60_000;
     private static final long USUAL_BURST_MILLIS = 10_000;
     private static final double MIN_USUAL_STREAMS = 0.01;
@@ -45,6 +49,8 @@ public final class LoadState {
     private final RateController total;
     private final RateMeter sent = new RateMeter(10_000);
     private final RetryBudget retries;
+    private double requestTokens = SURGE_BURST;
+    private long requestedAt;
     private double usualStreams;
     private double nextUsualStreamAt;
     private long limitedSince;
@@ -54,6 +60,7 @@ public final class LoadState {
     public LoadState(Timers timers) {
         this.timers = timers;
         this.createdAt = timers.now();
+        this.requestedAt = createdAt;
         this.failedAt = createdAt; // A new destination has no evidence that its paths work.
         this.transfers = new RateController(timers, MIN_TRANSFER_RATE, FIRST_TRANSFER_RATE, TRANSFER_DOUBLING_MILLIS);
         this.total = new RateController(timers, MIN_RATE, FIRST_RATE, DOUBLING_MILLIS);
@@ -83,9 +90,11 @@ public final class LoadState {
     /** Admits one more stream, if the rate has room for it or it is no more than the network carried before. */
     public boolean takeStream() {
         long now = timers.now();
-        if (total.bytesPerSecond() <= Math.min(AMPLE_RATE, sent.perSecond(now))) {
+        double fade = total.isLimiting() ? StrictMath.pow(0.5, (now - limitedSince) / USUAL_RATE_HALF_LIFE_MILLIS) : 1;
+        boolean surging = isSurging(total.isLimiting() ? usualStreams : streams.perSecond(now), fade);
+        if (surging && total.bytesPerSecond() <= Math.min(AMPLE_RATE, sent.perSecond(now))) {
             if (now < nextUsualStreamAt) return false;
-            double gap = 1000 / usualStreams * StrictMath.pow(2, (now - limitedSince) / USUAL_RATE_HALF_LIFE_MILLIS);
+            double gap = 1000 / (usualStreams * fade);
             if (queueDelay == 0) gap /= 2; // The rate recovers slowly, and need not once the reports have stopped.
             nextUsualStreamAt = Math.max(nextUsualStreamAt, now - Math.max(gap, USUAL_BURST_MILLIS) - gap) + gap;
         }
@@ -125,6 +134,19 @@ public final class LoadState {
         transfers.onCongestion(delay);
         if (!total.isLimiting()) rememberUsualRate();
         total.onCongestion(delay);
+    }
+
+    /**
+     * Whether streams are asked for much faster than usual. If not, the congestion is someone else's surge, or a failure,
+     * and refusing would only add to the harm. A token bucket, which refused requests drain too.
+     */
+    private boolean isSurging(double usual, double fade) {
+        double perSecond = fade * (SURGE_FACTOR * usual + MIN_SURGE_PER_SECOND);
+        requestTokens =
+                Math.clamp(requestTokens + (timers.now() - requestedAt) * perSecond / 1000, -SURGE_BURST, SURGE_BURST)
+                        - 1;
+        requestedAt = timers.now();
+        return requestTokens < 0;
     }
 
     private void rememberUsualRate() {

@@ -35,7 +35,13 @@ class LoadStateTest {
     void whatTheNetworkCarriedBeforeMayGoOn() {
         admitted(60, 1, false);
         assertThat(admitted(30, 1, true)).isGreaterThan(25);
-        assertThat(admitted(30, 5, true)).as("but no more").isLessThan(35);
+        assertThat(admitted(30, 5, true)).as("but no more, beyond 10 s saved").isLessThan(41);
+    }
+
+    @Test
+    void aDestinationThatIsNoPartOfASurgeIsNotRefused() {
+        admitted(60, 2, false);
+        assertThat(admitted(30, 3, true)).isGreaterThan(85);
     }
 
     @Test
