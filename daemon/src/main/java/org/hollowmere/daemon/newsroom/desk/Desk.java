@@ -126,6 +126,15 @@ public final class Desk implements AutoCloseable {
         }
     }
 
+    /** Like {@link #delete}, but returns false and erases nothing if a letter in it is unread. */
+    public boolean deleteIfRead(ThreadId thread) throws Problem {
+        try {
+            return inbox.deleteIfRead(thread);
+        } catch (IOException e) {
+            throw problem(e);
+        }
+    }
+
     /** From now on the router joins by these cards. */
     public void join(Joining joining) throws Problem {
         if (joining.equals(profile.joining())) return;

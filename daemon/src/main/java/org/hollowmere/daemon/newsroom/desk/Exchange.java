@@ -63,8 +63,8 @@ public final class Exchange {
         try {
             int today = Days.of(hosts.now());
             desk.keyring().eraseExpired(today);
-            inbox.forgetExpired(today);
             Roster roster = refreshDirectory().roster();
+            inbox.forgetExpired(today, roster.terms().number());
             Seed key = desk.profile().key();
             Address self = hosts.network().address();
             Hosts.Survey survey = hosts.survey(
@@ -187,17 +187,18 @@ public final class Exchange {
     private void receive(Item item, Roster roster, int today) {
         // Once an item has expired we forget having seen it, so from then on it must not be taken.
         if (!item.header().isCurrent(today)) return;
-        StoredLetter stored = null;
-        Optional<SealedLetter.Opened> opened = desk.keyring().open(item);
-        if (opened.isPresent()) {
-            Letter letter = opened.get().letter();
-            Optional<String> name = letter.isReply() ? roster.authorOf(letter).map(Journalist::name) : Optional.of("");
-            if (name.isEmpty()) return; // A newer roster may name its author.
-            stored = new StoredLetter(item.id(), name.get(), true, opened.get().tombstone(), letter);
-        }
         try {
-            inbox.add(item, stored, false);
-            if (stored == null) unopened++;
+            SealedLetter.Opened opened = desk.keyring().open(item).orElse(null);
+            if (opened == null) {
+                inbox.add(item, null, false);
+                unopened++;
+                return;
+            }
+            Letter letter = opened.letter();
+            Optional<String> name = letter.isReply() ? roster.authorOf(letter).map(Journalist::name) : Optional.of("");
+            // Anyone can write a reply that no roster vouches for. Fetched at every check, they would crowd out tips.
+            if (name.isEmpty()) inbox.defer(item, roster.terms().number());
+            else inbox.add(item, new StoredLetter(item.id(), name.get(), true, opened.tombstone(), letter), false);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -40,20 +40,25 @@ public final class Inbox {
             boolean unread,
             @Nullable FilesLink files) {}
 
+    /** An item is not fetched again before it {@code expires}, unless a roster after {@code lastRoster} comes. */
+    private record Seen(int expires, int lastRoster) {}
+
     private final Vault vault;
     private final NewsroomId newsroom;
     private final AttachmentStore attachments;
     private final Map<ItemId, Entry> index = new HashMap<>();
 
     /** Each item that has been dealt with, until it expires. A host cannot replay it, even after it is deleted. */
-    private final Map<ItemId, Integer> seen = new ConcurrentHashMap<>();
+    private final Map<ItemId, Seen> seen = new ConcurrentHashMap<>();
 
     Inbox(Vault vault, NewsroomId newsroom, AttachmentStore attachments) throws IOException {
         this.vault = vault;
         this.newsroom = newsroom;
         this.attachments = attachments;
         vault.forEach(Vault.Kind.LETTER, record -> index(StoredLetter.read(record)));
-        vault.forEach(Vault.Kind.SEEN, record -> seen.put(ItemId.read(record), Encoding.number(record)));
+        vault.forEach(
+                Vault.Kind.SEEN,
+                record -> seen.put(ItemId.read(record), new Seen(Encoding.number(record), Encoding.number(record))));
         attachments.deleteAllBut(files());
     }
 
@@ -119,6 +124,13 @@ public final class Inbox {
         attachments.deleteAllBut(files());
     }
 
+    /** Erases nothing, and returns false, if the thread has a letter that has not been shown yet. */
+    synchronized boolean deleteIfRead(ThreadId thread) throws IOException {
+        if (entriesOf(thread).stream().anyMatch(Entry::unread)) return false;
+        delete(thread);
+        return true;
+    }
+
     boolean hasSeen(ItemId item) {
         return seen.containsKey(item);
     }
@@ -126,20 +138,30 @@ public final class Inbox {
     /** An item that is not for this journalist has no letter. One of ours is also put in the outbox. */
     synchronized void add(Item item, @Nullable StoredLetter letter, boolean toSend) throws IOException {
         ItemId id = item.id();
-        int expires = item.header().expires();
+        var mark = new Seen(item.header().expires(), Integer.MAX_VALUE);
         if (hasSeen(id)) return;
         vault.transaction(() -> {
-            vault.put(Vault.Kind.SEEN, id, out -> out.bytes(id.reveal()).u32(expires));
+            save(id, mark);
             if (letter != null) vault.put(Vault.Kind.LETTER, id, letter::write);
             if (toSend) vault.put(Vault.Kind.OUTBOX, id, item::write);
         });
-        seen.put(id, expires);
+        seen.put(id, mark);
         if (letter != null) index(letter);
     }
 
-    synchronized void forgetExpired(int today) throws IOException {
-        List<ItemId> expired = seen.keySet().stream()
-                .filter(id -> seen.getOrDefault(id, 0) < today)
+    /** Passes over a reply whose author is not in this roster, until there is a newer one. */
+    synchronized void defer(Item reply, int roster) throws IOException {
+        if (hasSeen(reply.id())) return;
+        var mark = new Seen(reply.header().expires(), roster);
+        save(reply.id(), mark);
+        seen.put(reply.id(), mark);
+    }
+
+    /** Forgets the items that have expired, and those that were deferred under an older roster. */
+    synchronized void forgetExpired(int today, int roster) throws IOException {
+        List<ItemId> expired = seen.entrySet().stream()
+                .filter(item -> item.getValue().expires < today || item.getValue().lastRoster < roster)
+                .map(Map.Entry::getKey)
                 .toList();
         if (expired.isEmpty()) return;
         vault.transaction(() -> {
@@ -183,6 +205,13 @@ public final class Inbox {
                         .thenComparing(entry -> !entry.reply));
         int unread = (int) letters.stream().filter(Entry::unread).count();
         return new Summary(id, name, letters.size(), unread, last.day, last.reply);
+    }
+
+    private void save(ItemId id, Seen mark) throws IOException {
+        vault.put(
+                Vault.Kind.SEEN,
+                id,
+                out -> out.bytes(id.reveal()).u32(mark.expires).u32(mark.lastRoster));
     }
 
     private void queue(Tombstone tombstone) throws IOException {

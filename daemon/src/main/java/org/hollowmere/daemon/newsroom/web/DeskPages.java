@@ -62,11 +62,7 @@ public final class DeskPages implements LocalSite.Pages {
                 case "GET file" -> save(request, desk.desk());
                 case "GET delete" ->
                     request.page("desk-delete", identify(desk.desk().thread(request.field("id"))));
-                case "POST delete" -> {
-                    desk.desk().delete(threadOf(request, desk.desk()));
-                    notice.set(Text.of("deleted_here"));
-                    check(request, desk);
-                }
+                case "POST delete" -> delete(request, desk);
                 default -> request.redirect("");
             }
         } catch (Problem e) {
@@ -114,6 +110,16 @@ public final class DeskPages implements LocalSite.Pages {
             request.redirect("thread?id=" + Desk.hex(thread));
         } catch (Problem e) {
             showThread(request, desk, request.field("text"), e);
+        }
+    }
+
+    /** The desk fetches in the background, so a letter may have come since the thread was shown. */
+    private void delete(WebRequest request, OpenDesk desk) throws IOException, Problem {
+        if (desk.desk().deleteIfRead(threadOf(request, desk.desk()))) {
+            notice.set(Text.of("deleted_here"));
+            check(request, desk);
+        } else {
+            showThread(request, desk, "", Text.problem("unread"));
         }
     }
 
