@@ -107,6 +107,10 @@ The crowd's rows are from just before `c4010f6`; at about `7d4bba2`, 314,818 wer
 
 **The audit's surge fails, and by more than before** (real processes, a busy machine; `audit/run overload --routers 20 --seed 1`, at `7d4bba2` with a burst of three). Confirmations fell to 10.7 a second from 21.2,
 and 330 of 2,274 messages failed, all by refusal of their streams. The old router failed 0 to 47 in its runs. No promise was broken, and waits recovered.
+At `b876400` the same seed gave 14.1 from 26.4, and 233 of 2,380. In the first run refusals grew through the surge. The likely cause, not confirmed, is that an application's retries of refused streams
+count as a surge, and so keep themselves refused. That is the next thing to mend.
+
+The fault search failed 1 of 300 seeds from 5000 on nearly that code (5076, a restart reached after 80 s; not diagnosed), and none of 300 from 1 before `c4010f6`.
 
 **Missed.** `outage` is far from twice the floor. When lines narrow, the queue at a narrowed floodfill stands at 5 to 20 s for as long as it lasts, and owners give up tunnels that only are slow.
 `crowd`'s tail is its first twenty seconds. Beyond 2,000 openings a second, some senders wait tens of seconds or time out instead of being refused at once, because a destination has no way to say "busy" without doing an opening's work.
