@@ -92,6 +92,21 @@ class DeskSafetyTest {
         }
     }
 
+    @Test
+    void aRetentionThatWasLengthenedWhileAJournalistWasAwayKeepsTheirKeys(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Desk ada = newsroom.hire("Ada");
+            newsroom.admin.renew(90, 90);
+            newsroom.publish();
+            assertThat(newsroom.send(newsroom.newSource(), "kept for ninety days"))
+                    .isEqualTo(2);
+
+            newsroom.network.daysAhead = 40;
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("kept for ninety days");
+        }
+    }
+
     private static String ask(LocalSite site, String method, String path) throws Exception {
         var request = HttpRequest.newBuilder(URI.create(site.revealUrl() + path))
                 .method(method, HttpRequest.BodyPublishers.noBody())

@@ -51,8 +51,8 @@ public final class Exchange {
             desk.vault()
                     .get(Vault.Kind.ROSTER, null, Roster::read)
                     .ifPresent(roster -> hosts.learn(new Directory(roster, List.of())));
-            // Before any host is asked, so that hosts cannot keep an old key alive by being silent.
-            desk.keyring().eraseExpired(Days.of(hosts.now()));
+            // Silent hosts must not keep a key alive for ever, but a roster not yet seen may have a longer retention.
+            desk.keyring().eraseExpired(Days.of(hosts.now()) - Roster.MAX_RETENTION_DAYS);
         } catch (IOException e) {
             throw desk.problem(e);
         }
@@ -62,7 +62,6 @@ public final class Exchange {
     public synchronized List<String> sync() throws Problem {
         try {
             int today = Days.of(hosts.now());
-            desk.keyring().eraseExpired(today);
             Roster roster = refreshDirectory().roster();
             inbox.forgetExpired(today, roster.terms().number());
             Seed key = desk.profile().key();
@@ -175,8 +174,11 @@ public final class Exchange {
         Roster roster = published.roster();
         desk.vault().put(Vault.Kind.ROSTER, null, roster::write);
         Profile profile = desk.profile();
+        int today = Days.of(hosts.now());
+        desk.keyring().followRetention(roster);
+        desk.keyring().eraseExpired(today);
         if (roster.journalist(profile.journalist().id()).isEmpty()) throw Text.problem("not_in_roster");
-        Keyring.Renewal renewal = desk.keyring().renew(profile.key(), published, Days.of(hosts.now()));
+        Keyring.Renewal renewal = desk.keyring().renew(profile.key(), published, today);
         foreignKeys |= renewal.foreign();
         var own = new Directory(roster, renewal.prekeys());
         var request = new Request.PutDirectory(own);

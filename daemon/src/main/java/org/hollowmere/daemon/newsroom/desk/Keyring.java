@@ -69,6 +69,14 @@ final class Keyring {
         return Optional.empty();
     }
 
+    /** The roster may have lengthened the retention since a key was made. */
+    synchronized void followRetention(Roster roster) throws IOException {
+        for (Entry entry : List.copyOf(entries.values())) {
+            int eraseOn = eraseOn(roster, entry.week);
+            if (eraseOn > entry.eraseOn) keep(new Entry(entry.seed, entry.week, entry.generation, eraseOn));
+        }
+    }
+
     synchronized void eraseExpired(int today) throws IOException {
         for (Entry entry : List.copyOf(entries.values())) {
             if (entry.eraseOn > today) continue;
@@ -80,11 +88,6 @@ final class Keyring {
     /** A prekey for each of the coming weeks that outranks any other in {@code published}. Their secrets are synced. */
     synchronized Renewal renew(Seed journalist, Directory published, int today) throws IOException {
         Roster roster = published.roster();
-        // The roster may have lengthened the retention since a key was made.
-        for (Entry entry : List.copyOf(entries.values())) {
-            int eraseOn = eraseOn(roster, entry.week);
-            if (eraseOn > entry.eraseOn) keep(new Entry(entry.seed, entry.week, entry.generation, eraseOn));
-        }
         var prekeys = new ArrayList<Prekey>();
         boolean foreign = false;
         for (int week = Days.week(today); prekeys.size() < Prekey.WEEKS_AHEAD; week++) {
