@@ -224,7 +224,8 @@ final class Conversation implements Stream, Sessions.Reader, Resolver.Answer, Co
         try {
             Session session = host.sessions().open(peer, found, this);
             if (courier != null) {
-                courier.leaveQueues();
+                // A late bounce must not make it declare pieces lost: they would be resent, and yet count as unsent.
+                courier.stop(new End(Reason.PEER_RESTARTED, 0, 0));
                 host.sessions().forget(courier.session());
             }
             courier = new Courier(around, host.scheduler(), this, session, outbox, inbox, exposure);

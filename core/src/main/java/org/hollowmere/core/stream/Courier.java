@@ -269,15 +269,11 @@ final class Courier {
         return Progress.SENT;
     }
 
-    void leaveQueues() {
-        scheduler.remove(this, peer);
-    }
-
     /** From now on, only {@link #sayEnd} sends anything. */
     void stop(End last) {
         end = last;
         flight.clear();
-        leaveQueues();
+        scheduler.remove(this, peer);
     }
 
     void sayEnd() {

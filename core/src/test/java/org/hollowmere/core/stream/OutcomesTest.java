@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Ledger.Letter;
+import org.hollowmere.core.tunnel.Bounce;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -167,6 +168,31 @@ class OutcomesTest {
         world.run(10_000);
         assertThat(letter.delivered).isEqualTo(delivered);
         if (!delivered) assertFailed(letter, Outcome.UNKNOWN, Reason.PEER_RESTARTED);
+    }
+
+    /** A piece resent for the old incarnation's sake could arrive while its message still counted as unsent. */
+    @Test
+    void bouncesOfWhatWasSentToTheOldIncarnationResendNothingToTheNewOne() {
+        world.run(30_000);
+        var oldLeases = bob.leaseSet(0).leases();
+        bob.restart();
+        world.run(6_000);
+        world.staleLookup = 1;
+        Letter letter = sendAndRun(100, world.lookupMillis + 1);
+        world.staleLookup = 0;
+        var newGateways = bob.leaseSet(0).leases().stream()
+                .map(lease -> lease.gateway().id())
+                .toList();
+        while (!newGateways.contains(world.sentBy(alice, 0).getLast().gateway())) world.run(1);
+        world.run(1);
+
+        long bouncedAt = world.now();
+        alice.turn(() -> oldLeases.forEach(lease -> alice.streams().onBounce(lease.id(), Bounce.UNKNOWN, 0)));
+        world.run(50);
+
+        assertThat(world.sentBy(alice, bouncedAt)).isEmpty();
+        world.run(10_000);
+        assertThat(letter.delivered).isTrue();
     }
 
     @Test
