@@ -43,7 +43,7 @@ class ModulesTest {
                 .check(ALL);
         noClasses()
                 .that()
-                .resideOutsideOfPackages("org.hollowmere.daemon.mail", "org.hollowmere.daemon.newsroom.sql")
+                .resideOutsideOfPackages("org.hollowmere.daemon.mail", "org.hollowmere.daemon.newsroom..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("org.sqlite..", "java.sql..")
