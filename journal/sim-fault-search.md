@@ -106,6 +106,7 @@ for leaving five relays though half of all routers are up: two missed the promis
 | `631d58d` | 1300000 | 1,460 | 1 |
 | `b335730` | 1400000 | 886 | 0 |
 | `0aebd70` | 1500000 | 525 | 0 |
+| `7b7e0d4`, before its rebase | 1700000 | 897 | 2 |
 
 The router was being rewritten meanwhile, so these do not add up to a claim about any one commit.
 
@@ -116,6 +117,10 @@ The router was being rewritten meanwhile, so these do not add up to a claim abou
 | 1000234, and probably 1100206 | A gateway discarded its overfull queue | It withdraws the lease, and passes on what it holds |
 | 1300087 | A congested sender made five asks for one lookup in 27 s, since its streams had spent the retry budget on the stale leases | Lookups have a budget of their own. The seed was not seen to pass: it took 54 s before that change |
 | 1420, 3217 | After a surge, a sender refused a 64-byte probe for 40 s because of its backlog to *other* peers | That rule now needs a backlog to this peer (`7b7e0d4`) |
+| 3217 with seed 26974 | **Promise 1**: `not_delivered`, but it arrived. A stream was opened again to a new incarnation, a late bounce made its old sender declare a piece lost, and the new one delivered that piece while the message counted as unsent | The old sender is stopped (`0eab22c`) |
+| 638 | 46.7 s. Streams had spent their retries on stale leases, which counted as congestion, so lookups made about one ask a second for 30 s | Only a reported queue slows lookups. With its own seed and five others: 46, 9, 9, 15, 16, 21 s before, and 13, 10, 9, 13, 14, 25 s after. `overload` at 200 routers was unchanged |
+| 1700620 | Up to 57 s, with four relays that drop cells, a third of the lines narrowed and half of the routers wiped | Open, and not traced |
+| 1700669 | 48 to 51 s. By the plan, the only live keys that the wiped routers knew were beyond a partition for 36 s | Open. The rule for counting apart takes those routers for live |
 | 1000454 | 45.9 s, after four rounds of kills | Not traced |
 
 **The lab's own faults.** An event for the hot destinations' floodfills could pick a promoted one, which the plan had chosen as a prober or had not
@@ -132,4 +137,5 @@ after the change of `7b7e0d4`:
 
 `overload` at 150 routers was unchanged by it. In 1420 a second cause was traced: a sender's usual rate of new streams is frozen when congestion begins, there
 at 0.11 a second, and is given to whoever asks first. It refused 25 probes in a row, for much of the time with no queue reported and 1 kB outstanding.
-Turns among peers would cure that. They would also admit more under a lasting overload, and that was not measured, so they were not built.
+Letting in a peer that had been refused for 12 s was tried. Over six seeds 1420 went from 42, 53, 42, 33, 55, 42 s to 32, 33, 41, 27, 61, 48 s, and timeouts in
+`overload` at 300 routers from 317 to 407. As many seeds failed as before, so it was not kept.

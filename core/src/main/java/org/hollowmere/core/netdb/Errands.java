@@ -116,8 +116,9 @@ public final class Errands {
         return margin.millis(way.out.queueDelayMillis() + way.in.queueDelayMillis());
     }
 
+    /** Only a reported queue counts. Streams also spend their retries on stale leases, and then a lookup is the cure. */
     boolean isCrowded() {
-        return tunnels.load().isCongested();
+        return tunnels.load().queueDelayMillis() > 0;
     }
 
     boolean hasFailedRecently() {
