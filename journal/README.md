@@ -12,6 +12,7 @@ then cost more. [Now there is one set](router-cpu-and-memory.md).
 - [The first working commit](first-working.md): where later versions are timed from.
 - [Scale](scale.md): the scenarios in large simulated networks.
 - [Real machines](real-machines.md): real routers on several machines.
+- [Old against new](old-against-new.md): waits, CPU, memory and bytes of two versions, run alternately on real processes.
 - [A busy machine](busy-machine.md): what one router and one machine can carry.
 - [Trade-offs](trade-offs.md): what copies, repair, renewals and liveness each cost and buy.
 
