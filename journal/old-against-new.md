@@ -66,3 +66,4 @@ is shown there. With jitter, every new p50 is better than every old one, and eve
 - **CPU is noisy.** Pair by pair, the ratios are 0.63, 0.74 and 0.57 on `everyday`, and 0.62, 0.73 and 0.50 with jitter. The physical host had other tenants.
   The new router's bytes also vary by 13% from run to run, where the old one's vary by 1%; the cause was not looked for.
 - **One seed and three runs.** About a hundred messages decide each p99. The waits leave out the excused, 7 to 9% of the messages, whose number differs a little between runs.
+- **Three later changes to the router were not measured:** `b876400`, `0eab22c` and `b4750b2`.
