@@ -22,6 +22,7 @@ then cost more. [Now there is one set](router-cpu-and-memory.md).
 - [Stale leases](stale-leases.md): when a published tunnel has died.
 - [Hotspots](hotspots.md): when three destinations draw most of the lookups.
 - [A vanished destination](vanished-destinations.md): when all who were talking to it keep asking.
+- [Every scenario after the redesign](scenarios-after-the-redesign.md), old beside new, with the targets that are missed.
 - [Congestion control](congestion-control.md) above the links: one signal, and windows against rates.
 - [Overload](overload.md): who must yield in a surge, in the first design.
 

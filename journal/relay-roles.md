@@ -50,6 +50,22 @@ there is no margin, and one router's guard was another's gateway. There were two
 
 With both mended, 0.20 in 1,000 failed. The rest are messages whose first tries were made in the seconds when the roles were moving.
 
+## On new seeds
+
+At `f02f6ca`, with no violation in any run:
+
+| run | unexcused messages that failed | slowest restart, s |
+| --- | --- | --- |
+| simulated, `sim scenarios/small.json --seeds 200 --seed 1001`, 12 routers | 66 of 259,975 | 11.9 |
+| the same, 16 routers | 0 of 357,500 | 13.2 |
+| the same, 24 routers | 0 of 550,056 | 12.1 |
+| real, on a quiet machine, `audit/small --rounds 20 --seed 201 --mode public` | 0 of 26,192 | 10.6 |
+| the same with `--mode testnet` | 0 of 26,049 | 13.9 |
+
+The real rounds do not judge promise 2. In four more of each kind at `0eab22c`, one round (seed 1212) had 10 messages fail, which is 1.9 in 1,000 of its kind.
+On a badly overloaded machine [16 of 40 rounds failed](small-network-on-real-processes.md). One suspect there is that refusals move the
+bounds differently for each router, and that a stream drops a lease for good if its gateway had a guard's role when it came.
+
 ## What it costs
 
 An attacker chooses its role by choosing its subnets. With thirds, it holds both ends of 2.25 times as many tunnels as it would with no

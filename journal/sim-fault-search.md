@@ -107,6 +107,12 @@ for leaving five relays though half of all routers are up: two missed the promis
 | `b335730` | 1400000 | 886 | 0 |
 | `0aebd70` | 1500000 | 525 | 0 |
 | `7b7e0d4`, before its rebase | 1700000 | 897 | 2 |
+| `b6e7d43` | twelve runs of 500, from 3007000 in steps of 1,000 | 6,000 | 9 |
+| `8f06707` | 4000000 and 4007000 | 4,000 and 5,000 | 10 |
+
+The last ten all miss promise 4, and are not traced: 4000187, 4000481, 4000947, 4008479, 4008709, 4010964, 4011038 and 4011856 took 45 to 71 s, and 4002001 and 4007502
+were never reached. Of the nine before, four were never reached. In two (3009327, 3018034) the only known key seems to belong to a process that was killed at the very
+instant of the restart. In two (3008018, 3009428) routers that had earlier lost every live key still counted as up. All four are counted as failures.
 
 The router was being rewritten meanwhile, so these do not add up to a claim about any one commit.
 
