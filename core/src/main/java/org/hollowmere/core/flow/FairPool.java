@@ -1,0 +1,162 @@
+package org.hollowmere.core.flow;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.time.Timers;
+
+/**
+ * Records who holds a limited resource, such as memory or places in a table, and says who should lose it when it runs
+ * short. Anyone may use what is free. The caller admits, and revokes with an explicit failure.
+ *
+ * <p>Each {@link Holding} belongs to an <i>owner</i>, such as a peer, within a {@link Group}, such as a destination. It
+ * is <i>overdue</i> once the time that its progress has earned is over, and only then can it be taken back.
+ *
+ * <p>Groups share max-min fairly: the largest loses first, and none loses to a larger one. Within a group that rule
+ * would favour an attacker, who can take a new name for each holding. So holdings rank by how much their owner holds,
+ * times how long they are overdue. One name with many holdings loses at once, and many idle names lose before a busy one.
+ *
+ * @param <T> what holds the resource
+ */
+public final class FairPool<T> {
+    private final Timers timers;
+    private final long capacity;
+
+    /** Those that hold something. */
+    private final LinkedHashSet<Group> groups = new LinkedHashSet<>(2);
+
+    private long held;
+
+    private static final class Owner {
+        long held;
+    }
+
+    private record Ranked<T>(T holder, double rank) {}
+
+    public FairPool(Timers timers, long capacity) {
+        this.timers = timers;
+        this.capacity = capacity;
+    }
+
+    public long capacity() {
+        return capacity;
+    }
+
+    public long held() {
+        return held;
+    }
+
+    /** A new group. One that holds nothing needs no closing. */
+    public Group group() {
+        return new Group();
+    }
+
+    /** Holdings that are protected together from those of other groups. */
+    public final class Group {
+        private final LinkedHashSet<Holding> holdings = new LinkedHashSet<>(2);
+        private final Map<Object, Owner> owners = new HashMap<>(2);
+        private long total;
+
+        private Group() {}
+
+        public FairPool<T> pool() {
+            return FairPool.this;
+        }
+
+        public long held() {
+            return total;
+        }
+
+        public long heldBy(Object owner) {
+            Owner known = owners.get(owner);
+            return known == null ? 0 : known.held;
+        }
+
+        /** Whether it holds at least an equal share of what all groups hold. */
+        public boolean hasFullShare() {
+            return total > 0 && total * groups.size() >= held;
+        }
+
+        /** A holding of nothing, which is overdue from now on. */
+        public Holding holding(Object owner, T holder) {
+            return new Holding(this, owner, holder);
+        }
+
+        /** This group's overdue holders, the first to lose first. It sorts them all, so take back a batch at a time. */
+        public List<T> overdue() {
+            long now = timers.now();
+            var ranked = new ArrayList<Ranked<T>>();
+            for (Holding holding : holdings) {
+                if (holding.dueAt > now) continue;
+                ranked.add(new Ranked<>(holding.holder, heldBy(holding.owner) * (now - holding.dueAt + 1.0)));
+            }
+            ranked.sort((one, other) -> Double.compare(other.rank, one.rank));
+            return ranked.stream().map(Ranked::holder).toList();
+        }
+
+        /** The overdue holders of the whole pool that may lose to this group, its own among them, in order. */
+        public List<T> overdueInPool() {
+            return groups.stream()
+                    .filter(group -> group.total >= total)
+                    .sorted(Comparator.comparingLong(group -> -group.total))
+                    .flatMap(group -> group.overdue().stream())
+                    .toList();
+        }
+
+        private void add(Object name, long amount) {
+            Owner owner = owners.computeIfAbsent(name, _ -> new Owner());
+            owner.held += amount;
+            total += amount;
+            held += amount;
+            if (owner.held == 0) owners.remove(name);
+            if (total == 0) groups.remove(this);
+            else groups.add(this);
+        }
+    }
+
+    /** What one holder has. It is released by setting it to 0. */
+    public final class Holding {
+        private final Group group;
+        private final Object owner;
+        private final T holder;
+        private long amount;
+        private long dueAt = timers.now();
+
+        private Holding(Group group, Object owner, T holder) {
+            this.group = group;
+            this.owner = owner;
+            this.holder = holder;
+        }
+
+        public long amount() {
+            return amount;
+        }
+
+        /** The pool does not refuse, so the caller checks for room first. */
+        public void set(long next) {
+            assert next >= 0;
+            if (next == amount) return;
+            group.add(owner, next - amount);
+            if (next == 0) group.holdings.remove(this);
+            else if (amount == 0) group.holdings.add(this);
+            amount = next;
+        }
+
+        /** Makes it overdue from that time on. Passing the present at each use gives least-recently-used order. */
+        public void keepUntil(long time) {
+            dueAt = time;
+        }
+
+        /** Adds time that progress has earned, of which at most {@code maxAheadMillis} can be saved up. */
+        public void earn(long millis, long maxAheadMillis) {
+            dueAt = Math.min(Math.max(dueAt, timers.now()) + millis, timers.now() + maxAheadMillis);
+        }
+
+        public long dueAt() {
+            return dueAt;
+        }
+    }
+}
