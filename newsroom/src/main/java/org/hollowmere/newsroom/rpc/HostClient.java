@@ -41,6 +41,11 @@ public final class HostClient implements AutoCloseable {
             super(why.name().toLowerCase(Locale.ROOT));
             this.why = why;
         }
+
+        /** Any other refusal says nothing of what the host has. */
+        public boolean meansAbsent() {
+            return why == Response.Refusal.NOT_HELD || why == Response.Refusal.DELETED;
+        }
     }
 
     /** The host's response was forged, altered or senseless. */
