@@ -10,6 +10,9 @@ import java.util.Arrays;
 public final class Timers {
     public static final long NEVER = Long.MAX_VALUE;
 
+    /** No turn needs this many actions, beyond a few for each one that was waiting when it began. */
+    private static final int MAX_ACTIONS_PER_TURN = 100_000;
+
     private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
     private Timer[] heap = new Timer[16];
     private long[] deadlines = new long[16];
@@ -44,9 +47,14 @@ public final class Timers {
         now = Math.max(now, time);
     }
 
-    /** Ends the turn: runs due timers and deferred work, and returns the next timer's deadline. */
+    /**
+     * Ends the turn: runs due timers and deferred work, and returns the next timer's deadline.
+     *
+     * @throws IllegalStateException if actions keep making each other due. A router that stops can be restarted, and
+     *     one that spins cannot.
+     */
     public long run() {
-        while (true) {
+        for (long left = MAX_ACTIONS_PER_TURN + 16L * (size + deferred.size()); left > 0; left--) {
             if (size > 0 && deadlines[0] <= now) {
                 Timer due = heap[0];
                 remove(due);
@@ -57,6 +65,7 @@ public final class Timers {
                 return size > 0 ? deadlines[0] : NEVER;
             }
         }
+        throw new IllegalStateException("a turn does not end");
     }
 
     long deadline(Timer timer) {

@@ -1,6 +1,7 @@
 package org.hollowmere.core.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +62,22 @@ class TimersTest {
         timers.after(0, () -> order.add("alarm"));
         assertThat(timers.run()).isEqualTo(Timers.NEVER);
         assertThat(order).containsExactly("alarm", "first", "second", "third");
+    }
+
+    @Test
+    void aTurnThatDoesNotEndIsAnError() {
+        timers.after(0, () -> repeat(10_000_000));
+        assertThatIllegalStateException().isThrownBy(timers::run);
+    }
+
+    @Test
+    void anyNumberOfTimersMayBeDueAtOnce() {
+        for (int i = 0; i < 200_000; i++) timers.after(0, () -> repeat(3));
+        assertThat(timers.run()).isEqualTo(Timers.NEVER);
+    }
+
+    private void repeat(int times) {
+        if (times > 0) timers.defer(() -> repeat(times - 1));
     }
 
     @Test

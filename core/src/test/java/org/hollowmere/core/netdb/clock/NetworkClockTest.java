@@ -43,6 +43,13 @@ class NetworkClockTest {
     }
 
     @Test
+    void clocksThatWereNeverSetOrAreAbsurdHaveNoVote() {
+        hear(5, -TRUE_TIME);
+        hear(5, Long.MAX_VALUE - TRUE_TIME);
+        assertThat(clock.sampleCount()).isZero();
+    }
+
+    @Test
     void oneSubnetHasOneVote() {
         for (int i = 0; i < 20; i++) clock.addSample(7, 0, TRUE_TIME);
         clock.settle(NetworkClock.QUORUM);
