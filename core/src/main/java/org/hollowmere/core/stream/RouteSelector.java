@@ -1,5 +1,7 @@
 package org.hollowmere.core.stream;
 
+import org.hollowmere.core.tunnel.client.Tunnels;
+import org.hollowmere.core.tunnel.client.RouteRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -196,6 +198,24 @@ final class RouteSelector {
             }
         }
         return bestTunnel == null || bestLease == null ? null : route(bestTunnel, bestLease);
+    }
+
+    /**
+     * Asks for another outbound tunnel if only ours keep the fragments from every lease. That happens when roles have
+     * moved, so that relays which saw an earlier try have become our guards.
+     */
+    void requestTunnelIfRuledOut() {
+        Tunnels tunnels = env.tunnels();
+        List<RouteRequest> wanted = leases.stream()
+                .filter(lease -> lease.isLive(env.time()))
+                .map(Lease::gateway)
+                .filter(gateway -> conflicts.mayShowTo(gateway)
+                        && countWithInnerHop(tunnels.inbound(), gateway) < tunnels.inbound().size())
+                .map(gateway -> new RouteRequest(conflicts, gateway))
+                .toList();
+        if (wanted.isEmpty() || tunnels.outbound().isEmpty()) return;
+        if (wanted.stream().anyMatch(request -> tunnels.outbound().stream().anyMatch(request::isMetBy))) return;
+        tunnels.request(wanted.get(env.random().nextInt(wanted.size())));
     }
 
     Obstacle obstacle() {

@@ -344,6 +344,7 @@ final class StreamSender {
         Route route = last == null ? routes.choose(Need.WINDOW_AND_ROOM, null) : routes.chooseAfter(last);
         if (route != null) flow().lastLease = route.lease;
         fragmentsStranded = route == null && routes.obstacle() == RouteSelector.Obstacle.NO_LEASE;
+        if (fragmentsStranded) routes.requestTunnelIfRuledOut();
         return route;
     }
 

@@ -200,6 +200,21 @@ class RouteSelectorTest {
         assertThat(letter.delivered).isTrue();
     }
 
+    @Test
+    void aMessageThatRulesOutEveryTunnelAsksForAnother() {
+        bob.mute = true;
+        alice.tunnels().outs.forEach(out -> out.dead = true);
+        Letter letter = alice.app().send(stream, 100);
+        world.run(1_000);
+        RouterId endpoint = world.sentBy(alice, 0).getFirst().tunnel().hops.getLast();
+        List.copyOf(alice.tunnels().outs).forEach(alice.tunnels()::replace);
+        alice.tunnels().outs.forEach(out -> out.hops.set(0, endpoint));
+        bob.mute = false;
+        world.run(10_000);
+
+        assertThat(letter.delivered).isTrue();
+    }
+
     private Letter send(int size) {
         Letter letter = alice.app().send(stream, size);
         world.run(4_000);

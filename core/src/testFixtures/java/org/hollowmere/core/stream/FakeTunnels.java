@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream;
 
+import org.hollowmere.core.tunnel.client.RouteRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -218,6 +219,11 @@ final class FakeTunnels implements Tunnels {
     @Override
     public List<Tunnel.Inbound> inbound() {
         return List.copyOf(ins);
+    }
+
+    @Override
+    public void request(RouteRequest request) {
+        world.after(0, () -> replace(outs.getLast()));
     }
 
     @Override

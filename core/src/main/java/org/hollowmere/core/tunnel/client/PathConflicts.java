@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
@@ -48,6 +49,16 @@ public final class PathConflicts {
     public boolean rulesOut(Tunnel.Outbound tunnel) {
         return routes.size() >= MAX_ROUTES
                 || routes.stream().anyMatch(route -> isShown(tunnel, route.tunnel, route.recipient));
+    }
+
+    /** Whether a new route may show the destination to this relay, as its endpoint or its recipient. */
+    public boolean mayShowTo(Contact relay) {
+        return routes.size() < MAX_ROUTES && routes.stream().noneMatch(route -> route.tunnel.hasGuard(relay));
+    }
+
+    /** Whether one of the relays that have seen the destination passes the test. */
+    boolean hasShownTo(Predicate<Contact> test) {
+        return routes.stream().anyMatch(route -> test.test(route.recipient) || test.test(route.tunnel.endpoint()));
     }
 
     public void add(Tunnel.Outbound tunnel, Contact recipient, long now) {

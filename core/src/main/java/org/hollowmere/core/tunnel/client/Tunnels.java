@@ -16,6 +16,12 @@ public interface Tunnels {
     /** Also decided by a public rule. A floodfill that may be a guard must not be asked for a record, or given one. */
     boolean mayBeGuard(Contact floodfill);
 
+    /**
+     * None of the outbound tunnels meets the request, so one that does is put in use if it can be had through a guard
+     * that the router already has. Repeat it for as long as the need lasts.
+     */
+    void request(RouteRequest request);
+
     CongestionState load();
 
     /** Whether hops on at least half of the inbound tunnels have reported a queue in the last second. */

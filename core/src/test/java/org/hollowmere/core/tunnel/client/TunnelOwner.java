@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.link.Contact;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.link.Link;
@@ -27,6 +28,11 @@ final class TunnelOwner extends Intruder implements Tunnels.Listener {
         circuits = new CircuitManager(env, Internet.PUBLIC, links, () -> relays);
         pool = new TunnelPool(circuits, () -> 100, new TunnelObserver() {}, this);
         network.runUntil(() -> pool.outbound().size() + pool.inbound().size() == TunnelPool.MIN_TUNNELS);
+    }
+
+    /** The whole sample. */
+    List<Contact> guards() {
+        return circuits.savedGuards().stream().map(RelayList.Entry::contact).toList();
     }
 
     @Override

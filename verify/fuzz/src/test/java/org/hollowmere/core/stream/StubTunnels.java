@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream;
 
+import org.hollowmere.core.tunnel.client.RouteRequest;
 import java.util.Arrays;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
@@ -51,6 +52,9 @@ final class StubTunnels implements Tunnels {
     public boolean mayBeGuard(Contact floodfill) {
         return false;
     }
+
+    @Override
+    public void request(RouteRequest request) {}
 
     @Override
     public CongestionState load() {
