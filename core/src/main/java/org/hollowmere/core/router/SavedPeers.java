@@ -1,5 +1,6 @@
 package org.hollowmere.core.router;
 
+import org.hollowmere.core.tunnel.path.SavedGuards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -15,18 +16,19 @@ import org.hollowmere.core.wire.WireWriter;
  *
  * @param peerLists as {@link org.hollowmere.core.backup.PeerBackups} saved them
  */
-record SavedPeers(List<RelayList.Entry> guards, List<Contact> peers, Reachability reachability, byte[] peerLists) {
-    private static final int VERSION = 3;
-    private static final SavedPeers NONE = new SavedPeers(List.of(), List.of(), Reachability.UNKNOWN, new byte[0]);
+record SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachability, byte[] peerLists) {
+    private static final int VERSION = 4;
+    /** It differs only in having no times. */
+    private static final int PREVIOUS_VERSION = 3;
+
+    private static final SavedPeers NONE = new SavedPeers(SavedGuards.NONE, List.of(), Reachability.UNKNOWN, new byte[0]);
 
     static SavedPeers read(byte[] bytes) {
         try {
             var in = new WireReader(bytes);
-            if (in.u8() != VERSION) return NONE;
-            var guards = new ArrayList<RelayList.Entry>();
-            for (int count = in.u8(); count > 0; count--) {
-                guards.add(new RelayList.Entry(Contact.read(in), (int) in.u32()));
-            }
+            int version = in.u8();
+            if (version != VERSION && version != PREVIOUS_VERSION) return NONE;
+            SavedGuards guards = readGuards(in, version == VERSION);
             var peers = new ArrayList<Contact>();
             for (int count = in.u8(); count > 0; count--) peers.add(Contact.read(in));
             return in.end(new SavedPeers(guards, peers, in.oneOf(Reachability.values()), in.blob()));
@@ -38,19 +40,33 @@ record SavedPeers(List<RelayList.Entry> guards, List<Contact> peers, Reachabilit
     /** Drops contacts that can never be dialled, which would otherwise stay in the guard sample indefinitely. */
     SavedPeers keepingOnly(Predicate<Contact> dialable) {
         return new SavedPeers(
-                guards.stream().filter(guard -> dialable.test(guard.contact())).toList(),
+                guards.keepingOnly(dialable),
                 peers.stream().filter(dialable).toList(),
                 reachability,
                 peerLists);
     }
 
     byte[] toBytes() {
-        var out = new WireWriter().u8(VERSION).u8(guards.size());
-        for (RelayList.Entry guard : guards) {
-            guard.contact().withoutZeroRttKey().write(out).u32(guard.upKbit());
+        var out = new WireWriter().u8(VERSION).u8(guards.sample().size());
+        for (SavedGuards.Member guard : guards.sample()) {
+            guard.relay().contact().withoutZeroRttKey().write(out).u32(guard.relay().upKbit());
+            out.u32(guard.downSince() / 1000).u32(guard.refusingSince() / 1000);
         }
-        out.u8(peers.size());
+        out.u32(guards.nextExchangeAt() / 1000).u8(peers.size());
         for (Contact peer : peers) peer.write(out);
         return out.u8(reachability.ordinal()).blob(peerLists).toBytes();
+    }
+
+    private static SavedGuards readGuards(WireReader in, boolean withTimes) throws Malformed {
+        var sample = new ArrayList<SavedGuards.Member>();
+        for (int count = in.u8(); count > 0; count--) {
+            var relay = new RelayList.Entry(Contact.read(in), (int) in.u32());
+            sample.add(new SavedGuards.Member(relay, readTime(in, withTimes), readTime(in, withTimes)));
+        }
+        return new SavedGuards(sample, readTime(in, withTimes));
+    }
+
+    private static long readTime(WireReader in, boolean present) throws Malformed {
+        return present ? 1000 * in.u32() : SavedGuards.NOT;
     }
 }

@@ -23,6 +23,7 @@ import org.hollowmere.core.wire.Endpoint;
 final class FakeTunnels implements Tunnels {
     private static final long LIFE_MILLIS = 600_000;
     private static final long RETIRED_MILLIS = 30_000;
+    private static final long BUILD_MILLIS = 1_000;
     private static final long QUEUE_MILLIS = 300;
 
     // As in OutboundTunnel.
@@ -223,7 +224,8 @@ final class FakeTunnels implements Tunnels {
 
     @Override
     public void request(RouteRequest request) {
-        world.after(0, () -> replace(outs.getLast()));
+        Out last = outs.getLast();
+        world.after(BUILD_MILLIS, () -> replace(last));
     }
 
     @Override

@@ -153,14 +153,24 @@ public final class JournalistStore implements AutoCloseable {
 
     /** Connects through a router from {@link #startRouter}. */
     public HostSync connect(ClientRouter router) throws Problem {
-        HostGroup hosts = router.reach(profile.invitation());
-        byte[] peers = router.savedPeers();
+        HostGroup hosts;
+        try {
+            hosts = router.reach(profile.invitation());
+        } catch (Problem unreached) {
+            // Or every try would begin by waiting for the same dead guards.
+            if (router.hasJoined()) savePeers(router.savedPeers());
+            throw unreached;
+        }
+        savePeers(router.savedPeers());
+        return new HostSync(this, hosts);
+    }
+
+    private void savePeers(byte[] peers) throws Problem {
         try {
             vault.put(Vault.Kind.PEERS, null, out -> out.bytes(peers));
         } catch (IOException e) {
             throw problem(e);
         }
-        return new HostSync(this, hosts);
     }
 
     public Problem problem(IOException failure) {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.tunnel.path.SavedGuards;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -99,7 +100,7 @@ public final class CircuitManager {
                 .toList();
     }
 
-    public List<RelayList.Entry> savedGuards() {
+    public SavedGuards savedGuards() {
         return guards.saved();
     }
 
@@ -108,7 +109,7 @@ public final class CircuitManager {
         guards.ignoreLoad();
     }
 
-    public void restoreGuards(List<RelayList.Entry> saved) {
+    public void restoreGuards(SavedGuards saved) {
         guards.restore(saved);
     }
 

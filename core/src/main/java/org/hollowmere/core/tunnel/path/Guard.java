@@ -27,6 +27,9 @@ public final class Guard {
     private @Nullable Link link;
     private boolean down;
     private long downSince;
+    /** On the network's clock. */
+    private long refusingSince = SavedGuards.NOT;
+
     private long backoffUntil = Long.MIN_VALUE;
     private long distrustedUntil = Long.MIN_VALUE;
     private int strikes;
@@ -39,6 +42,22 @@ public final class Guard {
         this.links = links;
         this.failuresAt = env.now();
         this.retry = env.timers().timer(this::probe);
+    }
+
+    /** One that was down is not waited for, but is probed at once, and has its place back if it answers. */
+    static Guard restored(SavedGuards.Member saved, Environment env, Links links) {
+        var guard = new Guard(saved.relay(), env, links);
+        guard.refusingSince = saved.refusingSince();
+        if (saved.downSince() != SavedGuards.NOT) {
+            guard.down = true;
+            guard.downSince = env.now() - Math.max(0, env.time().now() - saved.downSince());
+            guard.retry.after(0);
+        }
+        return guard;
+    }
+
+    SavedGuards.Member saved() {
+        return new SavedGuards.Member(relay, isDown() ? env.time().now() - downForMillis() : SavedGuards.NOT, refusingSince);
     }
 
     public Contact contact() {
@@ -113,8 +132,11 @@ public final class Guard {
         distrustedUntil = Long.MIN_VALUE;
     }
 
-    void onFailed(Link failed) {
-        if (failed == link) markDown(failed.isProven());
+    /** Returns whether the link was this guard's. */
+    boolean onFailed(Link failed) {
+        if (failed != link) return false;
+        markDown(failed.isProven());
+        return true;
     }
 
     /** Returns the time until the next probe, which grows with the time that it has been down. */

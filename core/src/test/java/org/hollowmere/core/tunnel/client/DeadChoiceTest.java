@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import org.hollowmere.core.tunnel.path.SavedGuards;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,7 +50,7 @@ class DeadChoiceTest implements Tunnels.Listener {
                 .filter(relay -> circuits.roles().allow(relay, RelayRoles.Role.GUARD))
                 .findFirst()
                 .orElseThrow();
-        circuits.restoreGuards(List.of(new RelayList.Entry(bad, 8_000)));
+        circuits.restoreGuards(SavedGuards.of(List.of(new RelayList.Entry(bad, 8_000))));
         GuardSet guards = circuits.guards();
         Guard first = requireNonNull(guards.choose(RateClass.CHAT, 2, guard -> guard.equals(bad) ? 0 : 1));
         assertThat(first.link()).isNull();

@@ -32,7 +32,7 @@ final class TunnelOwner extends Intruder implements Tunnels.Listener {
 
     /** The whole sample. */
     List<Contact> guards() {
-        return circuits.savedGuards().stream().map(RelayList.Entry::contact).toList();
+        return circuits.savedGuards().contacts();
     }
 
     @Override

@@ -47,11 +47,11 @@ class GuardSetTest {
         for (int refusing = 0; refusing < 4; refusing++) {
             guards.choose(RateClass.HOT, 16, _ -> 0);
             Guard guard = Objects.requireNonNull(guards.choose(RateClass.CHAT, 16, _ -> 0));
-            assertThat(guards.saved()).hasSize(4);
+            assertThat(guards.saved().sample()).hasSize(4);
             guard.backOff(20_000);
         }
         assertThat(guards.choose(RateClass.CHAT, 16, _ -> 0)).isNotNull();
-        assertThat(guards.saved()).hasSize(5);
+        assertThat(guards.saved().sample()).hasSize(5);
     }
 
     /** A far end that dies in silence is blamed on the guards, and a small network has no others. */
@@ -78,6 +78,6 @@ class GuardSetTest {
             assertThat(guard).isNotNull();
             Objects.requireNonNull(guard).onTunnelCarriedNothing();
         }
-        assertThat(guards.saved()).hasSizeLessThan(12);
+        assertThat(guards.saved().sample()).hasSizeLessThan(12);
     }
 }

@@ -1,0 +1,31 @@
+package org.hollowmere.core.router;
+
+import org.hollowmere.core.netdb.membership.Reachability;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.tunnel.path.RelayList;
+import org.hollowmere.core.tunnel.path.SavedGuards;
+import org.hollowmere.core.wire.WireWriter;
+import org.junit.jupiter.api.Test;
+
+class SavedPeersTest {
+    private final Contact relay = new VirtualNetwork(1, 0).floodfills.getFirst().contact().withoutZeroRttKey();
+    private final RelayList.Entry guard = new RelayList.Entry(relay, 8_000);
+
+    @Test
+    void theGuardsOfVersionThreeAreKept() {
+        var out = new WireWriter().u8(3).u8(1);
+        byte[] saved = relay.write(out).u32(8_000).u8(0).u8(0).blob(new byte[0]).toBytes();
+        assertThat(SavedPeers.read(saved).guards()).isEqualTo(SavedGuards.of(List.of(guard)));
+    }
+
+    @Test
+    void theTimesOfGuardsAreKept() {
+        long now = VirtualNetwork.EPOCH;
+        var guards = new SavedGuards(List.of(new SavedGuards.Member(guard, now - 5_000, now - 9_000)), now + 7_000);
+        byte[] saved = new SavedPeers(guards, List.of(), Reachability.UNKNOWN, new byte[0]).toBytes();
+        assertThat(SavedPeers.read(saved).guards()).isEqualTo(guards);
+    }
+}
