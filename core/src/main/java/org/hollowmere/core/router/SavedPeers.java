@@ -1,12 +1,12 @@
 package org.hollowmere.core.router;
 
-import org.hollowmere.core.tunnel.path.SavedGuards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.tunnel.path.RelayList;
+import org.hollowmere.core.tunnel.path.SavedGuards;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -21,7 +21,8 @@ record SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachabi
     /** It differs only in having no times. */
     private static final int PREVIOUS_VERSION = 3;
 
-    private static final SavedPeers NONE = new SavedPeers(SavedGuards.NONE, List.of(), Reachability.UNKNOWN, new byte[0]);
+    private static final SavedPeers NONE =
+            new SavedPeers(SavedGuards.NONE, List.of(), Reachability.UNKNOWN, new byte[0]);
 
     static SavedPeers read(byte[] bytes) {
         try {
@@ -40,16 +41,17 @@ record SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachabi
     /** Drops contacts that can never be dialled, which would otherwise stay in the guard sample indefinitely. */
     SavedPeers keepingOnly(Predicate<Contact> dialable) {
         return new SavedPeers(
-                guards.keepingOnly(dialable),
-                peers.stream().filter(dialable).toList(),
-                reachability,
-                peerLists);
+                guards.keepingOnly(dialable), peers.stream().filter(dialable).toList(), reachability, peerLists);
     }
 
     byte[] toBytes() {
         var out = new WireWriter().u8(VERSION).u8(guards.sample().size());
         for (SavedGuards.Member guard : guards.sample()) {
-            guard.relay().contact().withoutZeroRttKey().write(out).u32(guard.relay().upKbit());
+            guard.relay()
+                    .contact()
+                    .withoutZeroRttKey()
+                    .write(out)
+                    .u32(guard.relay().upKbit());
             out.u32(guard.downSince() / 1000).u32(guard.refusingSince() / 1000);
         }
         out.u32(guards.nextExchangeAt() / 1000).u8(peers.size());

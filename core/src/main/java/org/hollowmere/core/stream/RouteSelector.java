@@ -1,7 +1,5 @@
 package org.hollowmere.core.stream;
 
-import org.hollowmere.core.tunnel.client.Tunnels;
-import org.hollowmere.core.tunnel.client.RouteRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,7 +8,9 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.client.PathConflicts;
+import org.hollowmere.core.tunnel.client.RouteRequest;
 import org.hollowmere.core.tunnel.client.Tunnel;
+import org.hollowmere.core.tunnel.client.Tunnels;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,7 +210,8 @@ final class RouteSelector {
                 .filter(lease -> lease.isLive(env.time()))
                 .map(Lease::gateway)
                 .filter(gateway -> conflicts.mayShowTo(gateway)
-                        && countWithInnerHop(tunnels.inbound(), gateway) < tunnels.inbound().size())
+                        && countWithInnerHop(tunnels.inbound(), gateway)
+                                < tunnels.inbound().size())
                 .map(gateway -> new RouteRequest(conflicts, gateway))
                 .toList();
         if (wanted.isEmpty() || tunnels.outbound().isEmpty()) return;

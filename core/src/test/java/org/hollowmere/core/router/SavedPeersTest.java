@@ -1,17 +1,18 @@
 package org.hollowmere.core.router;
 
-import org.hollowmere.core.netdb.membership.Reachability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.tunnel.path.SavedGuards;
 import org.hollowmere.core.wire.WireWriter;
 import org.junit.jupiter.api.Test;
 
 class SavedPeersTest {
-    private final Contact relay = new VirtualNetwork(1, 0).floodfills.getFirst().contact().withoutZeroRttKey();
+    private final Contact relay =
+            new VirtualNetwork(1, 0).floodfills.getFirst().contact().withoutZeroRttKey();
     private final RelayList.Entry guard = new RelayList.Entry(relay, 8_000);
 
     @Test

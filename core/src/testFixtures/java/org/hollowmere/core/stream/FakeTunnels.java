@@ -1,6 +1,5 @@
 package org.hollowmere.core.stream;
 
-import org.hollowmere.core.tunnel.client.RouteRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -14,6 +13,7 @@ import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.client.CongestionState;
+import org.hollowmere.core.tunnel.client.RouteRequest;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.client.Tunnel;
 import org.hollowmere.core.tunnel.client.Tunnels;

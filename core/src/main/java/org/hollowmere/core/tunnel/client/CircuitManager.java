@@ -1,6 +1,5 @@
 package org.hollowmere.core.tunnel.client;
 
-import org.hollowmere.core.tunnel.path.SavedGuards;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -26,6 +25,7 @@ import org.hollowmere.core.tunnel.path.PathSelector;
 import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.tunnel.path.Reputation;
+import org.hollowmere.core.tunnel.path.SavedGuards;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;

@@ -1,8 +1,8 @@
 package org.hollowmere.core.tunnel.client;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.hollowmere.core.link.Contact;
 
 /**

@@ -57,7 +57,8 @@ public final class Guard {
     }
 
     SavedGuards.Member saved() {
-        return new SavedGuards.Member(relay, isDown() ? env.time().now() - downForMillis() : SavedGuards.NOT, refusingSince);
+        return new SavedGuards.Member(
+                relay, isDown() ? env.time().now() - downForMillis() : SavedGuards.NOT, refusingSince);
     }
 
     public Contact contact() {

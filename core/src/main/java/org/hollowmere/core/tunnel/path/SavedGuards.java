@@ -21,7 +21,8 @@ public record SavedGuards(List<Member> sample, long nextExchangeAt) {
 
     /** A sample of which nothing bad is known. */
     public static SavedGuards of(List<RelayList.Entry> relays) {
-        return new SavedGuards(relays.stream().map(relay -> new Member(relay, NOT, NOT)).toList(), 0);
+        return new SavedGuards(
+                relays.stream().map(relay -> new Member(relay, NOT, NOT)).toList(), 0);
     }
 
     public List<Contact> contacts() {
@@ -29,6 +30,10 @@ public record SavedGuards(List<Member> sample, long nextExchangeAt) {
     }
 
     public SavedGuards keepingOnly(Predicate<Contact> test) {
-        return new SavedGuards(sample.stream().filter(member -> test.test(member.relay.contact())).toList(), nextExchangeAt);
+        return new SavedGuards(
+                sample.stream()
+                        .filter(member -> test.test(member.relay.contact()))
+                        .toList(),
+                nextExchangeAt);
     }
 }

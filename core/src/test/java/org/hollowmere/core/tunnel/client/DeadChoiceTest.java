@@ -1,6 +1,5 @@
 package org.hollowmere.core.tunnel.client;
 
-import org.hollowmere.core.tunnel.path.SavedGuards;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +23,7 @@ import org.hollowmere.core.tunnel.path.Guard;
 import org.hollowmere.core.tunnel.path.GuardSet;
 import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.tunnel.path.RelayRoles;
+import org.hollowmere.core.tunnel.path.SavedGuards;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;

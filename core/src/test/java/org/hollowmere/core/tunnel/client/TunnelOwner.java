@@ -1,8 +1,8 @@
 package org.hollowmere.core.tunnel.client;
 
-import org.hollowmere.core.link.Contact;
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.router.Intruder;
 import org.hollowmere.core.router.VirtualNetwork;

@@ -1,14 +1,14 @@
 package org.hollowmere.core.tunnel.path;
 
-import org.hollowmere.core.netdb.record.RouterInfo;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
+import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Intruder;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
@@ -40,7 +40,8 @@ class SavedGuardsTest {
         var drawn = new HashSet<Contact>();
         for (int run = 0; run < 10; run++) {
             GuardSet guards = restore(saved);
-            for (int dial = 0; dial < 10; dial++) fail(guards, requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0)));
+            for (int dial = 0; dial < 10; dial++)
+                fail(guards, requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0)));
             saved = guards.saved();
             drawn.addAll(saved.contacts());
         }
@@ -95,7 +96,8 @@ class SavedGuardsTest {
     }
 
     private Contact contactOf(Intruder relay) {
-        return RouterInfo.introduction(relay.seed, relay.endpoint, network.crypto).contact();
+        return RouterInfo.introduction(relay.seed, relay.endpoint, network.crypto)
+                .contact();
     }
 
     private static void fail(GuardSet guards, Guard guard) {

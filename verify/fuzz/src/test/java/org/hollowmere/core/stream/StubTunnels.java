@@ -1,6 +1,5 @@
 package org.hollowmere.core.stream;
 
-import org.hollowmere.core.tunnel.client.RouteRequest;
 import java.util.Arrays;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
@@ -9,6 +8,7 @@ import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.client.CongestionState;
+import org.hollowmere.core.tunnel.client.RouteRequest;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.client.Tunnel;
 import org.hollowmere.core.tunnel.client.Tunnels;
