@@ -10,9 +10,13 @@ import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Bytes;
 
 /**
- * The cryptography, randomness and time that nearly every part of a router needs. It holds no per-destination state.
+ * The cryptography, randomness, time and memory that nearly every part of a router needs. It holds no per-destination state.
  */
-public record Environment(Crypto crypto, RandomGenerator random, Timers timers, NetworkTime time) {
+public record Environment(Crypto crypto, RandomGenerator random, Timers timers, NetworkTime time, MemoryPlan memory) {
+    public Environment(Crypto crypto, RandomGenerator random, Timers timers, NetworkTime time) {
+        this(crypto, random, timers, time, MemoryPlan.SHIPPED);
+    }
+
     public long now() {
         return timers.now();
     }

@@ -5,6 +5,7 @@ import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.CryptoWorkers;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.netdb.record.RouterInfo;
 
@@ -24,9 +25,10 @@ public record RouterSetup(
         RandomGenerator random,
         PacketSink network,
         Instruments instruments,
-        CryptoWorkers workers) {
+        CryptoWorkers workers,
+        long heapBytes) {
 
-    /** For a driver with no worker threads. */
+    /** For a driver with no worker threads, and no heap of its own. */
     public RouterSetup(
             RouterConfig config,
             Seed identity,
@@ -45,10 +47,19 @@ public record RouterSetup(
                 random,
                 network,
                 instruments,
-                CryptoWorkers.inPlace(crypto));
+                CryptoWorkers.inPlace(crypto),
+ MemoryPlan.SHIPPED.heapBytes());
     }
 
     public RouterSetup withWorkers(CryptoWorkers others) {
-        return new RouterSetup(config, identity, bootstrap, savedPeers, crypto, random, network, instruments, others);
+        return new RouterSetup(config, identity, bootstrap, savedPeers, crypto, random, network, instruments, others, heapBytes);
+    }
+
+    public RouterSetup withHeap(long bytes) {
+        return new RouterSetup(config, identity, bootstrap, savedPeers, crypto, random, network, instruments, workers, bytes);
+    }
+
+    public MemoryPlan memory() {
+        return new MemoryPlan(heapBytes, config.client());
     }
 }

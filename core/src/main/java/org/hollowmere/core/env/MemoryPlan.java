@@ -1,0 +1,50 @@
+package org.hollowmere.core.env;
+
+/**
+ * Divides a router's heap among everything that others can make it keep. Each use derives its limits from its share, and
+ * refuses new work when that is spent. The shares are fixed, so no flood can take the memory of another use, and what
+ * they leave is the collector's.
+ *
+ * @param client whether the router only dials out, and so needs nothing for other routers' tunnels and records
+ */
+public record MemoryPlan(long heapBytes, boolean client) {
+    /** For the heap that {@code daemon/jvm/router.options} sets. Simulated routers have this plan too. */
+    public static final MemoryPlan SHIPPED = new MemoryPlan(320L << 20, false);
+
+    /** What memory is for, with its percentage of the heap in an ordinary router and in a client-only one. */
+    public enum Use {
+        /** The state of links. */
+        LINKS(10, 6),
+        /** The frames that links have not yet had acknowledged. */
+        FRAMES(5, 8),
+        /** The tunnels that it relays, and the cells that they have credit for. */
+        TUNNELS(18, 0),
+        /** What a floodfill stores. */
+        RECORDS(9, 0),
+        /** The router at rest, and its tables of a fixed size, such as replay filters. */
+        FIXED(8, 20),
+        /** The state of the streams of all destinations. */
+        STREAMS(10, 5),
+        /** The messages that all destinations are sending or receiving. */
+        MESSAGES(12, 33),
+        /** The buffers of local applications' connections. */
+        CONNECTIONS(8, 8);
+
+        private final int percent;
+        private final int clientPercent;
+
+        Use(int percent, int clientPercent) {
+            this.percent = percent;
+            this.clientPercent = clientPercent;
+        }
+    }
+
+    public long bytes(Use use) {
+        return heapBytes / 100 * (client ? use.clientPercent : use.percent);
+    }
+
+    /** How many things of this size the share holds. */
+    public int count(Use use, int bytesEach) {
+        return (int) Math.min(bytes(use) / bytesEach, Integer.MAX_VALUE);
+    }
+}
