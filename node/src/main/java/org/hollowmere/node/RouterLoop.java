@@ -67,7 +67,8 @@ public final class RouterLoop implements Executor, Reactor {
         this.socket = socket;
         this.harness = harness;
         wallClock = harness.wallClock();
-        RouterSetup given = setup.apply(harness.outgoing(socket, this)).withHeap(Runtime.getRuntime().maxMemory());
+        RouterSetup given = setup.apply(harness.outgoing(socket, this))
+                .withHeap(Runtime.getRuntime().maxMemory());
         router = Router.start(given.withWorkers(new CryptoThreads(this)), timers.now(), wallClock);
         destinations = new Destinations(router);
         incoming = harness.incoming(router::receive, this);

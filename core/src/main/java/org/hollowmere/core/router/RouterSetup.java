@@ -48,15 +48,17 @@ public record RouterSetup(
                 network,
                 instruments,
                 CryptoWorkers.inPlace(crypto),
- MemoryPlan.SHIPPED.heapBytes());
+                MemoryPlan.SHIPPED.heapBytes());
     }
 
     public RouterSetup withWorkers(CryptoWorkers others) {
-        return new RouterSetup(config, identity, bootstrap, savedPeers, crypto, random, network, instruments, others, heapBytes);
+        return new RouterSetup(
+                config, identity, bootstrap, savedPeers, crypto, random, network, instruments, others, heapBytes);
     }
 
     public RouterSetup withHeap(long bytes) {
-        return new RouterSetup(config, identity, bootstrap, savedPeers, crypto, random, network, instruments, workers, bytes);
+        return new RouterSetup(
+                config, identity, bootstrap, savedPeers, crypto, random, network, instruments, workers, bytes);
     }
 
     public MemoryPlan memory() {
