@@ -56,7 +56,14 @@ public final class Main {
     }
 
     static int run(String... arguments) {
-        return commandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+        CommandLine command = commandLine(arguments.length == 0 ? "" : arguments[0]);
+        try {
+            for (String argument : arguments) Decoding.checked(argument, "An argument");
+        } catch (Problem e) {
+            report(e, command);
+            return ExitCode.USAGE;
+        }
+        return command.execute(arguments);
     }
 
     /** Building picocli's model of a command is slow, so when one is named the others are left out. */
@@ -86,9 +93,13 @@ public final class Main {
 
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
         if (!(failure instanceof Problem problem)) throw failure;
+        report(problem, command);
+        return ExitCode.SOFTWARE;
+    }
+
+    private static void report(Problem problem, CommandLine command) {
         command.getErr().println("hollowmere: " + problem.what());
         command.getErr().println(problem.hint());
-        return ExitCode.SOFTWARE;
     }
 
     static final class Version implements IVersionProvider {

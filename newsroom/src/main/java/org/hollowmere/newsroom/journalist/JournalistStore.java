@@ -82,8 +82,11 @@ public final class JournalistStore implements AutoCloseable {
         var opened = new ArrayDeque<Closeable>();
         try {
             opened.push(lock(folder));
-            Vault vault =
-                    Vault.unlock(folder.resolve(VAULT), passphrase).orElseThrow(() -> Text.problem("wrong_passphrase"));
+            Vault vault = Vault.unlock(folder.resolve(VAULT), passphrase).orElse(null);
+            if (vault == null) {
+                boolean misread = MisreadPassphrase.locks(folder.resolve(VAULT), passphrase);
+                throw misread ? Text.problem("misread_passphrase") : Text.problem("wrong_passphrase");
+            }
             opened.push(vault);
             var desk = new JournalistStore(folder, opened.getLast(), vault);
             opened.clear();
@@ -92,6 +95,16 @@ public final class JournalistStore implements AutoCloseable {
             throw diskProblem(folder, e);
         } finally {
             opened.forEach(JournalistStore::closeQuietly);
+        }
+    }
+
+    /** For a desk with a {@link MisreadPassphrase}. A typing mistake would become its passphrase, so ask twice. */
+    public static void repairPassphrase(Path folder, String passphrase) throws Problem {
+        checkExists(folder);
+        try (Closeable _ = lock(folder)) {
+            if (!MisreadPassphrase.repair(folder.resolve(VAULT), passphrase)) throw Text.problem("nothing_to_repair");
+        } catch (IOException e) {
+            throw diskProblem(folder, e);
         }
     }
 

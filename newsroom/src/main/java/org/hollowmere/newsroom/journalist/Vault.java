@@ -66,9 +66,10 @@ final class Vault implements Closeable {
     private record Row(byte[] tag, byte[] value) {}
 
     private final Database database;
-    private final Master master;
     private final byte[] key;
     private final RandomGenerator random = Platform.current().random();
+
+    private Master master;
 
     private Vault(Database database, Master master, byte[] key) {
         this.database = database;
@@ -99,6 +100,13 @@ final class Vault implements Closeable {
             database.close();
             throw e;
         }
+    }
+
+    synchronized void setPassphrase(String passphrase) throws IOException {
+        byte[] salt = Bytes.random(random, Argon2id.SALT);
+        var changed = new Master(salt, encrypt(stretch(passphrase, salt), key));
+        transaction(() -> database.update("UPDATE master SET salt = ?, wrapped = ?", changed.salt, changed.wrapped));
+        master = changed;
     }
 
     /** A name for {@code id} that means nothing without the passphrase. */

@@ -1,0 +1,29 @@
+package org.hollowmere.daemon.cli;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import org.hollowmere.node.problem.Problem;
+
+/** Refuses input that has lost characters on its way in, so that nothing is sent or encrypted in a ruined form. */
+final class Decoding {
+    private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+    private Decoding() {}
+
+    /** For text that the JVM has decoded by the locale. It marks the bytes that it could not read, and goes on. */
+    static String checked(String text, String what) throws Problem {
+        if (text.indexOf(REPLACEMENT_CHARACTER) < 0) return text;
+        throw new Problem(
+                what + " has characters that could not be read, so nothing was done.",
+                "Set your terminal to UTF-8, and LC_ALL to a UTF-8 locale that `locale -a` lists.");
+    }
+
+    static String utf8(byte[] bytes, String what) throws Problem {
+        try {
+            return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+        } catch (CharacterCodingException _) {
+            throw new Problem(what + " is not text in UTF-8, so nothing was done.", "Convert it, with iconv for example.");
+        }
+    }
+}
