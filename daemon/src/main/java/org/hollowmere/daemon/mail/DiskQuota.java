@@ -30,8 +30,10 @@ record DiskQuota(Connection database, Path file, long quotaBytes) {
         return new Left(Math.min(withinQuota, onDisk), onDisk < withinQuota);
     }
 
+    /** Moves all that is in the log to the file, and syncs that. */
     void emptyLog() throws SQLException {
-        MailFile.execute(database, "PRAGMA wal_checkpoint(TRUNCATE)");
+        boolean blocked = number("wal_checkpoint(TRUNCATE)") != 0;
+        if (blocked) throw new SQLException("another program has it open, and is reading it");
     }
 
     private long number(String pragma) throws SQLException {

@@ -48,7 +48,12 @@ final class MailFile {
             if (Files.exists(logOf(file))) PrivateFiles.settle(logOf(file));
             check(file);
             Connection database = connect(file, "");
-            execute(database, SETTINGS);
+            try {
+                execute(database, SETTINGS);
+            } catch (SQLException e) {
+                database.close();
+                throw e;
+            }
             return database;
         } catch (IOException e) {
             throw Problem.cannot("use the mail in " + file, e, NEEDS_ROOM);
@@ -78,8 +83,8 @@ final class MailFile {
         }
         return new Problem(
                 "The mail in " + file + " is damaged: " + failure.getMessage() + ".",
-                "The mailbox is offline, and the file has been left as it is. Restore it from a backup, or move it and"
-                        + " its -wal file away to start empty.");
+                "The mailbox is offline, and the file has been left as it is. Move it away, with any -wal and -shm file"
+                        + " beside it. Then put a backup in its place, or start empty.");
     }
 
     static void execute(Connection database, String... commands) throws SQLException {

@@ -112,7 +112,7 @@ public final class Mailbox implements Destination.Listener {
         destination.close();
     }
 
-    /** The database stays open and untouched: closing it would checkpoint its log into the damaged file. */
+    /** Like {@link #close}, and tells the reader why. */
     void stop(Problem problem) {
         close();
         if (cursor == null) return;

@@ -169,6 +169,29 @@ class MailStoreTest {
         }
     }
 
+    @Test
+    void confirmedMailDoesNotDependOnTheLog(@TempDir Path afterACrash) throws Exception {
+        store(stored("a", 0, "one"));
+        store(stored("a", 1, "two"));
+        Path withoutItsLog = Files.copy(file, afterACrash.resolve("tips.db"));
+        store.close();
+        store = new MailStore(withoutItsLog, QUOTA);
+
+        assertThat(texts()).containsExactly("one", "two");
+    }
+
+    @Test
+    void confirmsNothingWhileAReaderKeepsItInTheLog() throws Exception {
+        try (var backup = MailFile.open(file)) {
+            MailFile.execute(backup, "BEGIN");
+            MailFile.ask(backup, "SELECT count(*) FROM letters");
+            assertThatThrownBy(() -> store(keyed(1, "refused"))).hasMessageContaining("another program");
+        }
+
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("sent again");
+    }
+
     private String everythingOnDisk() throws IOException {
         return Files.readString(file, ISO_8859_1) + Files.readString(Path.of(file + "-wal"), ISO_8859_1);
     }

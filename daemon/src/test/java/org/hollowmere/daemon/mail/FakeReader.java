@@ -1,0 +1,50 @@
+package org.hollowmere.daemon.mail;
+
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.node.problem.Problem;
+import org.jspecify.annotations.Nullable;
+
+/** Takes all that a mailbox shows it, and acknowledges nothing. */
+final class FakeReader implements Reader {
+    final BlockingQueue<StoredMessage> shown = new LinkedBlockingQueue<>();
+
+    @Override
+    public boolean wantsMessages() {
+        return true;
+    }
+
+    @Override
+    public void onStoredMessage(StoredMessage stored, boolean again) {
+        shown.add(stored);
+    }
+
+    @Override
+    public @Nullable String labelOf(Stream stream) {
+        return null;
+    }
+
+    @Override
+    public void onStopped(Problem problem) {}
+
+    @Override
+    public void onReady() {}
+
+    @Override
+    public void onPublished(long version) {}
+
+    @Override
+    public void onDelivered(Stream stream, long seq) {}
+
+    @Override
+    public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {}
+
+    @Override
+    public void onRoom(Stream stream) {}
+
+    @Override
+    public void onClosed(Stream stream, Reason reason) {}
+}
