@@ -4,6 +4,8 @@ import asyncio
 import base64
 import hashlib
 import itertools
+import math
+import time
 
 from .connection import Connection
 
@@ -60,7 +62,7 @@ class Session:
         self.app, self.world, self.random = app, app.world, app.random
         self.number = next(_numbers)
         self.connection, self.hung_up = None, False
-        self._outcomes, self.ended = {}, set()
+        self._outcomes, self.ended, self._late = {}, set(), set()
 
     def _note(self, kind, **fields):
         self.world.record.add(kind, session=self.number, **fields)
@@ -137,8 +139,13 @@ class Session:
     def _on_message(self, event):
         data = base64.b64decode(event.pop("data"))
         number, queued = int.from_bytes(data[:8], "big"), self.connection.line_was_queued()
-        self._note("message", id=number, digest=digest(data), queued=queued, **event)
         stream, seq = event["stream"], event["seq"]
+        # An application shares its router's wall clock, however wrong that is.
+        if event.get("deadline", math.inf) <= (time.time() + self.app.router.clock_off_s) * 1000:
+            self._late.add(stream)
+        self._note("message", id=number, digest=digest(data), queued=queued, dropped=stream in self._late, **event)
+        if stream in self._late:
+            return
         if self.app.behaviour == "slow" and not (self.app.mailbox and self.world.winding_down):
             pause = self.random.uniform(55, 65) if self.random.random() < 0.1 else self.random.uniform(0, 15)
             asyncio.get_running_loop().call_later(pause, self._ack, stream, seq)

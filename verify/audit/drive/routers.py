@@ -50,6 +50,7 @@ class Router:
         self.launcher, self.folder, self.record = launcher, folder, record
         self.bootstrap = self.folder / "bootstrap"
         self.data, self.old_copy = folder / str(index), folder / f"{index}.old"
+        self.clock_off_s = 0
         self.log, self.clock_file = folder / f"{index}.log", folder / f"{index}.clock"
         self.options = ["--floodfill"] if role == "floodfill" else []
         self.ip, self.testnet = "127.0.0.1", True
@@ -146,4 +147,5 @@ class Router:
         draft = self.clock_file.with_suffix(".draft")
         draft.write_text(f"{seconds:+d}\n")
         draft.rename(self.clock_file)
+        self.clock_off_s = seconds
         self.record.add("clock", router=self.index, off_s=seconds)

@@ -133,10 +133,13 @@ def unbroken_prefix(history):
 @rule
 def never_handed_over_late(history):
     for message in accepted(history):
-        if not message.sightings or message.sightings[0].queued:
+        if not message.sightings:
             continue
         seen, deadline = message.sightings[0], message.accepted + DEADLINE_S
-        if seen.reader.mailbox and not _shown_as_it_was_stored(history, seen, deadline):
+        if seen.reader.mailbox and (seen.queued or not _shown_as_it_was_stored(history, seen, deadline)):
+            continue
+        # The application can tell by the event's `deadline`. That excuses only a line that the router could not stop.
+        if getattr(seen, "dropped", False) and (seen.queued or _frozen_across(history, seen, deadline)):
             continue
         yield seen.t > history.seen_by(deadline) and (
             f"{describe(message)} was handed to router {seen.reader.router} after {seen.t - message.accepted:.1f} s"
@@ -145,10 +148,12 @@ def never_handed_over_late(history):
 
 def _shown_as_it_was_stored(history, seen, deadline):
     """A mailbox may store a message in time and show it late, if its reader was away, slow, or frozen in between."""
-    frozen_between = any(
-        seen.message.t < begin < deadline < end for begin, end in history.spans("frozen", seen.reader.router)
-    )
-    return seen.reader.behaviour == "prompt" and seen.reader.opened < seen.message.t and not frozen_between
+    waiting = seen.reader.behaviour == "prompt" and seen.reader.opened < seen.message.t
+    return waiting and not _frozen_across(history, seen, deadline)
+
+
+def _frozen_across(history, seen, deadline):
+    return any(seen.message.t < begin < deadline < end for begin, end in history.spans("frozen", seen.reader.router))
 
 
 def unexcused(history):

@@ -17,6 +17,14 @@ SHOWN_AGAIN = dict(like="message 4", t=52, session=4)
 STARVING = line(100, "begin", what="starved", router=5)
 SHORT_OF_CPU = {"surge": dict(what="starving"), "calm": dict(what="starving")}
 LOW_LOAD = {f"{step} 8": None for step in ("send", "accepted", "message", "ack", "acked", "outcome")}
+FROZEN_IN_A_WRITE = {
+    "freeze": line(2.015, "begin", what="frozen", router=1),
+    "thaw": line(63.1, "end", what="frozen", router=1),
+    "outcome 2": UNKNOWN | dict(t=54),
+    "ack 2": None,
+    "acked 2": None,
+    "closed": None,
+}
 
 # A forgery changes the named lines' fields, removes a line (None), or adds one (a new name).
 FORGERIES = [
@@ -38,6 +46,9 @@ FORGERIES = [
     ("delivery.unbroken_prefix", {"message 1": None}),
     ("delivery.unbroken_prefix", {"message 1": dict(t=3)}),
     ("delivery.never_handed_over_late", {"message 2": dict(t=63.2)}),
+    ("delivery.never_handed_over_late", {"message 2": dict(t=63.2, dropped=True)}),
+    ("delivery.never_handed_over_late", {"message 2": dict(t=63.2, queued=True)}),
+    ("delivery.never_handed_over_late", FROZEN_IN_A_WRITE | {"message 2": dict(t=63.2)}),
     ("delivery.never_handed_over_late", {"message 5": dict(t=66.2)}),
     ("delivery.failing_is_rare", {"outcome 2": UNKNOWN}),
     ("mailboxes.confirmed_is_kept", {"message 5": None}),
@@ -96,6 +107,7 @@ FORGERIES = [
 
 # What the audit's own draws can cause, and no rule may report as a violation.
 MUST_PASS = [
+    FROZEN_IN_A_WRITE | {"message 2": dict(t=63.2, dropped=True)},
     LOW_LOAD,
     {"ack 5": None, "acked 5": None, "still held": dict(like="message 5", t=52, session=4, again=True)},
     {"carried": dict(lost=[104], broken=106), "hog": STARVING},

@@ -81,6 +81,9 @@ public final class Client implements Closeable {
 
     /** Says that the application has every message of the stream up to and including {@code seq}. */
     public CompletableFuture<Fields> ack(String stream, long seq) {
+        if (inbox.hasDropped(stream, seq)) {
+            return CompletableFuture.failedFuture(new Refusal("timeout", "A message of that stream came too late."));
+        }
         return request("ack", "stream", stream, "seq", seq);
     }
 
@@ -109,7 +112,10 @@ public final class Client implements Closeable {
         return reply;
     }
 
-    /** Waits for an event. Throws once the connection has ended and every event that came before has been taken. */
+    /**
+     * Waits for an event. Throws once the connection has ended and every event that came before has been taken. A
+     * message whose deadline has passed is left out, with the rest of its stream; its sender is told of a failure.
+     */
     public Event next() throws IOException {
         while (true) {
             Event event = poll(Duration.ofDays(1));
@@ -179,8 +185,9 @@ public final class Client implements Closeable {
 
     private void onEvent(Fields line) throws IOException {
         Event event = line.all().containsKey("event") ? Event.of(line) : null;
+        long deadline = line.all().get("deadline") instanceof Long given ? given : Long.MAX_VALUE;
         try {
-            if (event != null) inbox.add(event);
+            if (event != null) inbox.add(event, deadline);
         } catch (InterruptedException _) {
             throw new InterruptedIOException();
         }

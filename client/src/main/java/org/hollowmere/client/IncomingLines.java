@@ -16,8 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class IncomingLines {
     private static final long MAX_UNREAD_BYTES = 8 << 20;
 
+    private record Unread(Event event, long deadline) {}
+
     private final Map<Long, CompletableFuture<Fields>> replies = new HashMap<>();
-    private final Queue<Event> events = new ArrayDeque<>();
+    private final Queue<Unread> events = new ArrayDeque<>();
+    /** For each open stream that has one, the number of the first message that was too late to hand over. */
+    private final Map<String, Long> droppedFrom = new HashMap<>();
+
     private long unreadBytes;
     private long nextId;
     private @Nullable IOException end;
@@ -35,8 +40,8 @@ final class IncomingLines {
     }
 
     /** Blocks the reading thread while too many events are unread, unless an awaited reply could be behind them. */
-    synchronized void add(Event event) throws InterruptedException {
-        events.add(event);
+    synchronized void add(Event event, long deadline) throws InterruptedException {
+        events.add(new Unread(event, deadline));
         unreadBytes += size(event);
         notifyAll();
         while (unreadBytes > MAX_UNREAD_BYTES && replies.isEmpty() && end == null) wait();
@@ -44,7 +49,13 @@ final class IncomingLines {
 
     synchronized @Nullable Event poll(Duration timeout) throws IOException {
         long start = System.nanoTime();
-        while (events.isEmpty()) {
+        while (true) {
+            while (!events.isEmpty()) {
+                Unread next = events.remove();
+                if (unreadBytes > MAX_UNREAD_BYTES) notifyAll();
+                unreadBytes -= size(next.event);
+                if (admit(next)) return next.event;
+            }
             long left = timeout.toNanos() - (System.nanoTime() - start);
             if (end != null) throw end;
             if (left <= 0) return null;
@@ -55,9 +66,11 @@ final class IncomingLines {
                 throw new InterruptedIOException();
             }
         }
-        if (unreadBytes > MAX_UNREAD_BYTES) notifyAll();
-        unreadBytes -= size(events.element());
-        return events.remove();
+    }
+
+    /** Whether an acknowledgement up to {@code seq} would cover a message that the application never got. */
+    synchronized boolean hasDropped(String stream, long seq) {
+        return droppedFrom.containsKey(stream) && seq >= droppedFrom.get(stream);
     }
 
     void end(IOException cause) {
@@ -69,6 +82,17 @@ final class IncomingLines {
             notifyAll();
         }
         unanswered.forEach(reply -> reply.completeExceptionally(cause));
+    }
+
+    /**
+     * Drops a late message, and the rest of its stream with it, so that there is no gap. Its sender gets no receipt, and
+     * so ends the stream.
+     */
+    private boolean admit(Unread unread) {
+        if (unread.event instanceof Event.Closed closed) droppedFrom.remove(closed.stream());
+        if (!(unread.event instanceof Event.Message message)) return true;
+        if (System.currentTimeMillis() >= unread.deadline) droppedFrom.putIfAbsent(message.stream(), message.seq());
+        return !droppedFrom.containsKey(message.stream());
     }
 
     private static int size(Event event) {

@@ -1,5 +1,6 @@
 package org.hollowmere.client;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -73,6 +74,23 @@ class ClientTest {
         say("{'id':0,'ok':true,'ready':true}");
 
         assertThat(Client.await(reply).flag("ready")).isTrue();
+    }
+
+    @Test
+    void dropsALateMessageWithTheRestOfItsStreamAndNeverAcknowledgesPastIt() throws IOException {
+        long later = System.currentTimeMillis() + 600_000;
+        say(message("a", 0, later), message("a", 1, 1), message("a", 2, later), message("b", 0, later));
+
+        assertThat(List.of(client.next(), client.next()))
+                .map(event -> event instanceof Event.Message message ? message.stream() + message.seq() : event)
+                .containsExactly("a0", "b0");
+        assertThat(client.ack("a", 2)).isCompletedExceptionally();
+        assertThat(client.ack("a", 0)).isNotDone();
+        assertThat(new BufferedReader(Channels.newReader(router, UTF_8)).readLine()).endsWith("\"seq\":0}");
+    }
+
+    private static String message(String stream, long seq, long deadline) {
+        return "{'event':'message','stream':'%s','from':'x','seq':%d,'deadline':%d,'data':''}".formatted(stream, seq, deadline);
     }
 
     private void say(String... lines) throws IOException {

@@ -1,5 +1,6 @@
 package org.hollowmere.node;
 
+import java.util.function.LongPredicate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,11 +28,19 @@ public final class Destinations implements Opener {
             "One of this router's addresses is also online at another router, which gets some of what is sent to it."
                     + " Close it at one of the two. If the other is not yours, the keys are stolen: announce a new address.";
 
-    private final Router router;
+    /** As {@link Router#open}. */
+    @FunctionalInterface
+    interface Host {
+        Destination open(Seed keys, boolean publish, Destination.Listener listener) throws Refused;
+    }
+
+    private final Host router;
+    private final LongPredicate hasPassed;
     private final Map<Seed, Destination> online = new HashMap<>();
 
-    Destinations(Router router) {
+    Destinations(Host router, LongPredicate hasPassed) {
         this.router = router;
+        this.hasPassed = hasPassed;
     }
 
     @Override
@@ -59,6 +68,9 @@ public final class Destinations implements Opener {
 
         /** Streams that are handled here, and never shown to the owner. */
         private final Set<Stream> hidden = new HashSet<>();
+
+        /** Streams with a message that was too late. The owner sees no more of theirs. */
+        private final Set<Stream> late = new HashSet<>();
 
         private boolean warnedOfDuplicate;
         private boolean closed;
@@ -112,7 +124,13 @@ public final class Destinations implements Opener {
 
         @Override
         public void onMessage(Stream stream, long seq, Message message, long deadline) {
-            if (hidden.contains(stream)) return;
+            if (hidden.contains(stream) || late.contains(stream)) return;
+            // The core has checked by the clock of this turn, but the process may have been frozen since that was read.
+            if (hasPassed.test(deadline)) {
+                (known.contains(stream) ? late : hidden).add(stream);
+                stream.abort(Reason.TIMEOUT);
+                return;
+            }
             StreamKind kind = known.add(stream) ? StreamKind.of(message) : StreamKind.MESSAGES;
             if (kind == StreamKind.PING) {
                 hidden.add(stream);
@@ -144,6 +162,7 @@ public final class Destinations implements Opener {
         @Override
         public void onClosed(Stream stream, Reason reason) {
             known.remove(stream);
+            late.remove(stream);
             if (!hidden.remove(stream)) owner.onClosed(stream, reason);
         }
 

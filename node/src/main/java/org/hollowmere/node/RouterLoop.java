@@ -70,7 +70,7 @@ public final class RouterLoop implements Executor, Reactor {
         RouterSetup given = setup.apply(harness.outgoing(socket, this))
                 .withHeap(Runtime.getRuntime().maxMemory());
         router = Router.start(given.withWorkers(new CryptoThreads(this)), timers.now(), wallClock);
-        destinations = new Destinations(router);
+        destinations = new Destinations(router::open, due -> deadline(due).hasPassed());
         incoming = harness.incoming(router::receive, this);
         register(socket.channel(), SelectionKey.OP_READ, _ -> receive());
     }

@@ -60,6 +60,11 @@ class OutputQueueTest {
         }
 
         @Override
+        public long deadline() {
+            return 45_000;
+        }
+
+        @Override
         public void onDone() {
             heard.add("done");
         }
@@ -75,7 +80,7 @@ class OutputQueueTest {
     @Test
     void neverFinishesAMessageAfterItsDeadlineWhereverTheWriteStopped() throws IOException {
         int length =
-                Json.line(Json.object("stream", "s", "from", "x", "seq", 0, "data", DATA, "event", "message")).length;
+                Json.line(Json.object("stream", "s", "from", "x", "seq", 0, "deadline", 45_000, "data", DATA, "event", "message")).length;
         int withdrawn = 0;
         int hungUp = 0;
         for (int written = 0; written < length; written++) {
@@ -123,6 +128,7 @@ class OutputQueueTest {
 
         assertThat(fate.heard).containsExactly("done");
         assertThat(socket.lines().getFirst())
+                .containsEntry("deadline", 45_000L)
                 .containsEntry("data", Base64.getEncoder().encodeToString(DATA));
     }
 
