@@ -181,14 +181,12 @@ public final class Daemon implements AutoCloseable {
     }
 
     private RouterLoop newLoop(Settings settings, Harness harness, Crypto crypto) throws Problem {
-        Seed identity = settings.client() ? Seed.generate(new SecureRandom()) : directory.routerIdentity();
+        // With a new identity, a host that used to be a relay cannot be dialled by its old contact card.
+        Seed identity = settings.client() || settings.isHiddenHost() ? Seed.generate(new SecureRandom()) : directory.routerIdentity();
         byte[] savedPeers = directory.savedPeers();
         InetSocketAddress listen = settings.listen();
         Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
-        Endpoint endpoint = UdpSocket.endpointOf(listen);
-        RouterConfig config = settings.client()
-                ? RouterConfig.client(endpoint, internet, settings.upKbit(), settings.maxTunnels())
-                : new RouterConfig(endpoint, internet, settings.floodfill(), settings.upKbit(), settings.maxTunnels());
+        RouterConfig config = config(settings, internet);
         try {
             UdpSocket socket = UdpSocket.bind(listen);
             parts.push(socket);
@@ -211,6 +209,14 @@ public final class Daemon implements AutoCloseable {
                     e,
                     "Stop whatever uses that port, or choose another address or port with --listen.");
         }
+    }
+
+    private static RouterConfig config(Settings settings, Internet internet) {
+        Endpoint endpoint = UdpSocket.endpointOf(settings.listen());
+        int upKbit = settings.upKbit();
+        if (settings.client()) return RouterConfig.client(endpoint, internet, upKbit, settings.maxTunnels());
+        if (settings.isHiddenHost()) return RouterConfig.hiddenServer(endpoint, internet, upKbit, settings.maxTunnels());
+        return new RouterConfig(endpoint, internet, settings.floodfill(), upKbit, settings.maxTunnels());
     }
 
     /**

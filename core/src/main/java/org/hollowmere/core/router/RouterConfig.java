@@ -13,9 +13,10 @@ import org.hollowmere.core.wire.Internet;
  * @param maxTunnels the limit on its own destinations' tunnels; each destination needs four
  * @param client whether it only dials out: it issues no router info, and so is never listed, relays nothing, answers no
  *     requests, and adds no guards under load
+ * @param server whether a client-only router hosts a service, for which it keeps peer backups and does add guards
  */
 public record RouterConfig(
-        Endpoint endpoint, Internet internet, FloodfillPolicy floodfill, int upKbit, int maxTunnels, boolean client) {
+        Endpoint endpoint, Internet internet, FloodfillPolicy floodfill, int upKbit, int maxTunnels, boolean client, boolean server) {
     public static final int NO_LIMIT = Links.NO_LIMIT;
     public static final int DEFAULT_MAX_TUNNELS = 256;
 
@@ -24,10 +25,24 @@ public record RouterConfig(
         this(endpoint, internet, floodfill, upKbit, maxTunnels, false);
     }
 
+    public RouterConfig(Endpoint endpoint, Internet internet, FloodfillPolicy floodfill, int upKbit, int maxTunnels, boolean client) {
+        this(endpoint, internet, floodfill, upKbit, maxTunnels, client, false);
+    }
+
     /**
      * A client-only router. Its driver must give it a new identity at each start, so that its runs cannot be linked.
      */
     public static RouterConfig client(Endpoint endpoint, Internet internet, int upKbit, int maxTunnels) {
         return new RouterConfig(endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true);
+    }
+
+    /** A client-only router at a lasting address. No other router has a reason to dial it, so it has no record of any. */
+    public static RouterConfig hiddenServer(Endpoint endpoint, Internet internet, int upKbit, int maxTunnels) {
+        return new RouterConfig(endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true, true);
+    }
+
+    /** Whether it is a person's own, which comes and goes, and must leave no trace of that with others. */
+    boolean isVisitor() {
+        return client && !server;
     }
 }

@@ -51,6 +51,12 @@ final class AppOptions {
     private @Nullable Path newsroomHost;
 
     @Option(
+            names = "--newsroom-relay",
+            fallbackValue = RouterCommand.ON,
+            description = "Let a host relay for others too. Sources may then dial it, which shows it their IP addresses.")
+    private boolean newsroomRelay;
+
+    @Option(
             names = "--newsroom-quota-mib",
             paramLabel = "N",
             converter = Converters.Positive.class,
@@ -77,6 +83,7 @@ final class AppOptions {
                 console,
                 List.copyOf(services),
                 newsroomHost,
+                newsroomRelay,
                 newsroomQuotaMib,
                 newsroomNotify,
                 newsroomNotifyHour);

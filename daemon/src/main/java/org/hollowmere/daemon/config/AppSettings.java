@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a router offers to programs that know nothing of Hollowmere, and to a newsroom. A port that is null stays shut.
  *
  * @param newsroomHost the file with the host key, if the router is one of a newsroom's hosts
+ * @param newsroomRelay whether such a router relays for others all the same
  */
 public record AppSettings(
         @Nullable Integer socksPort,
@@ -17,10 +18,11 @@ public record AppSettings(
         @Nullable Integer consolePort,
         List<Service> services,
         @Nullable Path newsroomHost,
+        boolean newsroomRelay,
         int newsroomQuotaMib,
         @Nullable String newsroomNotify,
         int newsroomNotifyHour) {
     public static final int DEFAULT_NEWSROOM_QUOTA_MIB = 51_200;
     public static final AppSettings NONE =
-            new AppSettings(null, null, null, List.of(), null, DEFAULT_NEWSROOM_QUOTA_MIB, null, Notifier.DEFAULT_HOUR);
+            new AppSettings(null, null, null, List.of(), null, false, DEFAULT_NEWSROOM_QUOTA_MIB, null, Notifier.DEFAULT_HOUR);
 }

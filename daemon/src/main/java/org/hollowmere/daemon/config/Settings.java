@@ -26,6 +26,15 @@ public record Settings(
         AppSettings apps) {
     public static final int DEFAULT_MAIL_QUOTA_MIB = 2048;
 
+    /**
+     * Whether it is a newsroom's host that does nothing for other routers. A relay or floodfill is dialled by sources,
+     * and would hold a source's IP address at the moment when the tip arrives.
+     */
+    public boolean isHiddenHost() {
+        boolean askedToServe = apps.newsroomRelay() || floodfill == FloodfillPolicy.ALWAYS;
+        return apps.newsroomHost() != null && !askedToServe && !client;
+    }
+
     /** A router of a private network, with defaults for all else. */
     public static Settings testnet(Path data, InetSocketAddress listen, Path bootstrap, boolean floodfill, int upKbit) {
         return new Settings(

@@ -54,8 +54,9 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
         command.addAll(List.of("--listen", listen(), "--up-kbit", Integer.toString(UP_KBIT)));
         command.addAll(List.of("--bootstrap", data.resolveSibling("bootstrap").toString()));
         if (floodfill) command.add("--floodfill");
-        if (Files.exists(hostKey()))
-            command.addAll(List.of("--newsroom-host", hostKey().toString()));
+        if (Files.exists(hostKey())) { // A small testnet cannot spare two relays.
+            command.addAll(List.of("--newsroom-host", hostKey().toString(), "--newsroom-relay"));
+        }
         command.addAll(moreOptions);
 
         var builder = new ProcessBuilder(command)
