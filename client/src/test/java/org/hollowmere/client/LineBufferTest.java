@@ -28,6 +28,17 @@ class LineBufferTest {
         assertThat(lines(input, piece)).containsExactly("cut y", "a", "cut z", "b");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "the start of another"})
+    void givesBackItsMemoryAsSoonAsALongLineIsTaken(String behind) throws IOException {
+        byte[] input = ("x".repeat(LIMIT) + "\n" + behind).getBytes(US_ASCII);
+        var channel = Channels.newChannel(new ByteArrayInputStream(input));
+        var buffer = new LineBuffer(2 * LIMIT);
+        while (!buffer.next((_, _, _, _) -> {})) buffer.fill(channel);
+
+        assertThat(buffer.growth()).isZero();
+    }
+
     private static List<String> lines(String input, int piece) throws IOException {
         var channel = Channels.newChannel(new ByteArrayInputStream(input.getBytes(US_ASCII)) {
             @Override
