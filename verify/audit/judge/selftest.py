@@ -9,7 +9,7 @@ from drive.needles import Needles
 from . import small
 from .history import History
 from .rules import RULES
-from .sample import QUIET, line, sample
+from .sample import QUIET, exchange, line, sample
 from .verdict import judge
 
 UNKNOWN = dict(kind="failed", outcome="unknown", reason="timeout")
@@ -17,14 +17,17 @@ SHOWN_AGAIN = dict(like="message 4", t=52, session=4)
 STARVING = line(100, "begin", what="starved", router=5)
 SHORT_OF_CPU = {"surge": dict(what="starving"), "calm": dict(what="starving")}
 LOW_LOAD = {f"{step} 8": None for step in ("send", "accepted", "message", "ack", "acked", "outcome")}
-FROZEN_IN_A_WRITE = {
-    "freeze": line(2.015, "begin", what="frozen", router=1),
-    "thaw": line(63.1, "end", what="frozen", router=1),
-    "outcome 2": UNKNOWN | dict(t=54),
-    "ack 2": None,
-    "acked 2": None,
-    "closed": None,
-}
+
+
+def frozen_in_a_write(**seen):
+    lines = exchange(200, 11, "B", 2, "late", 0)
+    del lines["ack 11"], lines["acked 11"]
+    lines["outcome 11"] |= UNKNOWN | dict(t=252)
+    lines["message 11"] |= dict(t=263.1, **seen)
+    lines["freeze"] = line(200.015, "begin", what="frozen", router=1)
+    lines["thaw"] = line(263, "end", what="frozen", router=1)
+    return lines
+
 
 # A forgery changes the named lines' fields, removes a line (None), or adds one (a new name).
 FORGERIES = [
@@ -48,7 +51,7 @@ FORGERIES = [
     ("delivery.never_handed_over_late", {"message 2": dict(t=63.2)}),
     ("delivery.never_handed_over_late", {"message 2": dict(t=63.2, dropped=True)}),
     ("delivery.never_handed_over_late", {"message 2": dict(t=63.2, queued=True)}),
-    ("delivery.never_handed_over_late", FROZEN_IN_A_WRITE | {"message 2": dict(t=63.2)}),
+    ("delivery.never_handed_over_late", frozen_in_a_write(dropped=False)),
     ("delivery.never_handed_over_late", {"message 5": dict(t=66.2)}),
     ("delivery.failing_is_rare", {"outcome 2": UNKNOWN}),
     ("mailboxes.confirmed_is_kept", {"message 5": None}),
@@ -107,7 +110,7 @@ FORGERIES = [
 
 # What the audit's own draws can cause, and no rule may report as a violation.
 MUST_PASS = [
-    FROZEN_IN_A_WRITE | {"message 2": dict(t=63.2, dropped=True)},
+    frozen_in_a_write(dropped=True),
     LOW_LOAD,
     {"ack 5": None, "acked 5": None, "still held": dict(like="message 5", t=52, session=4, again=True)},
     {"carried": dict(lost=[104], broken=106), "hog": STARVING},

@@ -1,6 +1,5 @@
 package org.hollowmere.client;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,11 +86,13 @@ class ClientTest {
                 .containsExactly("a0", "b0");
         assertThat(client.ack("a", 2)).isCompletedExceptionally();
         assertThat(client.ack("a", 0)).isNotDone();
-        assertThat(new BufferedReader(Channels.newReader(router, UTF_8)).readLine()).endsWith("\"seq\":0}");
+        assertThat(new BufferedReader(Channels.newReader(router, UTF_8)).readLine())
+                .endsWith("\"seq\":0}");
     }
 
     private static String message(String stream, long seq, long deadline) {
-        return "{'event':'message','stream':'%s','from':'x','seq':%d,'deadline':%d,'data':''}".formatted(stream, seq, deadline);
+        return "{'event':'message','stream':'%s','from':'x','seq':%d,'deadline':%d,'data':''}"
+                .formatted(stream, seq, deadline);
     }
 
     private void say(String... lines) throws IOException {

@@ -182,7 +182,9 @@ public final class Daemon implements AutoCloseable {
 
     private RouterLoop newLoop(Settings settings, Harness harness, Crypto crypto) throws Problem {
         // With a new identity, a host that used to be a relay cannot be dialled by its old contact card.
-        Seed identity = settings.client() || settings.isHiddenHost() ? Seed.generate(new SecureRandom()) : directory.routerIdentity();
+        Seed identity = settings.client() || settings.isHiddenHost()
+                ? Seed.generate(new SecureRandom())
+                : directory.routerIdentity();
         byte[] savedPeers = directory.savedPeers();
         InetSocketAddress listen = settings.listen();
         Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
@@ -215,7 +217,8 @@ public final class Daemon implements AutoCloseable {
         Endpoint endpoint = UdpSocket.endpointOf(settings.listen());
         int upKbit = settings.upKbit();
         if (settings.client()) return RouterConfig.client(endpoint, internet, upKbit, settings.maxTunnels());
-        if (settings.isHiddenHost()) return RouterConfig.hiddenServer(endpoint, internet, upKbit, settings.maxTunnels());
+        if (settings.isHiddenHost())
+            return RouterConfig.hiddenServer(endpoint, internet, upKbit, settings.maxTunnels());
         return new RouterConfig(endpoint, internet, settings.floodfill(), upKbit, settings.maxTunnels());
     }
 

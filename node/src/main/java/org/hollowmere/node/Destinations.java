@@ -1,11 +1,11 @@
 package org.hollowmere.node;
 
-import java.util.function.LongPredicate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.netdb.client.Aliases;

@@ -16,7 +16,13 @@ import org.hollowmere.core.wire.Internet;
  * @param server whether a client-only router hosts a service, for which it keeps peer backups and does add guards
  */
 public record RouterConfig(
-        Endpoint endpoint, Internet internet, FloodfillPolicy floodfill, int upKbit, int maxTunnels, boolean client, boolean server) {
+        Endpoint endpoint,
+        Internet internet,
+        FloodfillPolicy floodfill,
+        int upKbit,
+        int maxTunnels,
+        boolean client,
+        boolean server) {
     public static final int NO_LIMIT = Links.NO_LIMIT;
     public static final int DEFAULT_MAX_TUNNELS = 256;
 
@@ -25,7 +31,13 @@ public record RouterConfig(
         this(endpoint, internet, floodfill, upKbit, maxTunnels, false);
     }
 
-    public RouterConfig(Endpoint endpoint, Internet internet, FloodfillPolicy floodfill, int upKbit, int maxTunnels, boolean client) {
+    public RouterConfig(
+            Endpoint endpoint,
+            Internet internet,
+            FloodfillPolicy floodfill,
+            int upKbit,
+            int maxTunnels,
+            boolean client) {
         this(endpoint, internet, floodfill, upKbit, maxTunnels, client, false);
     }
 

@@ -53,7 +53,8 @@ final class AppOptions {
     @Option(
             names = "--newsroom-relay",
             fallbackValue = RouterCommand.ON,
-            description = "Let a host relay for others too. Sources may then dial it, which shows it their IP addresses.")
+            description =
+                    "Let a host relay for others too. Sources may then dial it, which shows it their IP addresses.")
     private boolean newsroomRelay;
 
     @Option(

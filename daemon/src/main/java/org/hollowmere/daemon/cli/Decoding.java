@@ -21,9 +21,13 @@ final class Decoding {
 
     static String utf8(byte[] bytes, String what) throws Problem {
         try {
-            return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(bytes))
+                    .toString();
         } catch (CharacterCodingException _) {
-            throw new Problem(what + " is not text in UTF-8, so nothing was done.", "Convert it, with iconv for example.");
+            throw new Problem(
+                    what + " is not text in UTF-8, so nothing was done.", "Convert it, with iconv for example.");
         }
     }
 }

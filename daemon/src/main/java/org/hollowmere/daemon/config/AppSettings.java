@@ -23,6 +23,6 @@ public record AppSettings(
         @Nullable String newsroomNotify,
         int newsroomNotifyHour) {
     public static final int DEFAULT_NEWSROOM_QUOTA_MIB = 51_200;
-    public static final AppSettings NONE =
-            new AppSettings(null, null, null, List.of(), null, false, DEFAULT_NEWSROOM_QUOTA_MIB, null, Notifier.DEFAULT_HOUR);
+    public static final AppSettings NONE = new AppSettings(
+            null, null, null, List.of(), null, false, DEFAULT_NEWSROOM_QUOTA_MIB, null, Notifier.DEFAULT_HOUR);
 }

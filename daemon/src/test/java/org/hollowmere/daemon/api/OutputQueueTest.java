@@ -79,8 +79,9 @@ class OutputQueueTest {
 
     @Test
     void neverFinishesAMessageAfterItsDeadlineWhereverTheWriteStopped() throws IOException {
-        int length =
-                Json.line(Json.object("stream", "s", "from", "x", "seq", 0, "deadline", 45_000, "data", DATA, "event", "message")).length;
+        int length = Json.line(Json.object(
+                        "stream", "s", "from", "x", "seq", 0, "deadline", 45_000, "data", DATA, "event", "message"))
+                .length;
         int withdrawn = 0;
         int hungUp = 0;
         for (int written = 0; written < length; written++) {

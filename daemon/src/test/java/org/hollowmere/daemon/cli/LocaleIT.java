@@ -1,7 +1,5 @@
 package org.hollowmere.daemon.cli;
 
-import org.hollowmere.newsroom.rpc.Invitations;
-import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,8 @@ import java.util.List;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.rpc.BootstrapOptions;
+import org.hollowmere.newsroom.rpc.Invitations;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,24 +38,33 @@ class LocaleIT {
                 .succeeded()
                 .strip();
 
-        assertThat(run(locale, "newsroom add-journalist --dir stick " + card).succeeded()).contains("Zoë");
+        assertThat(run(locale, "newsroom add-journalist --dir stick " + card).succeeded())
+                .contains("Zoë");
         assertThat(desk(locale, LOOKALIKE, "card").err()).contains("not the passphrase");
         desk("LANG=C.UTF-8", PASSPHRASE, "card").succeeded();
     }
 
     @Test
     void inputThatCannotBeDecodedIsRefused() throws Exception {
-        assertThat(run("LANG=C.UTF-8", "newsroom init $'Se\\xf1or' --dir other").err()).contains("could not be read");
-        assertThat(run("HOLLOWMERE_PASSPHRASE=$'se\\xf1or'", "desk init stick/invitation --name A --data desk --testnet --bootstrap /dev/null").err())
+        assertThat(run("LANG=C.UTF-8", "newsroom init $'Se\\xf1or' --dir other").err())
                 .contains("could not be read");
-        assertThat(run("LANG=C.UTF-8", "tip send stick/invitation --message - <<< $'se\\xf1or'").err()).contains("not text in UTF-8");
+        assertThat(run(
+                                "HOLLOWMERE_PASSPHRASE=$'se\\xf1or'",
+                                "desk init stick/invitation --name A --data desk --testnet --bootstrap /dev/null")
+                        .err())
+                .contains("could not be read");
+        assertThat(run("LANG=C.UTF-8", "tip send stick/invitation --message - <<< $'se\\xf1or'")
+                        .err())
+                .contains("not text in UTF-8");
     }
 
     @Test
     void aDeskThatWasLockedWithAMisreadPassphraseIsRepaired() throws Exception {
         String misread = new String(PASSPHRASE.getBytes(UTF_8), US_ASCII);
-        var invitation = Invitations.fromLinkOrFile(root.resolve("stick/invitation").toString());
-        JournalistStore.create(root.resolve("desk"), misread, "Ada", invitation, new BootstrapOptions(List.of(), true, 1));
+        var invitation =
+                Invitations.fromLinkOrFile(root.resolve("stick/invitation").toString());
+        JournalistStore.create(
+                root.resolve("desk"), misread, "Ada", invitation, new BootstrapOptions(List.of(), true, 1));
 
         assertThat(desk("LANG=C", PASSPHRASE, "card").err()).contains("repair-passphrase");
         assertThat(desk("LANG=C", "ещё один", "repair-passphrase").exitCode()).isNotZero();

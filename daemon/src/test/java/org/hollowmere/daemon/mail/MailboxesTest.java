@@ -77,6 +77,7 @@ class MailboxesTest {
 
     private static MailStore.Arrival arrival(long seq, String text) {
         var stored = new StoredMessage("a", seq, new Address(new byte[Address.SIZE]), text.getBytes(ISO_8859_1));
-        return new MailStore.Arrival(stored, new byte[0], new Deadline(Deadline.monotonicClock() + 600_000, 600_000, () -> 0));
+        return new MailStore.Arrival(
+                stored, new byte[0], new Deadline(Deadline.monotonicClock() + 600_000, 600_000, () -> 0));
     }
 }

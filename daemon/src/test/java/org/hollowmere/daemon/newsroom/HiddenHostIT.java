@@ -21,7 +21,8 @@ class HiddenHostIT {
 
     @Test
     void aHostServesOtherRoutersOnlyIfItsOperatorAsks() throws Exception {
-        Run.hollowmere("newsroom", "init", "The Courier", "--dir", root.resolve("stick")).succeeded();
+        Run.hollowmere("newsroom", "init", "The Courier", "--dir", root.resolve("stick"))
+                .succeeded();
         try (Run hidden = host(1, "--log-level=info")) {
             hidden.awaitLine("newsroom host is online");
             // The second starts later, so by the time it has been promoted, the first would have been too.

@@ -105,7 +105,10 @@ final class Vault implements Closeable {
     synchronized void setPassphrase(String passphrase) throws IOException {
         byte[] salt = Bytes.random(random, Argon2id.SALT);
         var changed = new Master(salt, encrypt(stretch(passphrase, salt), key));
-        transaction(() -> database.update("UPDATE master SET salt = ?, wrapped = ?", changed.salt, changed.wrapped));
+        transaction(() -> {
+            database.update("DELETE FROM master"); // Unlike an update, this erases the old row from the journal too.
+            database.update("INSERT INTO master VALUES (?, ?)", changed.salt, changed.wrapped);
+        });
         master = changed;
     }
 
