@@ -20,7 +20,7 @@ LOW_LOAD = {f"{step} 8": None for step in ("send", "accepted", "message", "ack",
 
 
 def frozen_in_a_write(**seen):
-    lines = exchange(200, 11, "B", 2, "late", 0)
+    lines = exchange(200, 11, "B", 2, "late", 0, "probe")
     del lines["ack 11"], lines["acked 11"]
     lines["outcome 11"] |= UNKNOWN | dict(t=252)
     lines["message 11"] |= dict(t=263.1, **seen)
