@@ -11,12 +11,12 @@ replaced a damaged file was called damaged until a restart. And after two `open`
 A second load of one file opened and closed it, which cancels the process's POSIX locks.
 
 **Fix.**
-- `MailStore.store` checkpoints before it returns, so the log is empty whenever a receipt goes out. A checkpoint that another reader blocks reports that in a row, not as an error. It is now an error: the batch is taken back, and nothing is confirmed.
-- A damaged mailbox closes its file. That writes no mail into it, since the log is empty.
-- `Mailboxes` loads one name once at a time.
+- A mailbox has a rollback journal, as the newsroom's files do. That holds only a change that has not been confirmed, and is empty otherwise. All the code that emptied the log is gone. A file with a log is converted when it is opened.
+- A damaged mailbox closes its file.
+- SQLite now holds a lock only during a transaction, and all of those run on the thread that loads files. So a second load has no lock to cancel.
 
-A checkpoint a second after the last batch was rejected: it leaves a second of confirmed mail unprotected.
+A checkpoint a second after the last batch leaves a second of confirmed mail unprotected. A checkpoint before each receipt was tried first. But a commit can fit in the log and not in the file, and then no checkpoint succeeds again, so a full mailbox cannot be emptied.
 
-**Cost.** A batch takes about four syncs where it took one (counted from SQLite's documents, not measured). A program that holds a read transaction for more than 3 s makes senders fail with `peer_full`.
+**Cost.** A batch takes about four syncs where it took one (counted from SQLite's documents, not measured). A program that holds a read transaction for more than 3 s makes senders fail with `peer_full`, and an `ack` with `storage`.
 
 **Rerun.** The tests.

@@ -20,12 +20,12 @@ LOW_LOAD = {f"{step} 8": None for step in ("send", "accepted", "message", "ack",
 
 
 def frozen_in_a_write(**seen):
-    lines = exchange(200, 11, "B", 2, "late", 0, "probe")
+    lines = exchange(215, 11, "B", 2, "late", 0)
     del lines["ack 11"], lines["acked 11"]
-    lines["outcome 11"] |= UNKNOWN | dict(t=252)
-    lines["message 11"] |= dict(t=263.1, **seen)
-    lines["freeze"] = line(200.015, "begin", what="frozen", router=1)
-    lines["thaw"] = line(263, "end", what="frozen", router=1)
+    lines["outcome 11"] |= UNKNOWN | dict(t=267)
+    lines["message 11"] |= dict(t=278.1, **seen)
+    lines["freeze"] = line(215.015, "begin", what="frozen", router=1)
+    lines["thaw"] = line(278, "end", what="frozen", router=1)
     return lines
 
 

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Properties;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
@@ -28,10 +29,11 @@ final class MailFile {
         "PRAGMA user_version = " + VERSION
     };
     private static final String[] SETTINGS = {
-        "PRAGMA journal_mode = WAL",
+        // Not a write-ahead log, which would hold confirmed mail: SQLite takes damage there for a torn write, and drops
+        // the rest in silence. Truncating the journal also leaves no deleted mail in it.
+        "PRAGMA journal_mode = TRUNCATE",
         "PRAGMA synchronous = FULL",
         "PRAGMA fullfsync = ON",
-        "PRAGMA journal_size_limit = 4194304",
         "PRAGMA secure_delete = ON",
         "PRAGMA temp_store = MEMORY"
     };
@@ -45,7 +47,9 @@ final class MailFile {
             if (Files.size(file) == 0) throw damage("it is empty");
             // A key found here confirms a message without a new write, so everything readable must be durable.
             PrivateFiles.settle(file);
-            if (Files.exists(logOf(file))) PrivateFiles.settle(logOf(file));
+            for (Path companion : List.of(journalOf(file), logOf(file))) {
+                if (Files.exists(companion)) PrivateFiles.settle(companion);
+            }
             check(file);
             Connection database = connect(file, "");
             try {
@@ -83,7 +87,7 @@ final class MailFile {
         }
         return new Problem(
                 "The mail in " + file + " is damaged: " + failure.getMessage() + ".",
-                "The mailbox is offline, and the file has been left as it is. Move it away, with any -wal and -shm file"
+                "The mailbox is offline, and the file has been left as it is. Move it away, with any -journal or -wal file"
                         + " beside it. Then put a backup in its place, or start empty.");
     }
 
@@ -103,6 +107,7 @@ final class MailFile {
 
     private static void create(Path file) throws IOException, SQLException {
         if (Files.exists(logOf(file))) throw damage("only its -wal file is left");
+        if (journalOf(file).toFile().length() > 0) throw damage("only its -journal file is left");
         Path draft = PrivateFiles.newDraft(file);
         try (Connection database = connect(draft, "")) {
             execute(database, "PRAGMA journal_mode = OFF", "PRAGMA synchronous = OFF");
@@ -111,9 +116,12 @@ final class MailFile {
         PrivateFiles.publish(draft, file);
     }
 
-    /** Read-only, since closing a connection that can write would checkpoint the log into a damaged file. */
+    /**
+     * A connection that can write undoes what a crash left half done. But as it closes, it would checkpoint a log into a
+     * damaged file.
+     */
     private static void check(Path file) throws SQLException {
-        try (Connection database = connect(file, "?mode=ro")) {
+        try (Connection database = connect(file, Files.exists(logOf(file)) ? "?mode=ro" : "")) {
             if (!ask(database, "PRAGMA user_version").equals(Long.toString(VERSION))) {
                 throw damage("it is not a mailbox of this version");
             }
@@ -121,6 +129,11 @@ final class MailFile {
         }
     }
 
+    static Path journalOf(Path file) {
+        return file.resolveSibling(file.getFileName() + "-journal");
+    }
+
+    /** Earlier versions kept a write-ahead log. It is moved into the file at the first opening. */
     private static Path logOf(Path file) {
         return file.resolveSibling(file.getFileName() + "-wal");
     }

@@ -140,16 +140,31 @@ class MailStoreTest {
     }
 
     @Test
-    void aMessageThatACrashLeftInTheLogIsErasedAtTheNextStart() throws Exception {
-        store(stored("a", 0, "meet at nine"));
-        try (var killedBeforeErasing = MailFile.open(file)) {
-            MailFile.execute(killedBeforeErasing, "DELETE FROM letters");
+    void aMessageThatACrashLeftInTheLogIsErasedAtTheNextStart(@TempDir Path afterACrash) throws Exception {
+        store(stored("a", 0, "meet at nine"), stored("a", 1, "still unread"));
+        try (var earlierVersion = MailFile.open(file)) {
+            MailFile.execute(earlierVersion, "PRAGMA journal_mode = WAL", "DELETE FROM letters WHERE seq = 0");
+            crash(afterACrash, "-wal");
         }
         assertThat(everythingOnDisk()).contains("meet at nine");
 
-        try (var _ = new MailStore(file, QUOTA)) {
-            assertThat(everythingOnDisk()).doesNotContain("meet at nine");
+        reopen();
+
+        assertThat(everythingOnDisk()).doesNotContain("meet at nine");
+        assertThat(texts()).containsExactly("still unread");
+    }
+
+    @Test
+    void undoesAChangeThatACrashLeftHalfDone(@TempDir Path afterACrash) throws Exception {
+        store(stored("a", 0, "x".repeat(500_000)));
+        try (var killed = MailFile.open(file)) {
+            MailFile.execute(killed, "PRAGMA cache_size = 1", "BEGIN", "DELETE FROM letters");
+            crash(afterACrash, "-journal");
         }
+
+        reopen();
+
+        assertThat(texts()).hasSize(1);
     }
 
     @Test
@@ -181,11 +196,11 @@ class MailStoreTest {
     }
 
     @Test
-    void confirmsNothingWhileAReaderKeepsItInTheLog() throws Exception {
+    void confirmsNothingWhileAnotherProgramKeepsItFromTheFile() throws Exception {
         try (var backup = MailFile.open(file)) {
             MailFile.execute(backup, "BEGIN");
             MailFile.ask(backup, "SELECT count(*) FROM letters");
-            assertThatThrownBy(() -> store(keyed(1, "refused"))).hasMessageContaining("another program");
+            assertThatThrownBy(() -> store(keyed(1, "refused"))).hasMessageContaining("locked");
         }
 
         assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
@@ -193,7 +208,17 @@ class MailStoreTest {
     }
 
     private String everythingOnDisk() throws IOException {
-        return Files.readString(file, ISO_8859_1) + Files.readString(Path.of(file + "-wal"), ISO_8859_1);
+        var all = new StringBuilder();
+        try (var files = Files.newDirectoryStream(file.resolveSibling(""))) {
+            for (Path each : files) all.append(Files.readString(each, ISO_8859_1));
+        }
+        return all.toString();
+    }
+
+    /** Goes on with a copy of the files as they are now. */
+    private void crash(Path folder, String companion) throws IOException {
+        Files.copy(Path.of(file + companion), folder.resolve("tips.db" + companion));
+        file = Files.copy(file, folder.resolve("tips.db"));
     }
 
     private void reopen() throws Exception {

@@ -3,6 +3,7 @@ package org.hollowmere.daemon.mail;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +22,8 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(120)
+@Timeout(240)
+@EnabledOnOs(OS.LINUX)
 class MailboxesTest {
     private static final int QUOTA = 1 << 20;
 
@@ -44,12 +46,21 @@ class MailboxesTest {
     }
 
     @Test
-    @EnabledOnOs(OS.LINUX)
-    void twoWhoOpenAMailboxAtOnceLeaveItsFileLocked() throws Exception {
-        for (var opened : daemon.loop().submit(() -> List.of(open(), open())).get()) opened.get();
+    void anOutsideReaderLosesNoMailAfterTwoOpenedItAtOnce(@TempDir Path afterACrash) throws Exception {
+        var both = daemon.loop().submit(() -> List.of(open(), open())).get();
 
-        String ours = ".* " + ProcessHandle.current().pid() + " \\S+:" + Files.getAttribute(file, "unix:ino") + " .*";
-        assertThat(Files.readAllLines(Path.of("/proc/locks"))).anyMatch(lock -> lock.matches(ours));
+        assertThat(both.getFirst().get()).isSameAs(both.getLast().get());
+        MailStore store = both.getFirst().get().store();
+        Run.tool(
+                "python3",
+                "-c",
+                "import sqlite3, sys; db = sqlite3.connect(sys.argv[1]); db.execute('SELECT * FROM keys'); db.close()",
+                file);
+        store.store(List.of(arrival(0, "confirmed")), 0);
+
+        try (var restarted = new MailStore(Files.copy(file, afterACrash.resolve("box.db")), QUOTA)) {
+            assertThat(restarted.read(0)).hasSize(1);
+        }
     }
 
     @Test
@@ -59,14 +70,28 @@ class MailboxesTest {
         }
         String backup = Files.readString(file, ISO_8859_1);
         Files.writeString(file, backup.replace("nine", "five"), ISO_8859_1);
-        Mailbox damaged = daemon.loop().submit(this::open).get().get();
+        Mailbox damaged = openNow();
         damaged.store().store(List.of(arrival(1, "x".repeat(50_000))), 0);
         daemon.loop().execute(() -> damaged.attach(new FakeReader()).proceed());
-        Run.await("its file to be closed", () -> Files.notExists(Path.of(file + "-wal")));
+        Run.await("its file to be closed", () -> descriptors() == 0);
 
         Files.writeString(file, backup, ISO_8859_1);
 
-        assertThat(daemon.loop().submit(this::open).get().get().store().read(0)).hasSize(1);
+        assertThat(openNow().store().read(0)).hasSize(1);
+    }
+
+    private int descriptors() throws IOException {
+        int count = 0;
+        try (var all = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+            for (Path each : all) {
+                if (each.toFile().getCanonicalFile().equals(file.toFile().getCanonicalFile())) count++;
+            }
+        }
+        return count;
+    }
+
+    private Mailbox openNow() throws Exception {
+        return daemon.loop().submit(() -> List.of(open())).get().getFirst().get();
     }
 
     private CompletableFuture<Mailbox> open() {
