@@ -221,7 +221,7 @@ class ConversationTest {
     }
 
     private static byte[] startOfLetterRecord(Path vault) throws IOException {
-        try (Database database = Database.open(vault, 1, List.of())) {
+        try (Database database = Database.open(vault, 2, List.of())) {
             return database.first(
                             "SELECT substr(value, 1, 48) FROM records WHERE kind = 'LETTER'", row -> row.getBytes(1))
                     .orElseThrow();

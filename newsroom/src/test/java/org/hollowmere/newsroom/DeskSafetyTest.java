@@ -1,5 +1,10 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.WeeklyPrekey;
+import org.hollowmere.newsroom.format.DecryptionKey;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -138,6 +143,57 @@ class DeskSafetyTest {
             newsroom.network.daysAhead = 40;
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("kept for ninety days");
+        }
+    }
+
+    @Test
+    void warningsThatOnlyAnUnattendedCheckFoundAreKept(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Path folder = root.resolve("Ada");
+            JournalistStore ada = newsroom.hire("Ada");
+            // A thief who has her signing key has tips sealed to keys of his own.
+            HostGroup hosts = newsroom.dial();
+            var stolen = new DecryptionKey(Seed.generate(new SecureRandom()));
+            var prekey = WeeklyPrekey.sign(
+                    hosts.newsroom(), ada.profile().key(), Days.week(Days.of(hosts.now())), 1, stolen.publicKey());
+            var directory = new KeyDirectory(newsroom.admin.roster(), List.of(prekey));
+            hosts.askAll(host -> host.ask(new Request.PutDirectory(directory)));
+            newsroom.send(newsroom.newSource(), "for the thief");
+            newsroom.sync(ada);
+            ada.close();
+
+            JournalistStore reopened = newsroom.unlock(folder);
+            List<String> warnings = newsroom.sync(reopened);
+            assertThat(warnings).containsExactly(Text.of("warning_foreign_keys"), Text.of("warning_unopened", 1));
+            reopened.warnings().onShown(warnings);
+            reopened.close();
+            assertThat(newsroom.sync(newsroom.unlock(folder))).isEmpty();
+        }
+    }
+
+    @Test
+    void filesAreNotErasedWhileALetterThatLinksToThemMayBeWaiting(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            var file = FakeNewsroom.InMemory.random("ledger", 1000);
+            newsroom.send(source, "first", file);
+            newsroom.sync(ada);
+            Letter first = ada.inbox().letters(source.thread().id()).getFirst().letter();
+            ada.delete(source.thread().id());
+            HostGroup hosts = newsroom.dial();
+            var second =
+                    new Letter(source.thread(), null, 1, 0, first.day(), "second", first.attachments(), first.files());
+            Item item = SealedLetter.tip(second, source, hosts.directory(1), 0, false, new SecureRandom());
+            Upload.store(hosts, item, Upload.ProgressListener.NONE);
+
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.Get) throw new IOException("cut");
+            };
+            assertThat(newsroom.sync(ada)).contains(Text.of("warning_unconfirmed_deletions"));
+            newsroom.network.tap = (_, _, _) -> {};
+            assertThat(newsroom.sync(ada)).isEmpty();
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(file.bytes());
         }
     }
 

@@ -70,7 +70,7 @@ final class SimJournalist extends Person {
             for (int left = looks; left > 0; left--) {
                 List<String> warnings = hosts.sync();
                 warnings.forEach(this::told);
-                desk.lostMailWarning().onShown(warnings);
+                desk.warnings().onShown(warnings);
                 world.judge.onDeskShown(this, look(desk), warnings);
                 download(desk, hosts);
                 if (left > 1) pauseBetweenLooks();

@@ -94,7 +94,7 @@ final class InboxPage {
         values.putAll(Json.object(
                 "journalist", session.desk().profile().name(), "status", session.status(), "warnings", warnings));
         request.page("journalist/inbox", values, problem);
-        if (!request.isAutomatic()) session.desk().lostMailWarning().onShown(warnings);
+        if (!request.isAutomatic()) session.desk().warnings().onShown(warnings);
     }
 
     /** Stars or marks the threads that are ticked, or toggles the star that was pressed. */

@@ -48,10 +48,10 @@ public final class JournalistSession implements AutoCloseable {
         return desk;
     }
 
-    /** Lost mail and unconfirmed deletions are read from the desk, so they are shown also during a check, and after one that failed. */
+    /** Stored warnings and unconfirmed deletions are read from the desk, so they are shown also during a check, and after one that failed. */
     public List<String> warnings() {
         var all = new LinkedHashSet<String>();
-        desk.lostMailWarning().text().ifPresent(all::add);
+        all.addAll(desk.warnings().texts());
         all.addAll(letterWarnings);
         all.addAll(fileWarnings);
         try {

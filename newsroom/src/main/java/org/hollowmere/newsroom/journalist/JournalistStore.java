@@ -36,7 +36,7 @@ public final class JournalistStore implements AutoCloseable {
     private final Keyring keyring;
     private final AttachmentStore attachments;
     private final Inbox inbox;
-    private final LostMailWarning lostMailWarning;
+    private final StoredWarnings warnings;
     private volatile Profile profile;
 
     private JournalistStore(Path folder, Closeable lock, Vault vault) throws IOException {
@@ -46,11 +46,11 @@ public final class JournalistStore implements AutoCloseable {
         profile = vault.get(Vault.Kind.PROFILE, null, Profile::read)
                 .orElseThrow(() -> new IOException("it has no profile"));
         NewsroomId newsroom = profile.invitation().newsroom();
-        keyring = new Keyring(vault);
+        warnings = new StoredWarnings(vault);
+        keyring = new Keyring(vault, warnings);
         attachments = new AttachmentStore(folder.resolve(FILES), vault, newsroom);
         inbox = new Inbox(vault, newsroom, attachments);
-        lostMailWarning = new LostMailWarning(vault, newsroom);
-    }
+            }
 
     public static void checkExists(Path folder) throws Problem {
         if (Files.notExists(folder.resolve(VAULT))) throw Text.problem("no_desk", folder);
@@ -116,8 +116,8 @@ public final class JournalistStore implements AutoCloseable {
         return inbox;
     }
 
-    public LostMailWarning lostMailWarning() {
-        return lostMailWarning;
+    public StoredWarnings warnings() {
+        return warnings;
     }
 
     public AttachmentStore attachments() {

@@ -42,13 +42,12 @@ final class Keyring {
         }
     }
 
-    /** With {@code foreign}, the hosts had prekeys in our name whose secrets are not here. */
-    record Renewal(List<WeeklyPrekey> prekeys, boolean foreign) {}
-
     private final Vault vault;
+    private final StoredWarnings warnings;
     private final Map<Seed, Entry> entries = new HashMap<>();
 
-    Keyring(Vault vault) throws IOException {
+    Keyring(Vault vault, StoredWarnings warnings) throws IOException {
+        this.warnings = warnings;
         this.vault = vault;
         vault.forEach(Vault.Kind.PREKEY, record -> {
             Entry entry = Entry.read(record);
@@ -86,10 +85,9 @@ final class Keyring {
     }
 
     /** A prekey for each of the coming weeks that outranks any other in {@code published}. Their secrets are synced. */
-    synchronized Renewal renew(Seed journalist, KeyDirectory published, int today) throws IOException {
+    synchronized List<WeeklyPrekey> renew(Seed journalist, KeyDirectory published, int today) throws IOException {
         Roster roster = published.roster();
         var prekeys = new ArrayList<WeeklyPrekey>();
-        boolean foreign = false;
         for (int week = Days.week(today); prekeys.size() < WeeklyPrekey.WEEKS_AHEAD; week++) {
             Entry own = newest(week);
             WeeklyPrekey theirs =
@@ -98,12 +96,12 @@ final class Keyring {
                     && (own == null
                             || (theirs.generation() >= own.generation
                                     && !theirs.key().sameAs(own.key().publicKey())));
+            if (outranked) warnings.raise(StoredWarnings.Topic.FOREIGN_KEYS);
             if (own == null || outranked) {
                 int generation = theirs == null ? 0 : Letter.after(theirs.generation());
                 own = keep(
                         new Entry(Seed.generate(Platform.current().random()), week, generation, eraseOn(roster, week)));
             }
-            foreign |= outranked;
             prekeys.add(WeeklyPrekey.sign(
                     roster.newsroom(),
                     journalist,
@@ -111,7 +109,7 @@ final class Keyring {
                     own.generation,
                     own.key().publicKey()));
         }
-        return new Renewal(prekeys, foreign);
+        return prekeys;
     }
 
     private @Nullable Entry newest(int week) {

@@ -39,7 +39,6 @@ final class LetterReader implements LogFetcher.Reader {
     private final Address self;
     private final Roster roster;
     private final Today today;
-    private int unopened;
     private @Nullable Item lastFetched;
 
     LetterReader(JournalistStore desk, Address self, Roster roster, Today today) {
@@ -55,11 +54,6 @@ final class LetterReader implements LogFetcher.Reader {
         return vault.get(Vault.Kind.CURSOR, host, SavedCursor::read)
                 .map(SavedCursor::cursor)
                 .orElse(Cursor.START);
-    }
-
-    /** How many letters no key of this desk would open. */
-    int unopened() {
-        return unopened;
     }
 
     @Nullable
@@ -129,8 +123,8 @@ final class LetterReader implements LogFetcher.Reader {
         lastFetched = item;
         SealedLetter.Opened opened = desk.keyring().open(item).orElse(null);
         if (opened == null) {
+            desk.warnings().raise(StoredWarnings.Topic.UNOPENED);
             inbox.add(item, null, false);
-            unopened++;
             return;
         }
         Letter letter = opened.letter();

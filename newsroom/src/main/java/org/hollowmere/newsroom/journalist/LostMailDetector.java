@@ -34,9 +34,9 @@ final class LostMailDetector {
 
     private final Vault vault;
     private final HostGroup hosts;
-    private final LostMailWarning warning;
+    private final StoredWarnings warning;
 
-    LostMailDetector(Vault vault, HostGroup hosts, LostMailWarning warning) {
+    LostMailDetector(Vault vault, HostGroup hosts, StoredWarnings warning) {
         this.vault = vault;
         this.hosts = hosts;
         this.warning = warning;
@@ -48,7 +48,7 @@ final class LostMailDetector {
         // Until every host has caught up, the epoch may change again.
         boolean isNew = known.isEmpty() ? fetched.epoch() != 0 : fetched.isComplete() && fetched.epoch() != known.get();
         if (!isNew) return;
-        if (known.isPresent()) warning.raise(false);
+        if (known.isPresent()) warning.raise(StoredWarnings.Topic.MAY_HAVE_LOST);
         vault.put(Vault.Kind.EPOCH, hosts.newsroom(), out -> out.i64(fetched.epoch()));
     }
 
@@ -73,7 +73,7 @@ final class LostMailDetector {
         }
         if (!answers.values().stream().allMatch(new Response.Refused(Response.Refusal.NOT_HELD)::equals)) return true;
         if (!answers.keySet().containsAll(hosts.addresses())) return false;
-        warning.raise(true);
+        warning.raise(StoredWarnings.Topic.LOST);
         vault.delete(Vault.Kind.CANARY, hosts.newsroom());
         return true;
     }

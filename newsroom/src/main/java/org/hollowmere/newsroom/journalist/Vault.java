@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * each kind there are, and their sizes. Any thread may use it.
  */
 final class Vault implements Closeable {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final List<String> SCHEMA = List.of(
             "CREATE TABLE master (salt BLOB NOT NULL, wrapped BLOB NOT NULL)",
             "CREATE TABLE records (kind TEXT NOT NULL, tag BLOB NOT NULL, value BLOB NOT NULL, PRIMARY KEY (kind, tag))");
@@ -52,7 +52,7 @@ final class Vault implements Closeable {
         LABELS,
         WORDS,
         EPOCH,
-        LOST_MAIL,
+        WARNINGS,
         DEFERRED
     }
 

@@ -1,0 +1,12 @@
+# Warnings of a stolen desk, and of tips that could not be opened, were swallowed
+
+    Findings: B8
+    Status: fixed
+    Test: DeskSafetyTest
+
+Both were kept in memory, and reported only by a full check. `desk reply`, `desk delete` and a page that locked itself noticed the cause,
+removed it, and said nothing.
+
+`StoredWarnings` now does for every such warning what was done for lost mail alone. A warning is stored before the change that hides its
+cause, and until it has been printed or sent in a page that a person asked for. `desk reply` and `desk delete` print them too. A letter that
+cannot be opened costs one more synced write, and a crash between the two writes counts it twice.
