@@ -1,12 +1,8 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.newsroom.format.Item;
-import org.hollowmere.newsroom.format.KeyDirectory;
-import org.hollowmere.newsroom.format.WeeklyPrekey;
-import org.hollowmere.newsroom.format.DecryptionKey;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,12 +14,16 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.format.Days;
+import org.hollowmere.newsroom.format.DecryptionKey;
 import org.hollowmere.newsroom.format.Encoding;
+import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
+import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.format.WeeklyPrekey;
 import org.hollowmere.newsroom.journalist.DeskPages;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Request;

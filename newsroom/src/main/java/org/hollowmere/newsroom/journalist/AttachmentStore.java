@@ -126,7 +126,8 @@ public final class AttachmentStore {
     synchronized void deleteAllBut(List<FilesLink> kept) throws IOException {
         if (closed) return;
         var names = new HashSet<Path>();
-        for (FilesLink files : kept) names.addAll(has(files) ? List.of(fileOf(files)) : List.of(fileOf(files), partOf(files)));
+        for (FilesLink files : kept)
+            names.addAll(has(files) ? List.of(fileOf(files)) : List.of(fileOf(files), partOf(files)));
         try (var all = Files.list(folder)) {
             for (Path file : all.filter(file -> !names.contains(file)).toList()) Files.deleteIfExists(file);
         }

@@ -50,7 +50,7 @@ public final class JournalistStore implements AutoCloseable {
         keyring = new Keyring(vault, warnings);
         attachments = new AttachmentStore(folder.resolve(FILES), vault, newsroom);
         inbox = new Inbox(vault, newsroom, attachments);
-            }
+    }
 
     public static void checkExists(Path folder) throws Problem {
         if (Files.notExists(folder.resolve(VAULT))) throw Text.problem("no_desk", folder);
