@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.membership;
 
+import org.hollowmere.core.link.Contact;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -108,6 +109,12 @@ public final class FloodfillTable {
         return index < size && positions[index] == position ? routerInfos[index] : null;
     }
 
+    /** Whether this router has the position of its endpoint. */
+    boolean holds(Contact router) {
+        RouterInfo held = at(position(router.endpoint()));
+        return held != null && held.id().equals(router.id());
+    }
+
     /** The floodfills in the subnet of this position. */
     List<RouterInfo> members(long position) {
         int from = firstFrom(subnet(position), 0, size);
@@ -159,30 +166,24 @@ public final class FloodfillTable {
         toggle(position, routerInfo);
     }
 
-    /** One member of each of the nearest subnets by XOR distance, the nearest first. */
-    public List<RouterInfo> closest(long key, int subnets) {
-        return closest(key, subnets, 1);
-    }
-
     /**
-     * Up to {@code membersOfEach} from each of the nearest subnets. Rendezvous hashing spreads keys evenly over
-     * members.
+     * One member of each of the nearest subnets by XOR distance, the nearest first. Rendezvous hashing spreads keys
+     * evenly over members.
      */
-    public List<RouterInfo> closest(long key, int subnets, int membersOfEach) {
+    public List<RouterInfo> closest(long key, int subnets) {
         var found = new ArrayList<RouterInfo>(subnets);
         for (int from : nearestSubnets(key, subnets)) {
-            int to = subnetEnd(subnet(positions[from]), from);
-            if (to - from == 1) {
-                found.add(routerInfos[from]);
-                continue;
+            int chosen = from;
+            for (int i = from + 1, to = subnetEnd(subnet(positions[from]), from); i < to; i++) {
+                if (rendezvousRank(key, i) < rendezvousRank(key, chosen)) chosen = i;
             }
-            IntStream.range(from, to)
-                    .boxed()
-                    .sorted(Comparator.comparingLong(member -> Bytes.scatter(key ^ Bytes.scatter(positions[member]))))
-                    .limit(membersOfEach)
-                    .forEach(member -> found.add(routerInfos[member]));
+            found.add(routerInfos[chosen]);
         }
         return found;
+    }
+
+    private long rendezvousRank(long key, int member) {
+        return Bytes.scatter(key ^ Bytes.scatter(positions[member]));
     }
 
     /** Whether the floodfill is any member of one of the nearest subnets. */

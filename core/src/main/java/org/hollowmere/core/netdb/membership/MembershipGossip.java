@@ -22,8 +22,8 @@ public final class MembershipGossip {
     /** For a floodfill always, and for any router after a failure. */
     private static final long ALERT_INTERVAL_MILLIS = 4_000;
 
-    /** A relay list is ten times the size of the rest of an exchange, so a stable router fetches only one a minute. */
-    private static final long LIST_INTERVAL_MILLIS = 60_000;
+    /** A relay list is ten times the size of the rest of an exchange, so a stable router seldom fetches any. */
+    private static final long LIST_INTERVAL_MILLIS = 90_000;
 
     /** Any floodfill can claim that the network has grown, and each such claim costs a list from every floodfill. */
     private static final long MIN_GROWTH_REFRESH_GAP_MILLIS = 10_000;
@@ -111,7 +111,7 @@ public final class MembershipGossip {
         peers.onHeardFrom(asker.contact());
         verifier.onAnnounced(asker);
         // A floodfill asks a relay only when it finds too few other floodfills.
-        if (asker.isFloodfill() && !localInfo.isFloodfill() && !isInTable(asker.contact())) suspectTable();
+        if (asker.isFloodfill() && !localInfo.isFloodfill() && !table.holds(asker.contact())) suspectTable();
     }
 
     private void suspectTable() {
@@ -160,7 +160,10 @@ public final class MembershipGossip {
         long listInterval = relays.isThin() ? MAX_INTERVAL_MILLIS : LIST_INTERVAL_MILLIS;
         boolean wantsRelays = !calm || !relays.isWide() || env.now() - listAskedAt + interval > listInterval;
         if (wantsRelays) listAskedAt = env.now();
-        client.ask(peer, anyBucket(), FloodfillTable.BUCKETS, wantsRelays, ofRound, new Exchange(ofRound));
+        // In a large table one list alone would overlap no other.
+        if (wantsRelays && ofRound && !table.isSmall()) fetchLists(1);
+        boolean itsList = wantsRelays && (table.isSmall() || !table.holds(peer));
+        client.ask(peer, anyBucket(), FloodfillTable.BUCKETS, itsList, ofRound, new Exchange(ofRound));
     }
 
     /** In a small network any change of floodfills changes the relays' registrars, so all lists are fetched again. */
@@ -183,11 +186,17 @@ public final class MembershipGossip {
 
     private void refreshLists() {
         listsRefreshedAt = env.now();
-        if (table.isSmall() || relays.isThin()) fetchLists(RelaySample.MAX_LISTS);
+        if (table.isSmall() || relays.isThin()) fetchLists(RelaySample.MAX_GROUPS);
     }
 
-    private void fetchLists(int count) {
-        otherFloodfills(count).forEach(peer -> client.ask(peer, anyBucket(), 1, true, false, new Exchange(false)));
+    private void fetchLists(int groups) {
+        int point = env.random().nextInt();
+        table.any(groups, env).stream()
+                .flatMap(floodfill -> Registrars.group(table, table.subnet(floodfill), point).stream())
+                .map(RouterInfo::contact)
+                .distinct()
+                .filter(localInfo::canUse)
+                .forEach(peer -> client.ask(peer, anyBucket(), 1, true, false, new Exchange(false)));
     }
 
     /**
@@ -197,10 +206,10 @@ public final class MembershipGossip {
     private void onCaughtUp() {
         next.after(env.jitter(MIN_INTERVAL_MILLIS / 2));
         if (table.isSmall()) {
-            fetchLists(RelaySample.MAX_LISTS);
+            fetchLists(RelaySample.MAX_GROUPS);
             return;
         }
-        if (!relays.isWide()) fetchLists(RelaySample.MIN_LISTS_FOR_WIDE);
+        if (!relays.isWide()) fetchLists(RelaySample.MIN_GROUPS_FOR_WIDE);
         refreshListsSoon();
     }
 
@@ -218,11 +227,6 @@ public final class MembershipGossip {
 
     private int anyBucket() {
         return env.random().nextInt(FloodfillTable.BUCKETS);
-    }
-
-    private boolean isInTable(Contact peer) {
-        RouterInfo held = table.at(table.position(peer.endpoint()));
-        return held != null && held.id().equals(peer.id());
     }
 
     /** Handles the outcome of one question. */
@@ -257,8 +261,8 @@ public final class MembershipGossip {
         public void onFailure(Contact peer) {
             relays.forget(peer);
             if (!isCaughtUp()) return;
-            if (isInTable(peer) && (table.isSmall() || silentRounds > 1)) monitor.audit();
-            if (ofRound && (silentRounds > 0 || isInTable(peer)))
+            if (table.holds(peer) && (table.isSmall() || silentRounds > 1)) monitor.audit();
+            if (ofRound && (silentRounds > 0 || table.holds(peer)))
                 hurry(ALERT_INTERVAL_MILLIS, ALERT_INTERVAL_MILLIS / 2);
         }
     }

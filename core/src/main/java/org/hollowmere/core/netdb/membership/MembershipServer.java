@@ -66,7 +66,7 @@ public final class MembershipServer {
         }
         // Under backlog, omit the list. It is most of an answer, and a late answer would get us declared dead.
         boolean lists = question.wantsRelays() && !peerRpc.isUplinkBacklogged();
-        List<RouterInfo> listed = lists ? registrations.draw(MembershipSync.MAX_RELAYS) : List.of();
+        List<RouterInfo> listed = lists ? registrations.list() : List.of();
         routerInfosServed.spend(1 + routerInfos + listed.size());
         PeerRpc.answer(link, callId, new MembershipSync.Answer(gossip.isCaughtUp(), buckets, listed).toBytes());
     }

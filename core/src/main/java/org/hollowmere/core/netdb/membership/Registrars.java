@@ -1,5 +1,7 @@
 package org.hollowmere.core.netdb.membership;
 
+import org.hollowmere.core.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
@@ -19,7 +21,30 @@ public final class Registrars {
     private Registrars() {}
 
     public static List<RouterInfo> of(FloodfillTable table, long subnet) {
-        return table.closest(subnet, SUBNETS, MEMBERS_OF_EACH);
+        return from(table, subnet, (int) (Bytes.scatter(subnet) >>> 32), MEMBERS_OF_EACH);
+    }
+
+    /**
+     * One floodfill in each of the subnets nearest the key, such that their lists overlap. Any {@code point} will do,
+     * and groups with the same one choose the same member of a subnet.
+     */
+    static List<RouterInfo> group(FloodfillTable table, long key, int point) {
+        return from(table, key, point, 1);
+    }
+
+    /**
+     * Takes members from the same fraction of the way through each subnet. If each subnet chose independently, members
+     * of two crowded ones would have hardly a relay in common.
+     */
+    private static List<RouterInfo> from(FloodfillTable table, long key, int point, int membersOfEach) {
+        var found = new ArrayList<RouterInfo>();
+        for (RouterInfo nearest : table.closest(key, SUBNETS)) {
+            List<RouterInfo> members = table.members(table.position(nearest));
+            int first = (int) (Integer.toUnsignedLong(point) * members.size() >>> 32);
+            for (int i = 0; i < Math.min(membersOfEach, members.size()); i++)
+                found.add(members.get((first + i) % members.size()));
+        }
+        return found;
     }
 
     /** The part of the key space whose relays register in this subnet of floodfills. */

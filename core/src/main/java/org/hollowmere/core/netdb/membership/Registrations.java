@@ -1,5 +1,8 @@
 package org.hollowmere.core.netdb.membership;
 
+import org.hollowmere.core.wire.Bytes;
+import java.util.function.UnaryOperator;
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.env.Environment;
@@ -18,6 +21,7 @@ public final class Registrations {
     private static final int MAX_SUBNETS = 4 * MembershipSync.MAX_RELAYS;
     private static final long SETTLING_MILLIS = 6_000;
     private static final int FEW_FLOODFILLS = 10;
+    private static final long RANK_LASTS_MILLIS = 3_600_000;
 
     private final Environment env;
     private final FloodfillTable table;
@@ -67,17 +71,39 @@ public final class Registrations {
     }
 
     /**
-     * A list for one request: a random member of each of up to {@code maxSubnets} random subnets. If that would not
-     * fill a reply through a tunnel, further members are added round robin.
+     * A list for a request through a tunnel: a random member of each of up to {@code maxSubnets} random subnets, and
+     * further members until it fills a reply.
      */
     public List<RouterInfo> draw(int maxSubnets) {
+        return roundRobin(maxSubnets, NetDbReply.Relays.MAX_RELAYS, members -> env.sample(members, members.size()));
+    }
+
+    /**
+     * A list for a router that asks directly. It will use only what two registrars name, so all take a subnet's members
+     * in the same order.
+     */
+    List<RouterInfo> list() {
+        Comparator<RouterInfo> order = Comparator.comparingLong(member -> rank(table.position(member)));
+        return roundRobin(
+                MembershipSync.MAX_RELAYS,
+                MembershipSync.MAX_RELAYS,
+                members -> members.stream().sorted(order).toList());
+    }
+
+    /** Each position draws a new rank at a time of its own, so lists that are minutes apart still mostly agree. */
+    private long rank(long position) {
+        long hash = Bytes.scatter(position);
+        return Bytes.scatter(hash ^ ((env.time().now() + Math.floorMod(hash, RANK_LASTS_MILLIS)) / RANK_LASTS_MILLIS));
+    }
+
+    private List<RouterInfo> roundRobin(int maxSubnets, int fillTo, UnaryOperator<List<RouterInfo>> order) {
         if (!hasHeardFromAll()) return List.of();
         List<List<RouterInfo>> drawn = env.sample(subnets.values(), maxSubnets).stream()
-                .map(members -> env.sample(members.values(), NetDbReply.Relays.MAX_RELAYS))
+                .map(members -> order.apply(members.values()))
                 .toList();
-        int length = Math.max(drawn.size(), NetDbReply.Relays.MAX_RELAYS);
+        int length = Math.max(drawn.size(), fillTo);
         var list = new ArrayList<RouterInfo>(length);
-        for (int turn = 0; turn < NetDbReply.Relays.MAX_RELAYS; turn++) {
+        for (int turn = 0; turn < fillTo; turn++) {
             for (List<RouterInfo> members : drawn) {
                 if (turn < members.size() && list.size() < length) list.add(members.get(turn));
             }

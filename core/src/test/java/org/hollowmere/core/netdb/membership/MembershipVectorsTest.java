@@ -98,9 +98,10 @@ class MembershipVectorsTest {
         }
         int bucket = vectors.number("bucket", FloodfillTable.bucket(table.position(members.getFirst())));
         vectors.hex("digest", out -> out.u16(table.digest(bucket)));
-        List<RouterInfo> nearest = table.closest(vectors.id("record position"), 1, members.size());
+        vectors.number("nearest member", members.indexOf(table.closest(vectors.id("record position"), 1).getFirst()));
+        List<RouterInfo> registrars = Registrars.of(table, table.subnet(Endpoint.ipv4(0xcb00_7101, 7000)));
         vectors.text(
-                "members, nearest first",
-                nearest.stream().map(members::indexOf).toList().toString());
+                "registrars of 203.0.113.1",
+                registrars.stream().map(members::indexOf).toList().toString());
     }
 }
