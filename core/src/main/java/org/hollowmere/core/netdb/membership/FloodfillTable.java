@@ -1,14 +1,13 @@
 package org.hollowmere.core.netdb.membership;
 
-import org.hollowmere.core.link.Contact;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Bytes;

@@ -1,11 +1,11 @@
 package org.hollowmere.core.netdb.membership;
 
-import org.hollowmere.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.wire.Bytes;
 
 /**
  * A relay's <i>registrars</i> are the floodfills that list it. They depend only on the relay's subnet, so a subnet with

@@ -1,15 +1,15 @@
 package org.hollowmere.core.netdb.membership;
 
-import org.hollowmere.core.wire.Bytes;
-import java.util.function.UnaryOperator;
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.netdb.record.NetDbReply;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
 

@@ -6,14 +6,14 @@ import java.util.Collection;
 import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.wire.Endpoint;
-import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.link.ZeroRttKey;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.tunnel.path.RelayList.Entry;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
 import org.junit.jupiter.api.Test;
 
 class CorroboratedRelaysTest {

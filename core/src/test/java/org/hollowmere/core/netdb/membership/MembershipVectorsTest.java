@@ -98,7 +98,9 @@ class MembershipVectorsTest {
         }
         int bucket = vectors.number("bucket", FloodfillTable.bucket(table.position(members.getFirst())));
         vectors.hex("digest", out -> out.u16(table.digest(bucket)));
-        vectors.number("nearest member", members.indexOf(table.closest(vectors.id("record position"), 1).getFirst()));
+        vectors.number(
+                "nearest member",
+                members.indexOf(table.closest(vectors.id("record position"), 1).getFirst()));
         List<RouterInfo> registrars = Registrars.of(table, table.subnet(Endpoint.ipv4(0xcb00_7101, 7000)));
         vectors.text(
                 "registrars of 203.0.113.1",

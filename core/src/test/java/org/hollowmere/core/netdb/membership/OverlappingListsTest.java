@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.crypto.Seed;
-import org.hollowmere.core.wire.Endpoint;
-import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.tunnel.path.RelayList;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
