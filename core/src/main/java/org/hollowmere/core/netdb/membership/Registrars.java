@@ -40,7 +40,7 @@ public final class Registrars {
         var found = new ArrayList<RouterInfo>();
         for (RouterInfo nearest : table.closest(key, SUBNETS)) {
             List<RouterInfo> members = table.members(table.position(nearest));
-            int first = (int) (Integer.toUnsignedLong(point) * members.size() >>> 32);
+            int first = (int) ((Integer.toUnsignedLong(point) * members.size()) >>> 32);
             for (int i = 0; i < Math.min(membersOfEach, members.size()); i++)
                 found.add(members.get((first + i) % members.size()));
         }
