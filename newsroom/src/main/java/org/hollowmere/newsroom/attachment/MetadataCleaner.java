@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom.attachment;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,34 +12,32 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.hollowmere.newsroom.attachment.Screening.Verdict;
 
 /**
- * Finds a file's metadata, tries to remove it, and inspects the result again before trusting it. mat2 works on files,
- * so each is copied to a private folder in memory while that lasts. Closing the cleaner removes any such folder.
+ * Finds a file's metadata, tries to remove it, and trusts the result only if it names nobody and shows all that the
+ * original did. mat2 works on files, so each is copied to a private folder in memory while that lasts. Closing the
+ * cleaner removes any such folder.
  */
 public final class MetadataCleaner implements AutoCloseable {
     /** The copy, and mat2's work on it, must fit in memory. */
     public static final long MAX_LENGTH = 256 << 20;
 
     /** How much is read of a file that is longer than that. */
-    public static final int PREFIX_LENGTH = FileSignatures.LENGTH;
+    public static final int PREFIX_LENGTH = FileFormat.SIGNATURE_LENGTH;
 
     /** The original, the one that mat2 reads, and the one that it writes. */
     private static final int COPIES = 3;
 
     private static final Path MEMORY = Path.of("/dev/shm");
-    private static final Pattern MEDIA_OR_DOCUMENT =
-            Pattern.compile(".*\\.(jpe?g|png|gif|tiff?|heic|mp[34]|wav|ogg|flac|pdf|zip|(doc|xls|ppt)x|od[tspg])");
 
     private final Set<Path> folders = ConcurrentHashMap.newKeySet();
 
     /** It fails only if the file cannot be read. */
     public Screening screen(String name, long length, InputStream content) throws IOException {
         byte[] start = content.readNBytes(PREFIX_LENGTH);
-        boolean risky = FileSignatures.oftenCarriesMetadata(start);
+        boolean risky = FileFormat.of(start).oftenCarriesMetadata();
         if (length > MAX_LENGTH) return unchecked(risky, Verdict.TOO_LARGE);
         Optional<Path> folder = newFolder();
         if (folder.isEmpty()) return unchecked(risky, Verdict.NO_CLEANER);
@@ -65,7 +61,7 @@ public final class MetadataCleaner implements AutoCloseable {
         folders.forEach(this::remove);
     }
 
-    private static Screening clean(Path copy, boolean risky) {
+    private static Screening clean(Path copy, boolean risky) throws IOException {
         var findings = new LinkedHashSet<Finding>();
         try {
             findings.addAll(OfficeFiles.findings(copy));
@@ -78,29 +74,33 @@ public final class MetadataCleaner implements AutoCloseable {
             return Screening.without(risky ? Verdict.NO_CLEANER : Verdict.UNKNOWN_KIND, List.copyOf(findings));
         }
         List<Finding> found = List.copyOf(findings);
-        try {
-            Path original = Files.copy(copy, copy.resolveSibling("original"));
-            // What is inside a tar archive could not be inspected again.
-            boolean cleaned = !requireNonNull(copy.getFileName()).toString().contains(".tar") && Mat2.clean(copy);
-            if (cleaned && OfficeRepair.appliesTo(copy)) OfficeRepair.finish(original, copy);
-            if (cleaned && identifiesNobody(copy)) {
-                if (Files.mismatch(original, copy) >= 0) {
-                    return new Screening(Verdict.CLEANED, found, Optional.of(new CleanedCopy(copy)));
-                }
-                // mat2 passes unchanged whatever is named like plain text, even a photograph.
-                if (!risky || MEDIA_OR_DOCUMENT.matcher(copy.toString()).matches()) {
-                    return Screening.without(Verdict.NOTHING_FOUND, found);
-                }
-            }
-        } catch (IOException _) {
-            // It has not been cleaned.
-        }
-        return Screening.without(risky || !found.isEmpty() ? Verdict.NOT_CLEANED : Verdict.UNKNOWN_KIND, found);
+        Verdict verdict = tryToClean(copy, risky, found);
+        if (verdict == Verdict.CLEANED) return new Screening(verdict, found, Optional.of(new CleanedCopy(copy)));
+        boolean harmless = !risky && found.isEmpty() && verdict != Verdict.NOTHING_FOUND;
+        return Screening.without(harmless ? Verdict.UNKNOWN_KIND : verdict, found);
     }
 
-    private static boolean identifiesNobody(Path file) throws IOException {
+    private static Verdict tryToClean(Path copy, boolean risky, List<Finding> found) {
+        try {
+            Contents before = Contents.of(copy);
+            Path original = Files.copy(copy, copy.resolveSibling("original"));
+            if (!Mat2.clean(copy)) return Verdict.NOT_CLEANED;
+            if (OfficeRepair.appliesTo(copy)) OfficeRepair.finish(original, copy);
+            boolean changed = Files.mismatch(original, copy) >= 0;
+            // Plain text hides nothing, whatever it says.
+            if (!changed && !risky && found.isEmpty()) return Verdict.NOTHING_FOUND;
+            if (hasIdentifyingFields(copy)) return Verdict.NOT_CLEANED;
+            if (NameSearch.findsAny(found, copy)) return Verdict.NAME_REMAINS;
+            if (!Contents.of(copy).equals(before)) return Verdict.CONTENT_CHANGED;
+            return changed ? Verdict.CLEANED : Verdict.NOTHING_FOUND;
+        } catch (IOException _) {
+            return Verdict.NOT_CLEANED;
+        }
+    }
+
+    private static boolean hasIdentifyingFields(Path file) throws IOException {
         return Stream.concat(OfficeFiles.findings(file).stream(), Mat2.findings(file).stream())
-                .noneMatch(finding -> finding.kind().identifies());
+                .anyMatch(finding -> finding.kind().identifies());
     }
 
     private static Screening unchecked(boolean risky, Verdict reason) {

@@ -1,19 +1,11 @@
 package org.hollowmere.newsroom.attachment;
 
-import java.io.FilterInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.PushbackInputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 
@@ -23,10 +15,11 @@ import javax.xml.stream.XMLStreamReader;
  * changes to formatting, and folders on the author's computer.
  */
 final class OfficeFiles {
-    private static final int MAX_DEPTH = 3;
     private static final int MAX_FINDINGS = 200;
-    private static final Pattern ARCHIVE = Pattern.compile("(?i).*\\.(zip|(doc|xls|ppt)[xm]|od[tspg])");
-    private static final Pattern LOCAL_PATH = Pattern.compile("(?is)(file:|[a-z]:\\\\).*");
+    /** A file's address, a drive's letter, or a share on the office's network. */
+    private static final Pattern LOCAL_PATH =
+            Pattern.compile("(?i)\\bfile:[/\\\\]|\\b[a-z]:\\\\[^\\s\\\\]|\\\\\\\\[\\w.-]+\\\\\\w");
+
     private static final Set<String> COMMENT_ELEMENTS =
             Set.of("annotation", "comment", "threadedComment", "cm", "ins", "del", "changed-region");
     private static final Set<String> NAME_ELEMENTS =
@@ -41,35 +34,13 @@ final class OfficeFiles {
     /** Nothing, if the file is not a ZIP archive. It fails if a part of one cannot be read. */
     static List<Finding> findings(Path file) throws IOException {
         var scan = new OfficeFiles();
-        try (InputStream in = Files.newInputStream(file)) {
-            scan.archive(in, 1);
-        } catch (XMLStreamException | IllegalArgumentException e) {
-            throw new IOException("a part of the archive is malformed", e);
-        }
+        Part.walk(file, part -> {
+            if (part.isXml()) scan.read(Part.readXml(part.content()));
+        });
         return List.copyOf(scan.found);
     }
 
-    private void archive(InputStream content, int depth) throws IOException, XMLStreamException {
-        if (depth > MAX_DEPTH) throw new IOException("archives are nested too deeply");
-        var names = new HashSet<String>();
-        try (var zip = new ZipInputStream(leftOpen(content))) {
-            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                names.add(entry.getName());
-                var member = new PushbackInputStream(leftOpen(zip));
-                int first = member.read();
-                if (first < 0) continue;
-                member.unread(first);
-                if (entry.getName().matches(".*\\.(xml|rels)")) part(member);
-                else if (ARCHIVE.matcher(entry.getName()).matches()) archive(member, depth + 1);
-            }
-        }
-        if (depth > 1 && OfficeRepair.isNeeded(names)) throw new IOException("an office file in it is damaged");
-    }
-
-    private void part(InputStream content) throws XMLStreamException {
-        XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
-        factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-        XMLStreamReader xml = factory.createXMLStreamReader(content);
+    private void read(XMLStreamReader xml) throws XMLStreamException {
         String element = "";
         while (xml.hasNext()) {
             xml.next();
@@ -88,14 +59,17 @@ final class OfficeFiles {
         if (COMMENT_ELEMENTS.contains(xml.getLocalName())) add(new Finding(Finding.Kind.COMMENTS, "", ""));
         for (int i = 0; i < xml.getAttributeCount(); i++) {
             String attribute = xml.getAttributeLocalName(i);
-            boolean linksToLocalFile = attribute.equals("Target")
-                    && LOCAL_PATH.matcher(xml.getAttributeValue(i)).matches();
-            if (linksToLocalFile
+            if (isLocalPath(attribute, xml.getAttributeValue(i))
                     || attribute.equals("author")
                     || NAME_ATTRIBUTES.contains(xml.getLocalName() + " " + attribute)) {
                 addName(xml.getAttributeValue(i));
             }
         }
+    }
+
+    /** A number format such as h:\m only looks like one. */
+    private static boolean isLocalPath(String attribute, String value) {
+        return !attribute.equals("formatCode") && LOCAL_PATH.matcher(value).find();
     }
 
     private void addName(String name) {
@@ -104,13 +78,5 @@ final class OfficeFiles {
 
     private void add(Finding finding) {
         if (found.size() < MAX_FINDINGS) found.add(finding);
-    }
-
-    /** Readers of XML and of archives close their input, which here has more members to come. */
-    private static InputStream leftOpen(InputStream in) {
-        return new FilterInputStream(in) {
-            @Override
-            public void close() {}
-        };
     }
 }

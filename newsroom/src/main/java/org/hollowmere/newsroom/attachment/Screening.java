@@ -23,6 +23,10 @@ public record Screening(Verdict verdict, List<Finding> findings, Optional<Cleane
         /** It is of no kind that is known to carry metadata. */
         UNKNOWN_KIND,
         NOT_CLEANED,
+        /** The cleaned copy still has a home folder, or a name that was among the hidden details. */
+        NAME_REMAINS,
+        /** The cleaned copy lacks some of what the original shows, or has it in another order. */
+        CONTENT_CHANGED,
         TOO_LARGE,
         NO_CLEANER
     }
@@ -33,7 +37,7 @@ public record Screening(Verdict verdict, List<Finding> findings, Optional<Cleane
 
     /** Whether it may be sent only on its owner's express word. */
     public boolean isHeldBack() {
-        return verdict == Verdict.NOT_CLEANED || verdict == Verdict.TOO_LARGE || verdict == Verdict.NO_CLEANER;
+        return verdict != Verdict.CLEANED && verdict != Verdict.NOTHING_FOUND && verdict != Verdict.UNKNOWN_KIND;
     }
 
     /** Such as "This file could give away where you were, and your name." Empty if nothing was found. */
