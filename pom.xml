@@ -125,6 +125,8 @@
         <configuration>
           <!-- One test class for every four cores, each with a network of its own. -->
           <forkCount>0.25C</forkCount>
+          <!-- For scripts/suspends. -->
+          <reportTestTimestamp>true</reportTestTimestamp>
           <systemPropertyVariables>
             <hollowmere.home>${maven.multiModuleProjectDirectory}</hollowmere.home>
             <hollowmere.libsodium>${libsodium}</hollowmere.libsodium>

@@ -14,7 +14,7 @@ A test network on a laptop would. A pool now sets its timers again whenever the 
 
 I also considered advancing all timers by the time that the network confirms, as `CLOCK_BOOTTIME` does. Links that had just been heard from would then look silent for that long, so it was not built.
 
-**What `./check` does now.** It compares the wall clock with the monotonic clock before and after the tests on real processes. If the machine was suspended for 30 s or more, that run is void, whether it passed or failed,
+**What `./check` did then** ([it is stricter now](bug-void-run-hides-failures.md)). It compares the wall clock with the monotonic clock before and after the tests on real processes. If the machine was suspended for 30 s or more, that run is void, whether it passed or failed,
 and the tests run once more. A second reader found that this could hide a real fault, such as a duplicate, which no suspend excuses. So the audit now has an exit status of its own for wrong answers,
 which fails the check even then. **The JUnit tests make no such distinction**: their reports from a void run are kept, and the check's last line says if it had failures. No limit in any test changed. A shorter suspend must still fail nothing, and `SuspendTest` shows that for 1, 10 and 30 s.
 

@@ -130,6 +130,8 @@ class World:
         self.winding_down = True
         self.record.add("winding_down")
         await asyncio.sleep(64)
+        # A request that was written to a frozen router is due only a minute after it has woken.
+        await asyncio.sleep(max(0, self.record.last_end.get("frozen", 0) + 64 - self.record.now()))
 
     async def stop(self):
         self.record.add("finish")

@@ -16,7 +16,8 @@ def send_is_answered(history):
     for message in history.messages.values():
         # A request that is pipelined behind another on its stream may not be looked at until that one is answered.
         place = message.session, message.stream
-        due = history.due(message.sender.router, max(message.t, answered_until.get(place, 0)) + DEADLINE_S)
+        read = history.readable(message.sender.router, max(message.t, answered_until.get(place, 0)))
+        due = history.due(message.sender.router, read + DEADLINE_S)
         answered = (
             message.rejected.t if message.rejected else message.accepted or min(message.sender.until, history.end)
         )

@@ -94,6 +94,11 @@ class History:
     def during(self, whats, router, since, until):
         return any(begin <= until and end >= since for what in whats for begin, end in self._spans[what, router])
 
+    def readable(self, router, written):
+        """When a router can first read a request. It cannot know how long that lay in the socket while it was frozen."""
+        ends = (end for begin, end in self._spans["frozen", router] if written < end and begin <= self.seen_by(written))
+        return next(ends, written)
+
     def due(self, router, deadline):
         """When the audit must have seen what a router owed by a deadline: at once on waking, if it was frozen."""
         for begin, end in sorted(span for what in ("frozen", "copied", "dumped") for span in self._spans[what, router]):

@@ -6,7 +6,7 @@ import struct
 
 from drive.needles import Needles
 
-from . import small
+from . import small, suspends
 from .history import History
 from .rules import RULES
 from .sample import QUIET, exchange, line, sample
@@ -28,10 +28,17 @@ def frozen_in_a_write(**seen):
     lines["thaw"] = line(278, "end", what="frozen", router=1)
     return lines
 
+FROZEN = {"freeze": line(1.5, "begin", what="frozen", router=0), "thaw": line(64, "end", what="frozen", router=0)}
+
+
+def answered_at(t):
+    return {f"{step} 2": dict(t=t) for step in ("accepted", "message", "ack", "acked", "outcome")} | {"closed": None}
+
 
 # A forgery changes the named lines' fields, removes a line (None), or adds one (a new name).
 FORGERIES = [
     ("delivery.send_is_answered", {"accepted 2": None, "outcome 2": None}),
+    ("delivery.send_is_answered", FROZEN | answered_at(125.1)),
     ("delivery.numbered_in_order", {"accepted 2": dict(seq=5)}),
     ("delivery.one_outcome", {"twice": dict(like="outcome 1")}),
     ("delivery.one_outcome", {"stray": dict(like="outcome 1", seq=7)}),
@@ -139,6 +146,26 @@ def small_problems():
         yield "the bound for small networks misses more than 1 failure in 1,000"
 
 
+def suspend_problems():
+    if "delivery.send_is_answered" in complaining(FROZEN | answered_at(75)):
+        yield "the time for which a request lay before a frozen router is counted against it"
+
+    def is_void(forgery):
+        return suspends.excuse(forged(forgery), complaining(forgery))
+
+    timeout = {"outcome 2": UNKNOWN | dict(t=10), "closed": None, "suspend": line(5, "suspend")}
+    if not is_void(timeout):
+        yield "a timeout that spans a suspend does not make a run void"
+    for other in (
+        {"suspend": line(1, "suspend")},
+        {"suspend": line(26, "suspend")},
+        {"outcome 2": UNKNOWN | dict(t=10, reason="peer_full")},
+        {"lookup": dict(version=1)},
+    ):
+        if is_void(timeout | other):
+            yield f"a suspend excuses {other}"
+
+
 def hidden_forms(secret):
     """The secret as a program might keep it, encoded here without the search's help."""
     texts = [secret.hex(), secret.hex().upper(), str(struct.unpack(">4q", secret)), str(struct.unpack("<4q", secret))]
@@ -168,5 +195,6 @@ def run():
     problems += [f"{rule} has no forgery" for rule in RULES.keys() - dict(FORGERIES).keys()]
     problems += search_problems()
     problems += small_problems()
+    problems += suspend_problems()
     print("\n".join(problems) or f"Self-test: {len(RULES)} rules caught {len(FORGERIES)} forgeries.", flush=True)
     return not problems

@@ -3,30 +3,16 @@
 import collections
 import json
 
-from . import admission, delivery, freshness, health, linkage, mailboxes, restart  # noqa: F401 (each adds its rules)
+from . import admission, delivery, freshness, health, linkage, mailboxes, restart, suspends  # noqa: F401 (rules)
 from .history import History, percentile
 from .rules import RULES
 
-# These hold however slow the machine is, and even if it is suspended. Breaking one gives the exit status UNSAFE.
-SAFETY = (
-    "delivery.numbered_in_order",
-    "delivery.one_outcome",
-    "delivery.receipt_means_acknowledged",
-    "delivery.not_delivered_is_certain",
-    "delivery.right_bytes_and_ends",
-    "delivery.at_most_once",
-    "delivery.unbroken_prefix",
-    "freshness.versions_grow",
-    "health.no_crash",
-    "linkage.nothing_found",
-    "mailboxes.",
-)
-PASSED, FAILED, UNSAFE = 0, 1, 2
-assert all(any(name.startswith(prefix) for name in RULES) for prefix in SAFETY)
+PASSED, FAILED = 0, 1
+VOID = 75  # EX_TEMPFAIL: the run failed only because the machine was suspended, and shows nothing.
 
 
-def status_for(broken_rules):
-    return max((UNSAFE if name.startswith(SAFETY) else FAILED for name in broken_rules), default=PASSED)
+def worst(statuses):
+    return max(statuses, key=(PASSED, VOID, FAILED).index)
 
 
 def judge(history):
@@ -97,6 +83,8 @@ def report(path):
             print(f"{'FAIL' if complaints else 'ok':4} {name}: {len(complaints)} of {cases}")
         for complaint in complaints[:4]:
             print(f"       {complaint}")
-    status = status_for(name for name, (_, complaints) in results.items() if complaints)
-    print("Every promise held." if status == PASSED else f"FAILED. The record is {path}", flush=True)
+    broken = [name for name, (_, complaints) in results.items() if complaints]
+    status = PASSED if not broken else VOID if suspends.excuse(history, broken) else FAILED
+    words = {VOID: "VOID: the machine was suspended.", FAILED: "FAILED."}
+    print(f"{words[status]} The record is {path}" if broken else "Every promise held.", flush=True)
     return status
