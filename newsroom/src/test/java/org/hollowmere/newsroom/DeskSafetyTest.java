@@ -1,5 +1,13 @@
 package org.hollowmere.newsroom;
 
+import java.sql.DriverManager;
+import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.journalist.HostSync;
+import org.hollowmere.newsroom.journalist.Export;
+import org.hollowmere.newsroom.format.ThreadId;
+import java.util.function.BiFunction;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -194,6 +202,152 @@ class DeskSafetyTest {
             newsroom.network.tap = (_, _, _) -> {};
             assertThat(newsroom.sync(ada)).isEmpty();
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(file.bytes());
+        }
+    }
+
+    @Test
+    void deletingAThreadDoesNotEraseATipThatWasFetchedButNeverShown(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            ThreadId thread = source.thread().id();
+            newsroom.send(source, "first");
+            newsroom.sync(ada);
+
+            assertThat(newsroom.send(source, "the one that matters")).isEqualTo(2);
+            // As the page does in the background, and as deleting another thread does.
+            newsroom.connect(ada).sync();
+            ada.close();
+            JournalistStore reopened = newsroom.unlock(root.resolve("Ada"));
+            assertThatThrownBy(() -> newsroom.connect(reopened).delete(List.of(thread)))
+                    .hasMessageStartingWith(Text.of("problem_unread"));
+            assertThatThrownBy(() -> reopened.delete(thread)).hasMessageStartingWith(Text.of("problem_unread"));
+            assertThat(FakeNewsroom.texts(reopened)).contains("the one that matters");
+
+            Export.write(reopened, thread, root.resolve("read"));
+            assertThat(newsroom.connect(reopened).delete(List.of(thread))).isTrue();
+        }
+    }
+
+    @Test
+    void thePageDoesNotDeleteAThreadThatWasStarredAfterTheQuestion(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "first");
+            newsroom.sync(ada);
+            try (var site = new LocalSite(0, new DeskPages(_ -> ada, Duration.ofHours(1)))) {
+                ask(site, "POST", "unlock");
+                String question = "ask-delete?thread=" + tickIn(ask(site, "GET", ""), "first");
+                String tick = tickIn(ask(site, "POST", question), "first");
+                ask(site, "POST", "label?star=yes&id=" + Encoding.hex(source.thread().id()));
+                ask(site, "POST", "delete?thread=" + tick);
+                assertThat(FakeNewsroom.texts(ada)).hasSize(1);
+
+                assertThat(ask(site, "POST", question)).contains("name=\"starred\" value=\"yes\"");
+                ask(site, "POST", "delete?starred=yes&thread=" + tick);
+                assertThat(FakeNewsroom.texts(ada)).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aLongThreadIsShownInPagesAndOnlyWhatWasShownIsRead(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "the one that matters");
+            for (int i = 0; i < 5; i++) newsroom.send(source, "a".repeat(60_000));
+            newsroom.sync(ada);
+            String thread = "thread?id=" + Encoding.hex(source.thread().id());
+            try (var site = new LocalSite(0, new DeskPages(_ -> ada, Duration.ofHours(1)))) {
+                ask(site, "POST", "unlock");
+                assertThat(ask(site, "GET", thread)).contains(Text.of("desk_earlier", 1, 1));
+                assertThat(ada.inbox().threads().getFirst().unread()).isOne();
+                assertThat(ask(site, "GET", thread + "&page=0")).contains("the one that matters", Text.of("desk_later", 5, 0));
+                assertThat(ada.inbox().threads().getFirst().unread()).isZero();
+            }
+        }
+    }
+
+    @Test
+    void aKeptReplyThatExpiresIsReported(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            ThreadId thread = source.thread().id();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.Put) throw new IOException("cut");
+            };
+            assertThat(newsroom.connect(ada).reply(thread, "kept")).isZero();
+
+            newsroom.network.daysAhead = 33;
+            assertThat(newsroom.sync(ada)).contains(Text.of("warning_never_confirmed", 1, thread.name()));
+            Export.write(ada, thread, root.resolve("read"));
+            assertThat(root.resolve("read").resolve(Export.TRANSCRIPT)).content(UTF_8).contains(Text.of("desk_never_confirmed"));
+        }
+    }
+
+    @Test
+    void aReplyThatTheHostsHaveConfirmedIsReportedAsSentThoughTheDesksDiskFails(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.Put) ada.close();
+            };
+            assertThat(newsroom.connect(ada).reply(source.thread().id(), "once")).isEqualTo(2);
+
+            newsroom.network.tap = (_, _, _) -> {};
+            assertThat(newsroom.sync(newsroom.unlock(root.resolve("Ada")))).isEmpty();
+            assertThat(newsroom.replies(source)).containsExactly("Ada: once");
+        }
+    }
+
+    @Test
+    void filesThatNoHostHasAreOnceSaidToBeLost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip", FakeNewsroom.InMemory.random("ledger", 1000));
+            HostSync sync = newsroom.connect(ada);
+            sync.sync();
+            BiFunction<Request, Response, Response> lost = (request, honest) ->
+                    request instanceof Request.GetProgress ? new Response.Refused(Response.Refusal.NOT_HELD) : honest;
+            newsroom.tamper(1, lost);
+            newsroom.stop(2);
+            assertThat(sync.download(Upload.ProgressListener.NONE)).containsExactly(Text.of("warning_files_missing"));
+
+            newsroom.start(2);
+            newsroom.tamper(2, lost);
+            assertThat(sync.download(Upload.ProgressListener.NONE))
+                    .containsExactly(Text.of("warning_files_lost", 1, source.thread().id().name()));
+            assertThat(sync.download(Upload.ProgressListener.NONE)).isEmpty();
+        }
+    }
+
+    @Test
+    void aDraftThatTheDiskRefusesIsReportedAndStaysInItsBox(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            String form = "?text=unsaved-words&id=" + Encoding.hex(source.thread().id());
+            Export.write(ada, source.thread().id(), root.resolve("read"));
+            try (var site = new LocalSite(0, new DeskPages(_ -> ada, Duration.ofHours(1)));
+                    var disk = DriverManager.getConnection("jdbc:sqlite:" + root.resolve("Ada/desk.db"));
+                    var statement = disk.createStatement()) {
+                statement.execute("CREATE TRIGGER full BEFORE INSERT ON records BEGIN SELECT RAISE(ABORT, 'no room'); END");
+                ask(site, "POST", "unlock");
+                for (String route : List.of("draft", "send"))
+                    assertThat(ask(site, "POST", route + form + "&scripted=yes")).startsWith("{\"problem\"").contains("no room");
+                assertThat(ask(site, "POST", "send" + form)).contains("no room", "unsaved-words</textarea>");
+            }
         }
     }
 

@@ -244,6 +244,9 @@ class TruthfulnessTest {
 
             newsroom.sync(ada);
             newsroom.connect(ada).reply(thread.getFirst(), "Ben has not fetched this");
+            assertThatThrownBy(() -> newsroom.connect(ben).delete(thread))
+                    .hasMessageStartingWith(Text.of("problem_unread"));
+            newsroom.sync(ben);
             assertThat(newsroom.connect(ben).delete(thread)).isTrue();
             assertThat(newsroom.replies(source)).isEmpty();
             assertThat(newsroom.sync(ben)).isEmpty();

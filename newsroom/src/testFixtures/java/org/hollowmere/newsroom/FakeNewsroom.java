@@ -186,11 +186,12 @@ final class FakeNewsroom implements AutoCloseable {
         return new HostSync(desk, dial());
     }
 
-    /** Fetches letters and files, and returns the warnings. */
+    /** Fetches letters and files, and lists the threads, as {@code desk list} does. Returns the warnings. */
     List<String> sync(JournalistStore desk) throws Problem {
         HostSync exchange = connect(desk);
         var warnings = new ArrayList<>(exchange.sync());
         warnings.addAll(exchange.download(Upload.ProgressListener.NONE));
+        desk.inbox().onListed(desk.inbox().threads());
         return warnings;
     }
 

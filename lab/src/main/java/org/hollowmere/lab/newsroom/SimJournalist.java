@@ -72,6 +72,7 @@ final class SimJournalist extends Person {
                 warnings.forEach(this::told);
                 desk.warnings().onShown(warnings);
                 world.judge.onDeskShown(this, look(desk), warnings);
+                desk.inbox().onListed(desk.inbox().threads());
                 download(desk, hosts);
                 if (left > 1) pauseBetweenLooks();
             }

@@ -68,10 +68,10 @@ public final class DeskPages implements LocalSite.Pages {
         try {
             route(request, desk, values);
         } catch (Problem e) {
-            desk.inbox.show(request, values, e);
+            fail(request, desk, values, e);
         } catch (IOException e) {
             if (request.isAnswered() || open != desk) throw e;
-            desk.inbox.show(request, values, desk.session.desk().problem(e));
+            fail(request, desk, values, desk.session.desk().problem(e));
         }
     }
 
@@ -135,6 +135,12 @@ public final class DeskPages implements LocalSite.Pages {
             }
         }
         request.redirect("");
+    }
+
+    private static void fail(WebRequest request, Unlocked desk, Map<String, Object> values, Problem problem)
+            throws IOException {
+        if (request.isScripted()) request.fail(problem);
+        else desk.inbox.show(request, values, problem);
     }
 
     private void serveLocked(WebRequest request) throws IOException {

@@ -1,5 +1,12 @@
 package org.hollowmere.newsroom.journalist;
 
+import org.hollowmere.newsroom.format.ItemId;
+import java.util.Locale;
+import java.util.Map;
+import java.util.HashMap;
+import java.io.Writer;
+import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
+import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -27,7 +34,7 @@ public final class Export {
     public static final String TRANSCRIPT = "messages.txt";
 
     /** {@code files} has the attachments that were written, which are the first of them if not all have been fetched. */
-    public record Saved(StoredLetter stored, boolean afterGap, List<Path> files) {}
+    public record Saved(ItemId letter, boolean afterGap, List<Path> files) {}
 
     private Export() {}
 
@@ -35,24 +42,27 @@ public final class Export {
     public static List<Saved> write(JournalistStore desk, ThreadId thread, Path folder) throws Problem {
         try {
             PrivateFiles.createDirectories(folder);
-            List<StoredLetter> letters = desk.inbox().letters(thread);
-            var names = new ArrayList<>(List.of(TRANSCRIPT));
-            letters.forEach(stored -> stored.letter().attachments().forEach(file -> names.add(file.name())));
-            Iterator<String> safeNames = FileNames.harmless(names).listIterator(1);
-
+            Contents contents = desk.inbox().contents(thread);
+            String heading = Text.of("desk_transcript", thread.name(), Encoding.hex(thread)) + "\n\n";
+            var uses = new HashMap<>(Map.of(TRANSCRIPT, 1));
             var saved = new ArrayList<Saved>();
-            for (StoredLetter stored : letters) {
-                var files = new ArrayList<Path>();
-                for (int i = 0; i < stored.letter().attachments().size(); i++) {
-                    Path file = folder.resolve(safeNames.next());
-                    if (desk.attachments().has(stored.letter(), i)) files.add(save(desk, stored.letter(), i, file));
+            Path draft = Files.createTempFile(folder, ".", ".draft");
+            try {
+                try (Writer transcript = Files.newBufferedWriter(draft)) {
+                    transcript.write(heading);
+                    for (Entry entry : contents.entries()) {
+                        StoredLetter stored = desk.inbox().letter(entry.id());
+                        List<Path> files = saveFiles(desk, stored.letter(), folder, uses);
+                        if (!saved.isEmpty()) transcript.write('\n');
+                        saved.add(new Saved(stored.id(), contents.hasGapBefore(stored.letter()), files));
+                        transcript.write(describe(stored, saved.getLast()));
+                    }
                 }
-                saved.add(new Saved(stored, Inbox.followsGap(stored.letter(), letters), files));
+                PrivateFiles.publish(draft, placeOfTranscript(folder, heading));
+            } finally {
+                Files.deleteIfExists(draft);
             }
-            String transcript = saved.stream().map(Export::describe).collect(Collectors.joining("\n"));
-            writeTranscript(
-                    folder, Text.of("desk_transcript", thread.name(), Encoding.hex(thread)) + "\n\n", transcript);
-            desk.inbox().markRead(letters);
+            desk.inbox().markRead(contents.entries());
             return saved;
         } catch (IOException e) {
             throw JournalistStore.diskProblem(folder, e);
@@ -60,11 +70,11 @@ public final class Export {
     }
 
     /** The text is indented, so that it cannot pass for the heading of another letter. */
-    public static String describe(Saved saved) {
-        Letter letter = saved.stored.letter();
+    public static String describe(StoredLetter stored, Saved saved) {
+        Letter letter = stored.letter();
         var text = new StringBuilder();
         if (saved.afterGap) text.append(Text.of("desk_gap")).append('\n');
-        text.append(saved.stored.heading()).append('\n');
+        text.append(stored.heading()).append('\n');
         text.append(Text.printable(letter.text()).indent(2));
         for (int i = 0; i < saved.files.size(); i++) {
             String cleaned = letter.attachments().get(i).cleaned() ? " (" + Text.of("desk_cleaned") + ")" : "";
@@ -74,18 +84,33 @@ public final class Export {
         }
         FilesLink link = letter.files();
         if (link != null && saved.files.size() < letter.attachments().size()) {
-            text.append(Text.of("desk_files_pending", Text.day(link.key().expires())))
+            boolean lost = stored.marks().contains(Mark.FILES_LOST);
+            text.append(Text.of(lost ? "desk_files_lost" : "desk_files_pending", Text.day(link.key().expires())))
                     .append('\n');
         }
+        if (stored.marks().contains(Mark.NEVER_CONFIRMED)) text.append(Text.of("desk_never_confirmed")).append('\n');
         return text.toString();
     }
 
-    private static void writeTranscript(Path folder, String heading, String letters) throws IOException {
+    /** Equal names are numbered by {@code uses}, and not by trying each number, since a stranger can send very many. */
+    private static List<Path> saveFiles(JournalistStore desk, Letter letter, Path folder, Map<String, Integer> uses)
+            throws IOException {
+        var files = new ArrayList<Path>();
+        for (int i = 0; i < letter.attachments().size(); i++) {
+            String name = FileNames.harmless(List.of(letter.attachments().get(i).name())).getFirst();
+            int use = uses.merge(name.toLowerCase(Locale.ROOT), 1, Integer::sum);
+            Path file = folder.resolve(use == 1 ? name : use + "-" + name);
+            if (desk.attachments().has(letter, i)) files.add(save(desk, letter, i, file));
+        }
+        return files;
+    }
+
+    private static Path placeOfTranscript(Path folder, String heading) throws IOException {
         Path file = folder.resolve(TRANSCRIPT);
         for (int n = 2; Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !startsWith(file, heading); n++) {
             file = folder.resolve(n + "-" + TRANSCRIPT);
         }
-        PrivateFiles.publish(Files.writeString(Files.createTempFile(folder, ".", ".draft"), heading + letters), file);
+        return file;
     }
 
     private static boolean startsWith(Path file, String heading) throws IOException {

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.journalist;
 
+import java.util.HashMap;
+import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -59,7 +61,7 @@ public final class Inbox {
         this.vault = vault;
         this.attachments = attachments;
         outbox = new Outbox(vault, newsroom);
-        vault.forEach(Vault.Kind.LETTER, record -> index.put(StoredLetter.read(record)));
+        vault.forEach(Vault.Kind.LETTER, record -> index.put(Entry.of(StoredLetter.read(record))));
         vault.forEach(
                 Vault.Kind.SEEN,
                 record -> seen.put(ItemId.read(record), new Seen(Encoding.number(record), Encoding.number(record))));
@@ -93,44 +95,84 @@ public final class Inbox {
                 record -> visitor.accept(new ThreadId(record.bytes(Id.SIZE)), new String(record.rest(), UTF_8)));
     }
 
-    /** Oldest first. */
+    /** Oldest first, and all in memory at once: not for a thread that a stranger may have written. */
     public synchronized List<StoredLetter> letters(ThreadId thread) throws IOException {
         var letters = new ArrayList<StoredLetter>();
-        for (Entry entry : index.entriesOf(thread)) letters.add(load(entry));
-        letters.sort(Comparator.comparing(StoredLetter::letter, Letter.IN_ORDER));
+        for (Entry entry : contents(thread).entries()) letters.add(letter(entry.id()));
         return letters;
     }
 
-    /** Whether an earlier letter of the same side is missing: expired, deleted, or withheld by the hosts. */
-    public static boolean followsGap(Letter letter, List<StoredLetter> thread) {
-        return letter.followsGapIn(thread.stream()
-                .map(StoredLetter::letter)
-                .filter(other -> other.isReply() == letter.isReply())
-                .map(Letter::number)
-                .collect(Collectors.toSet()));
+    public StoredLetter letter(ItemId id) throws IOException {
+        return vault.get(Vault.Kind.LETTER, id, StoredLetter::read)
+                .orElseThrow(() -> new IOException("a letter is missing"));
     }
 
-    public synchronized void markRead(List<StoredLetter> letters) throws IOException {
-        setUnread(letters, false);
+    synchronized Contents contents(ThreadId thread) {
+        return new Contents(index.entriesOf(thread));
     }
 
-    /** Marks each thread's latest letter as unread, or all of its letters as read. */
-    public synchronized void mark(Collection<ThreadId> threads, boolean unread) throws IOException {
-        var marked = new ArrayList<StoredLetter>();
-        for (ThreadId thread : threads) {
-            List<StoredLetter> letters = letters(thread);
-            marked.addAll(unread && !letters.isEmpty() ? List.of(letters.getLast()) : letters);
+    /** Call this once a terminal has printed the threads. */
+    public synchronized void onListed(List<ThreadSummary> threads) {
+        var changed = new HashMap<ThreadId, Labels>();
+        for (ThreadSummary thread : threads) {
+            Labels labels = index.labelsOf(thread.id());
+            if (labels.listedUpTo() < thread.lastArrival())
+                changed.put(thread.id(), labels.withListedUpTo(thread.lastArrival()));
         }
-        setUnread(marked, unread);
+        if (changed.isEmpty()) return;
+        try {
+            vault.transaction(() -> {
+                for (Map.Entry<ThreadId, Labels> each : changed.entrySet()) save(each.getKey(), each.getValue());
+            });
+            changed.forEach(index::label);
+        } catch (IOException _) {
+            // A full disk must not keep anyone from a list. The threads must be listed again before they are deleted.
+        }
+    }
+
+    /** Marks each thread's latest letter as unread. */
+    synchronized void markUnread(Collection<ThreadId> threads) throws IOException {
+        mark(threads.stream().flatMap(thread -> index.entriesOf(thread).stream().max(Entry.IN_ORDER).stream()).map(Entry::id).toList(), Mark.UNREAD, true);
+    }
+
+    /** Marks each thread's letters as read, up to the {@link ThreadSummary#lastArrival} that was shown. */
+    synchronized void markRead(Map<ThreadId, Long> shown) throws IOException {
+        markRead(index.entries()
+                .filter(entry -> entry.arrival() <= shown.getOrDefault(entry.thread(), -1L))
+                .toList());
+    }
+
+    synchronized void markRead(List<Entry> entries) throws IOException {
+        mark(entries.stream().map(Entry::id).toList(), Mark.UNREAD, false);
+    }
+
+    /** Sets or clears a mark on those of the letters that are on the desk. */
+    synchronized void mark(List<ItemId> letters, Mark mark, boolean present) throws IOException {
+        List<ItemId> changed = letters.stream()
+                .filter(id -> index.get(id).filter(entry -> entry.has(mark) != present).isPresent())
+                .toList();
+        if (changed.isEmpty()) return;
+        var entries = new ArrayList<Entry>();
+        vault.transaction(() -> {
+            for (ItemId id : changed) {
+                StoredLetter letter = letter(id).with(mark, present);
+                vault.put(Vault.Kind.LETTER, id, letter::write);
+                entries.add(Entry.of(letter));
+            }
+        });
+        entries.forEach(index::put);
     }
 
     /** Takes note that the hosts hold an item's tombstone. It erases nothing, so a colleague's mistake loses nothing. */
     synchronized void onDeletedElsewhere(ItemId item) throws IOException {
-        Entry deleted = index.get(item).orElse(null);
-        if (deleted == null || deleted.reply()) return;
-        boolean latest = index.entriesOf(deleted.thread()).stream()
-                .allMatch(other -> other.reply() || Entry.IN_ORDER.compare(other, deleted) <= 0);
-        if (latest) label(deleted.thread(), Labels::asDeletedElsewhere);
+        if (index.get(item).filter(entry -> !entry.reply()).isPresent()) mark(List.of(item), Mark.DELETED_ELSEWHERE, true);
+    }
+
+    /** Whether each of the threads' letters has been read, or counted in a terminal's list. */
+    synchronized boolean hasShown(Set<ThreadId> threads) {
+        return index.entries()
+                .filter(entry -> threads.contains(entry.thread()) && entry.has(Mark.UNREAD))
+                .allMatch(entry -> entry.arrival() <= index.labelsOf(entry.thread()).listedUpTo());
     }
 
     /** Erases the threads and their files here, and keeps only the tombstones that the hosts must be given. */
@@ -147,7 +189,7 @@ public final class Inbox {
                 vault.delete(Vault.Kind.DEFERRED, reply.id);
             }
             for (Entry entry : entries) {
-                outbox.add(load(entry).tombstone());
+                outbox.add(letter(entry.id()).tombstone());
                 if (entry.files() != null) outbox.add(entry.files().tombstone());
                 vault.delete(Vault.Kind.LETTER, entry.id());
                 vault.delete(Vault.Kind.WORDS, entry.id());
@@ -160,13 +202,14 @@ public final class Inbox {
     }
 
     /**
-     * Erases those threads that still have as many letters as the journalist was shown, and returns how many it erased.
-     * A letter may come at any moment, and must not be deleted unseen.
+     * Erases those threads that still have the {@link ThreadSummary#lastArrival} that the journalist was shown, and returns
+     * how many it erased. A letter may come, or another window give a star, at any moment.
      */
-    public synchronized int deleteAsShown(Map<ThreadId, Integer> letters) throws IOException {
-        Set<ThreadId> unchanged = letters.entrySet().stream()
-                .filter(shown -> index.entriesOf(shown.getKey()).size() == shown.getValue())
-                .map(Map.Entry::getKey)
+    synchronized int deleteAsShown(Map<ThreadId, Long> shown, boolean evenIfStarred) throws IOException {
+        Set<ThreadId> unchanged = threads().stream()
+                .filter(thread -> thread.lastArrival() == shown.getOrDefault(thread.id(), -1L))
+                .filter(thread -> evenIfStarred || !thread.labels().starred())
+                .map(ThreadSummary::id)
                 .collect(Collectors.toSet());
         delete(unchanged);
         return unchanged.size();
@@ -181,23 +224,21 @@ public final class Inbox {
     }
 
     /** An item that is not for this journalist has no letter. One of ours is also put in the outbox. */
-    synchronized void add(Item item, @Nullable StoredLetter letter, boolean toSend) throws IOException {
+    synchronized void add(Item item, @Nullable StoredLetter arrived, boolean toSend) throws IOException {
         ItemId id = item.id();
         var mark = new Seen(item.header().expires(), Integer.MAX_VALUE);
         if (hasSeen(id)) return;
+        StoredLetter letter = arrived == null ? null : arrived.withArrival(index.nextArrival());
         vault.transaction(() -> {
             save(id, mark);
             if (letter != null) {
                 vault.put(Vault.Kind.LETTER, id, letter::write);
                 saveWords(id, letter.letter());
-                save(letter.letter().thread().id(), index.labelsAfter(letter.letter()));
             }
             if (toSend) outbox.add(item);
         });
         seen.put(id, mark);
-        if (letter == null) return;
-        index.label(letter.letter().thread().id(), index.labelsAfter(letter.letter()));
-        index.put(letter);
+        if (letter != null) index.put(Entry.of(letter));
     }
 
     /** Passes over a reply whose author is not in this roster, until there is a newer one. */
@@ -231,6 +272,10 @@ public final class Inbox {
         expired.forEach(seen::remove);
     }
 
+    synchronized List<Entry> entries() {
+        return index.entries().toList();
+    }
+
     synchronized List<FilesLink> files() {
         return index.entries().map(Entry::files).filter(Objects::nonNull).toList();
     }
@@ -244,19 +289,6 @@ public final class Inbox {
                 })
                 .map(Entry::id)
                 .toList();
-    }
-
-    private void setUnread(List<StoredLetter> letters, boolean unread) throws IOException {
-        List<StoredLetter> changed = letters.stream()
-                .filter(letter ->
-                        letter.unread() != unread && index.get(letter.id()).isPresent())
-                .map(letter -> letter.withUnread(unread))
-                .toList();
-        if (changed.isEmpty()) return;
-        vault.transaction(() -> {
-            for (StoredLetter letter : changed) vault.put(Vault.Kind.LETTER, letter.id(), letter::write);
-        });
-        changed.forEach(index::put);
     }
 
     /** A record of their own, because parsing a letter checks its keys, which would be most of a search's time. */
@@ -277,10 +309,5 @@ public final class Inbox {
                 Vault.Kind.SEEN,
                 id,
                 out -> out.bytes(id.reveal()).u32(mark.expires).u32(mark.lastRoster));
-    }
-
-    private StoredLetter load(Entry entry) throws IOException {
-        return vault.get(Vault.Kind.LETTER, entry.id(), StoredLetter::read)
-                .orElseThrow(() -> new IOException("a letter is missing"));
     }
 }

@@ -105,12 +105,13 @@ final class InboxPage {
             if (id.equals(form.field("unstar"))) inbox.label(thread.id(), labels -> labels.withStar(false));
         }
         String mark = form.field("mark");
-        if (!mark.isEmpty()) inbox.mark(ticked(form).keySet(), mark.equals("unread"));
+        if (mark.equals("unread")) inbox.markUnread(ticked(form).keySet());
+        if (mark.equals("read")) inbox.markRead(ticked(form));
     }
 
     /** Of several threads, those that are starred are left out. */
     void askBeforeDeleting(WebRequest form, Map<String, Object> values) throws IOException, Problem {
-        Map<ThreadId, Integer> ticked = ticked(form);
+        Map<ThreadId, Long> ticked = ticked(form);
         List<ThreadSummary> chosen = inbox.threads().stream()
                 .filter(thread -> ticked.containsKey(thread.id()))
                 .toList();
@@ -137,6 +138,7 @@ final class InboxPage {
                 doomed.stream()
                         .map(thread -> Encoding.hex(thread.id()) + ":" + ticked.get(thread.id()))
                         .toList());
+        values.put("starred", doomed.getFirst().labels().starred());
         form.page("journalist/delete", values);
     }
 
@@ -145,17 +147,17 @@ final class InboxPage {
      * deletion but do not prevent it. Returns what to tell the journalist.
      */
     String delete(WebRequest form, Duration fetchTimeout) throws IOException {
-        Map<ThreadId, Integer> ticked = ticked(form);
+        Map<ThreadId, Long> ticked = ticked(form);
         String unchecked = session.fetchWithin(fetchTimeout) ? "" : " " + Text.of("desk_deleted_unchecked");
-        int deleted = inbox.deleteAsShown(ticked);
+        int deleted = inbox.deleteAsShown(ticked, !form.field("starred").isEmpty());
         String kept = deleted < ticked.size() ? " " + Text.of("desk_not_deleted", ticked.size() - deleted) : "";
         return Text.of("desk_deleted", deleted) + kept + unchecked;
     }
 
-    /** A tick names a thread, and how many letters it had when it was shown. */
+    /** A tick names a thread, and the last letter that it had when it was shown. */
     static Map<String, Object> describe(ThreadSummary thread) {
         String id = Encoding.hex(thread.id());
-        Map<String, Object> row = Json.object("id", id, "name", thread.title(), "tick", id + ":" + thread.letters());
+        Map<String, Object> row = Json.object("id", id, "name", thread.title(), "tick", id + ":" + thread.lastArrival());
         row.putAll(Json.object(
                 "preview", thread.preview(), "starred", thread.labels().starred(), "day", Text.day(thread.lastDay())));
         row.put("unread", thread.unread() == 0 ? "" : Text.of("desk_unread", thread.unread()));
@@ -164,7 +166,7 @@ final class InboxPage {
             marks.add(thread.files() == 1 ? Text.of("desk_one_file") : Text.of("desk_files", thread.files()));
         if (thread.answered()) marks.add(Text.of("desk_answered"));
         if (thread.labels().hasDraft()) marks.add(Text.of("desk_draft"));
-        if (thread.labels().deletedElsewhere()) marks.add(Text.of("desk_deleted_elsewhere"));
+        if (thread.deletedElsewhere()) marks.add(Text.of("desk_deleted_elsewhere"));
         row.put("marks", marks);
         return row;
     }
@@ -179,13 +181,13 @@ final class InboxPage {
         return "./?folder=" + folder.key() + "&page=" + number;
     }
 
-    private static Map<ThreadId, Integer> ticked(WebRequest form) throws IOException {
-        var ticked = new HashMap<ThreadId, Integer>();
+    private static Map<ThreadId, Long> ticked(WebRequest form) throws IOException {
+        var ticked = new HashMap<ThreadId, Long>();
         for (String tick : form.fields("thread")) {
-            if (!tick.matches("[0-9a-f]{64}:\\d{1,9}")) continue;
+            if (!tick.matches("[0-9a-f]{64}:\\d{1,18}")) continue;
             int colon = tick.indexOf(':');
             ticked.put(
-                    new ThreadId(HexFormat.of().parseHex(tick, 0, colon)), Integer.valueOf(tick.substring(colon + 1)));
+                    new ThreadId(HexFormat.of().parseHex(tick, 0, colon)), Long.valueOf(tick.substring(colon + 1)));
         }
         return ticked;
     }

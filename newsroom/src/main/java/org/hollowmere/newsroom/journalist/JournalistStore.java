@@ -133,10 +133,17 @@ public final class JournalistStore implements AutoCloseable {
                 .orElseThrow(() -> Text.problem("no_thread"));
     }
 
-    /** Erases a thread here. {@link HostSync#sendDeletions} tells the hosts. */
     public void delete(ThreadId thread) throws Problem {
+        delete(Set.of(thread));
+    }
+
+    /** Erases threads here, unless one has a letter that was never shown. {@link HostSync} tells the hosts. */
+    void delete(Set<ThreadId> threads) throws Problem {
         try {
-            inbox.delete(Set.of(thread));
+            synchronized (inbox) {
+                if (!inbox.hasShown(threads)) throw Text.problem("unread");
+                inbox.delete(threads);
+            }
         } catch (IOException e) {
             throw problem(e);
         }

@@ -1,5 +1,9 @@
 package org.hollowmere.newsroom.journalist;
 
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.Arrays;
+import java.util.Set;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -13,16 +17,45 @@ import org.hollowmere.newsroom.text.Text;
  * A letter as a journalist keeps it.
  *
  * @param author the journalist's name when it was fetched; empty for the source
+ * @param arrival rises with each letter that this desk takes in, since letters themselves carry only a day
  */
-public record StoredLetter(ItemId id, String author, boolean unread, Tombstone tombstone, Letter letter) {
+public record StoredLetter(
+        ItemId id, String author, long arrival, Set<Mark> marks, Tombstone tombstone, Letter letter) {
+    public enum Mark {
+        UNREAD(1),
+        /** The hosts have a tombstone for this tip, not of our making. */
+        DELETED_ELSEWHERE(2),
+        /** A reply of ours that expired before two hosts had confirmed it. */
+        NEVER_CONFIRMED(4),
+        /** Every host has answered, and none had all of its files, or their tombstone. */
+        FILES_LOST(8);
+
+        private final int bit;
+
+        Mark(int bit) {
+            this.bit = bit;
+        }
+    }
+
+    /** One that the inbox has yet to take in. */
+    StoredLetter(ItemId id, String author, Set<Mark> marks, Tombstone tombstone, Letter letter) {
+        this(id, author, 0, marks, tombstone, letter);
+    }
+
     static StoredLetter read(WireReader in) throws Malformed {
-        return new StoredLetter(ItemId.read(in), Encoding.text(in), in.flag(), Tombstone.read(in), Letter.read(in));
+        return new StoredLetter(
+                ItemId.read(in), Encoding.text(in), in.i64(), readMarks(in), Tombstone.read(in), Letter.read(in));
     }
 
     void write(WireWriter out) {
         Encoding.writeText(out.bytes(id.reveal()), author);
-        tombstone.write(out.flag(unread));
+        out.i64(arrival).u8(marks.stream().mapToInt(mark -> mark.bit).sum());
+        tombstone.write(out);
         letter.write(out);
+    }
+
+    public boolean unread() {
+        return marks.contains(Mark.UNREAD);
     }
 
     /** Who wrote it, and when. */
@@ -30,7 +63,21 @@ public record StoredLetter(ItemId id, String author, boolean unread, Tombstone t
         return Text.of("letter_heading", letter.isReply() ? author : Text.of("desk_source"), Text.day(letter.day()));
     }
 
-    StoredLetter withUnread(boolean value) {
-        return new StoredLetter(id, author, value, tombstone, letter);
+    StoredLetter withArrival(long number) {
+        return new StoredLetter(id, author, number, marks, tombstone, letter);
+    }
+
+    StoredLetter with(Mark mark, boolean present) {
+        Set<Mark> changed = marksWhere(each -> each == mark ? present : marks.contains(each));
+        return new StoredLetter(id, author, arrival, changed, tombstone, letter);
+    }
+
+    private static Set<Mark> readMarks(WireReader in) throws Malformed {
+        int bits = in.u8();
+        return marksWhere(mark -> (bits & mark.bit) != 0);
+    }
+
+    private static Set<Mark> marksWhere(Predicate<Mark> test) {
+        return Arrays.stream(Mark.values()).filter(test).collect(Collectors.toUnmodifiableSet());
     }
 }

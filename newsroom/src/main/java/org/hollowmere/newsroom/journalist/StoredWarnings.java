@@ -23,7 +23,9 @@ public final class StoredWarnings {
         LOST,
         MAY_HAVE_LOST,
         FOREIGN_KEYS,
-        UNOPENED
+        UNOPENED,
+        NEVER_CONFIRMED,
+        FILES_LOST
     }
 
     private record Warning(Topic topic, int times, String detail) {

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.journalist;
 
+import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -30,15 +31,40 @@ final class ThreadIndex {
             ItemId id,
             ThreadId thread,
             int day,
-            long position,
+            int number,
+            int answers,
+            long arrival,
             boolean reply,
-            boolean unread,
+            Set<Mark> marks,
             @Nullable FilesLink files,
             int attachments,
+            int textLength,
             String preview) {
         static final Comparator<Entry> IN_ORDER = Comparator.comparingInt(Entry::day)
-                .thenComparingLong(Entry::position)
-                .thenComparing(entry -> !entry.reply);
+                .thenComparingLong(entry -> (long) entry.number + entry.answers)
+                .thenComparing(entry -> !entry.reply)
+                .thenComparingLong(Entry::arrival);
+
+        static Entry of(StoredLetter stored) {
+            Letter letter = stored.letter();
+            return new Entry(
+                        stored.id(),
+                        letter.thread().id(),
+                        letter.day(),
+                        letter.number(),
+letter.answers(),
+stored.arrival(),
+                        letter.isReply(),
+                        stored.marks(),
+                        letter.files(),
+                        letter.attachments().size(),
+letter.text().length(),
+                        Text.firstLine(letter.text(), PREVIEW_LENGTH));
+        }
+
+        boolean has(Mark mark) {
+            return marks.contains(mark);
+        }
     }
 
     private final Map<ItemId, Entry> letters = new HashMap<>();
@@ -58,7 +84,7 @@ final class ThreadIndex {
             }
         });
         threads.sort(Comparator.comparingInt(ThreadSummary::lastDay)
-                .thenComparingLong(thread -> thread.labels().arrival())
+                .thenComparingLong(ThreadSummary::lastArrival)
                 .reversed());
         return threads;
     }
@@ -83,31 +109,19 @@ final class ThreadIndex {
         return labels.getOrDefault(thread, Labels.NONE);
     }
 
-    /** The labels that its thread will have once this letter has come. */
-    Labels labelsAfter(Letter letter) {
-        return labelsOf(letter.thread().id()).afterLetter(lastArrival + 1, !letter.isReply());
+    long nextArrival() {
+        return lastArrival + 1;
     }
 
-    void put(StoredLetter stored) {
-        Letter letter = stored.letter();
-        letters.put(
-                stored.id(),
-                new Entry(
-                        stored.id(),
-                        letter.thread().id(),
-                        letter.day(),
-                        letter.position(),
-                        letter.isReply(),
-                        stored.unread(),
-                        letter.files(),
-                        letter.attachments().size(),
-                        Text.firstLine(letter.text(), PREVIEW_LENGTH)));
+    void put(Entry entry) {
+        letters.put(entry.id, entry);
+        lastArrival = Math.max(lastArrival, entry.arrival);
         changes++;
     }
 
     void label(ThreadId thread, Labels changed) {
         labels.put(thread, changed);
-        lastArrival = Math.max(lastArrival, changed.arrival());
+        lastArrival = Math.max(lastArrival, changed.listedUpTo());
         changes++;
     }
 
@@ -119,14 +133,17 @@ final class ThreadIndex {
 
     private ThreadSummary summarise(ThreadId id, String name, List<Entry> entries) {
         Entry last = Collections.max(entries, Entry.IN_ORDER);
-        Entry shown = entries.stream()
-                .filter(entry -> !entry.reply)
-                .max(Entry.IN_ORDER)
+        List<Entry> tips = entries.stream().filter(entry -> !entry.reply).toList();
+        // Not by their numbers, which start again once the hosts have none of the thread.
+        Entry shown = tips.stream()
+                .max(Comparator.comparingInt(Entry::day).thenComparingLong(Entry::arrival))
                 .orElse(last);
-        int unread = (int) entries.stream().filter(Entry::unread).count();
+        boolean deleted = !tips.isEmpty() && tips.stream().allMatch(tip -> tip.has(Mark.DELETED_ELSEWHERE));
+        long arrival = entries.stream().mapToLong(Entry::arrival).max().orElseThrow();
+        int unread = (int) entries.stream().filter(entry -> entry.has(Mark.UNREAD)).count();
         int replies = (int) entries.stream().filter(Entry::reply).count();
         int files = entries.stream().mapToInt(Entry::attachments).sum();
         return new ThreadSummary(
-                id, name, entries.size(), unread, last.day, last.reply, replies, files, shown.preview, labelsOf(id));
+                id, name, entries.size(), unread, last.day, last.reply, replies, files, shown.preview, arrival, deleted, labelsOf(id));
     }
 }

@@ -1,5 +1,8 @@
 package org.hollowmere.newsroom.journalist;
 
+import static java.util.Objects.requireNonNullElse;
+import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
+import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +36,9 @@ final class ThreadPage implements AutoCloseable {
     /** Shown once. */
     private final AtomicReference<String> receipt = new AtomicReference<>("");
 
+    /** The text that the disk would not take, so that it outlasts the page, if not the lock. */
+    private volatile @Nullable String unsavedDraft;
+
     ThreadPage(JournalistSession session, ThreadId thread) {
         this.session = session;
         this.thread = thread;
@@ -44,6 +50,7 @@ final class ThreadPage implements AutoCloseable {
         try {
             change(request);
         } catch (Problem e) {
+            if (request.isScripted()) throw e;
             show(request, values, e);
             return;
         }
@@ -56,11 +63,8 @@ final class ThreadPage implements AutoCloseable {
     }
 
     private void change(WebRequest request) throws IOException, Problem {
-        String address = "thread?id=" + Encoding.hex(thread);
-        if (request.route().matches("POST (draft|send)")) {
-            String text = request.field("text");
-            inbox.label(thread, labels -> labels.withDraft(text, labels.draftHadFiles()));
-        }
+        String address = address();
+        if (request.route().matches("POST (draft|send)")) saveDraft(request.field("text"));
         if (composer.serve(request, this::reply, address)) {
             if (request.route().matches("POST (attach|detach)")) {
                 inbox.label(thread, labels -> labels.withDraft(labels.draft(), composer.hasFiles()));
@@ -82,6 +86,16 @@ final class ThreadPage implements AutoCloseable {
         }
     }
 
+    private void saveDraft(String text) throws Problem {
+        try {
+            inbox.label(thread, labels -> labels.withDraft(text, labels.draftHadFiles()));
+            unsavedDraft = null;
+        } catch (IOException e) {
+            unsavedDraft = text;
+            throw desk.problem(e);
+        }
+    }
+
     private void reply(String text, List<Attachment> files, Upload.ProgressListener listener) throws Problem {
         int copies = session.connected().reply(thread, text, files, listener);
         receipt.set(
@@ -91,16 +105,17 @@ final class ThreadPage implements AutoCloseable {
         try {
             inbox.label(thread, labels -> labels.withDraft("", false));
         } catch (IOException _) {
-            // The reply has been sent, so this must not look like its failure. The draft is merely shown again.
+            // The reply has been sent, so this must not look like its failure.
+            unsavedDraft = "";
         }
     }
 
     /** Under a neutral name, because the browser keeps a list of what it has saved. */
     private void save(WebRequest request) throws IOException, Problem {
         long number = request.number("number");
-        for (StoredLetter stored : inbox.letters(thread)) {
-            Letter letter = stored.letter();
-            if (!Encoding.hex(stored.id()).equals(request.field("letter"))) continue;
+        for (Entry entry : inbox.contents(thread).entries()) {
+            if (!Encoding.hex(entry.id()).equals(request.field("letter"))) continue;
+            Letter letter = inbox.letter(entry.id()).letter();
             if (number < 0 || number >= letter.attachments().size()) break;
             if (!desk.attachments().has(letter, (int) number)) break;
             Letter.Attachment file = letter.attachments().get((int) number);
@@ -118,15 +133,16 @@ final class ThreadPage implements AutoCloseable {
             throws IOException, Problem {
         values.putAll(composer.describe());
         ThreadSummary summary = desk.thread(Encoding.hex(thread));
-        List<StoredLetter> letters = inbox.letters(thread);
+        Contents contents = inbox.contents(thread);
+        List<Entry> letters = choosePage(contents.pages(), request.number("page"), values);
         var described = new ArrayList<Map<String, Object>>();
-        for (StoredLetter stored : letters) described.add(describe(stored, letters));
+        for (Entry entry : letters) described.add(describe(inbox.letter(entry.id()), contents));
         Labels labels = summary.labels();
         values.putAll(InboxPage.describe(summary));
         values.putAll(
-                Json.object("letters", described, "draft", labels.draft(), "keep_open", Text.of("desk_keep_open")));
+                Json.object("letters", described, "draft", requireNonNullElse(unsavedDraft, labels.draft()), "keep_open", Text.of("desk_keep_open")));
         values.putAll(Json.object("own_name", labels.name(), "made_up_name", summary.name()));
-        values.put("deleted_elsewhere", labels.deletedElsewhere());
+        values.put("deleted_elsewhere", summary.deletedElsewhere());
         values.put("files_dropped", labels.draftHadFiles() && !composer.hasFiles());
         values.put("receipt", request.isAutomatic() ? "" : receipt.getAndSet(""));
         request.page("journalist/thread", values, problem);
@@ -134,22 +150,44 @@ final class ThreadPage implements AutoCloseable {
         if (!request.isAutomatic()) inbox.markRead(letters);
     }
 
-    private Map<String, Object> describe(StoredLetter stored, List<StoredLetter> all) throws IOException {
+    /** Without a number, the last. The links to the others say how much they have that is unread. */
+    private List<Entry> choosePage(List<List<Entry>> pages, long asked, Map<String, Object> values) throws Problem {
+        if (pages.isEmpty()) throw Text.problem("no_thread");
+        int number = asked < 0 || asked >= pages.size() ? pages.size() - 1 : (int) asked;
+        values.put("address", number == pages.size() - 1 ? address() : address() + "&page=" + number);
+        values.put("earlier", linkTo(number - 1, "desk_earlier", pages.subList(0, number)));
+        values.put("later", linkTo(number + 1, "desk_later", pages.subList(number + 1, pages.size())));
+        return pages.get(number);
+    }
+
+    private Object linkTo(int page, String label, List<List<Entry>> beyond) {
+        if (beyond.isEmpty()) return false;
+        List<Entry> letters = beyond.stream().flatMap(List::stream).toList();
+        long unread = letters.stream().filter(entry -> entry.has(Mark.UNREAD)).count();
+        return Json.object("link", address() + "&page=" + page, "label", Text.of(label, letters.size(), unread));
+    }
+
+    private String address() {
+        return "thread?id=" + Encoding.hex(thread);
+    }
+
+    private Map<String, Object> describe(StoredLetter stored, Contents contents) throws IOException {
         Letter letter = stored.letter();
         FilesLink link = letter.files();
         Map<String, Object> values = Json.object("letter", Encoding.hex(stored.id()), "heading", stored.heading());
         values.putAll(Json.object("text", Text.printable(letter.text()), "reply", letter.isReply()));
-        values.putAll(Json.object("new", stored.unread(), "gap", Inbox.followsGap(letter, all)));
+        values.putAll(Json.object("new", stored.unread(), "gap", contents.hasGapBefore(letter)));
         values.put("has_files", link != null);
-        if (link != null) values.putAll(describeFiles(letter, link));
+        if (link != null) values.putAll(describeFiles(letter, link, stored.marks().contains(Mark.FILES_LOST)));
         values.put(
                 "any_cleaned",
                 !letter.isReply() && letter.attachments().stream().anyMatch(Letter.Attachment::cleaned));
+        values.put("never_confirmed", stored.marks().contains(Mark.NEVER_CONFIRMED));
         values.put("unconfirmed", inbox.outbox().isUnconfirmed(stored.id()));
         return values;
     }
 
-    private Map<String, Object> describeFiles(Letter letter, FilesLink link) throws IOException {
+    private Map<String, Object> describeFiles(Letter letter, FilesLink link, boolean lost) throws IOException {
         List<Map<String, Object>> rows = FileRows.describe(letter);
         int fetched = 0;
         while (fetched < rows.size() && desk.attachments().has(letter, fetched)) fetched++;
@@ -161,7 +199,9 @@ final class ThreadPage implements AutoCloseable {
         long bytes = desk.attachments().bytesFetched(link);
         long total = link.key().length();
         String erasedOn = Text.day(link.key().expires());
-        if (link.key().expires() <= Days.of(System.currentTimeMillis())) {
+        if (lost) {
+            values.put("not_fetched", Text.of("desk_files_lost"));
+        } else if (link.key().expires() <= Days.of(System.currentTimeMillis())) {
             values.put("not_fetched", Text.of("desk_files_expired", erasedOn));
         } else if (session.isFetching()) {
             values.put("fetching", Text.of("desk_files_fetching", Text.size(bytes), Text.size(total)));

@@ -22,6 +22,7 @@ final class SendTask {
         void run(Upload.ProgressListener listener) throws Problem;
     }
 
+    private final String attempt;
     private final BrowserFiles browser;
     private final CompletableFuture<Optional<Problem>> outcome = new CompletableFuture<>();
     private final TimeLeft timeLeft = new TimeLeft();
@@ -29,7 +30,8 @@ final class SendTask {
     private volatile Map<String, Object> progress = Json.object("text", Text.of("stage_starting"));
     private volatile boolean cancelled;
 
-    SendTask(BrowserFiles browser, Work work) {
+    SendTask(String attempt, BrowserFiles browser, Work work) {
+        this.attempt = attempt;
         this.browser = browser;
         thread = Thread.startVirtualThread(() -> {
             try {
@@ -64,6 +66,10 @@ final class SendTask {
                         "length",
                         want.length())));
         return report;
+    }
+
+    String attempt() {
+        return attempt;
     }
 
     boolean isDone() {

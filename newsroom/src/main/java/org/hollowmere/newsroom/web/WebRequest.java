@@ -72,6 +72,11 @@ public final class WebRequest {
         return exchange.getRequestHeaders().containsKey("Automatic");
     }
 
+    /** Whether a script has asked, and expects JSON, also after a failure. */
+    public boolean isScripted() throws IOException {
+        return !field("scripted").isEmpty();
+    }
+
     public boolean isAnswered() {
         return exchange.getResponseCode() > 0;
     }
@@ -93,6 +98,11 @@ public final class WebRequest {
 
     public void json(Map<String, Object> value) throws IOException {
         send(200, "application/json", new String(Json.line(value), UTF_8));
+    }
+
+    /** For a request that {@link #isScripted}. */
+    public void fail(Problem problem) throws IOException {
+        json(Json.object("problem", describe(problem)));
     }
 
     /** Asks the browser to drop the pages that it keeps for its Back button, which {@code no-store} does not prevent. */

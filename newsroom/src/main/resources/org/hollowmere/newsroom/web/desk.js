@@ -10,7 +10,7 @@ hooks.onState.push(async (state) => {
   if (byId("threads")) document.title = state.title;
   if (String(state.version) === version || !document.querySelector("[data-automatic]")) return;
   version = String(state.version);
-  const address = byId("message")?.dataset.next ?? "./";
+  const address = byId("letters")?.dataset.address ?? "./";
   await update(await fetch(address, { headers: { Automatic: "yes" } }), "[data-automatic]");
 });
 

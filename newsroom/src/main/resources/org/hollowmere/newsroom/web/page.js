@@ -111,13 +111,13 @@ export async function update(response, selector = "[data-live]") {
   if (focused) byId(focused)?.focus({ preventScroll: true });
 }
 
-export function showProblem({ what, hint }) {
+export function showProblem({ what, hint }, { focus = true } = {}) {
   const box = byId("problem");
   if (!box) return;
   box.querySelector("strong").textContent = what;
   box.lastElementChild.textContent = hint;
   box.hidden = false;
-  box.focus();
+  if (focus) box.focus();
 }
 
 // Takes keyboards and screen readers to the outcome of what was just done.

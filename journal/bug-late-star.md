@@ -1,0 +1,9 @@
+# A thread that was starred after the question was erased
+
+    Findings: B13
+    Status: fixed
+    Test: DeskSafetyTest
+
+Only the page that asks "Delete these 8 threads?" looked at stars, so a star from another tab came too late. `Inbox.deleteAsShown` now looks
+at them as it deletes. It erases a starred thread only if the question was about that thread alone, and it was starred then. It cost
+nothing.

@@ -1,0 +1,82 @@
+package org.hollowmere.newsroom.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.node.problem.Problem;
+import org.junit.jupiter.api.Test;
+
+/** Any one request of a page can fail, on its way there or back. */
+class ComposerTest {
+    private static final String DONE = "\"done\"";
+
+    private static final class Pages implements LocalSite.Pages {
+        final List<String> sent = new CopyOnWriteArrayList<>();
+        private final Composer composer = new Composer();
+
+        @Override
+        public void serve(WebRequest request) throws IOException {
+            try {
+                composer.serve(request, (text, _, _) -> send(text), "");
+            } catch (Problem e) {
+                throw new AssertionError(e);
+            }
+        }
+
+        @Override
+        public void close() {
+            composer.close();
+        }
+
+        private void send(String text) throws Problem {
+            if (text.equals("refused")) throw Text.problem("full");
+            sent.add(text);
+        }
+    }
+
+    @Test
+    void aMessageWhoseRequestWasLostIsNotReportedAsSentAndIsNotSentLater() throws Exception {
+        var pages = new Pages();
+        try (var site = new LocalSite(0, pages)) {
+            post(site, "send?attempt=1&text=first");
+            assertThat(outcome(site, 1)).contains(DONE);
+
+            assertThat(outcome(site, 2)).contains(Text.of("problem_not_begun"));
+            post(site, "send?attempt=2&text=second");
+            assertThat(outcome(site, 2)).contains(Text.of("problem_not_begun"));
+            assertThat(outcome(site, 1)).contains(DONE);
+            assertThat(pages.sent).containsExactly("first");
+        }
+    }
+
+    @Test
+    void aFailureWhoseReportWasLostIsReportedAgain() throws Exception {
+        try (var site = new LocalSite(0, new Pages())) {
+            post(site, "send?attempt=1&text=refused");
+            assertThat(outcome(site, 1)).contains(Text.of("problem_full"));
+            assertThat(outcome(site, 1)).contains(Text.of("problem_full"));
+        }
+    }
+
+    private static String outcome(LocalSite site, int attempt) throws Exception {
+        while (true) {
+            String report = post(site, "step?attempt=" + attempt);
+            if (report.contains(DONE) || report.contains("\"problem\"")) return report;
+        }
+    }
+
+    private static String post(LocalSite site, String path) throws Exception {
+        var request = HttpRequest.newBuilder(URI.create(site.revealUrl() + path + "&scripted=yes"))
+                .POST(HttpRequest.BodyPublishers.noBody());
+        try (var client = HttpClient.newHttpClient()) {
+            return client.send(request.build(), HttpResponse.BodyHandlers.ofString()).body();
+        }
+    }
+}
