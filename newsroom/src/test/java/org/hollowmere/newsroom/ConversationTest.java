@@ -56,7 +56,8 @@ class ConversationTest {
             assertThat(ben.inbox().threads().getFirst().unread()).isEqualTo(3);
             List<Export.Saved> saved = Export.write(ben, thread, root.resolve("out"));
             assertThat(saved).noneMatch(Export.Saved::afterGap);
-            assertThat(ben.inbox().letter(saved.get(2).letter()).letter().number()).isEqualTo(1);
+            assertThat(ben.inbox().letter(saved.get(2).letter()).letter().number())
+                    .isEqualTo(1);
             assertThat(root.resolve("out/ledger.csv")).hasBinaryContent(ledger.bytes());
             assertThat(root.resolve("out/photo.jpg")).hasBinaryContent(photo.bytes());
             assertThat(root.resolve("out/2-messages.txt")).isEmptyFile();

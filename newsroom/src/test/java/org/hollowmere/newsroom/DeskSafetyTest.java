@@ -1,14 +1,8 @@
 package org.hollowmere.newsroom;
 
-import java.sql.DriverManager;
-import org.hollowmere.newsroom.protocol.Response;
-import org.hollowmere.newsroom.journalist.HostSync;
-import org.hollowmere.newsroom.journalist.Export;
-import org.hollowmere.newsroom.format.ThreadId;
-import java.util.function.BiFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
@@ -17,9 +11,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.DecryptionKey;
@@ -31,10 +27,14 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
 import org.hollowmere.newsroom.journalist.DeskPages;
+import org.hollowmere.newsroom.journalist.Export;
+import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
@@ -240,7 +240,10 @@ class DeskSafetyTest {
                 ask(site, "POST", "unlock");
                 String question = "ask-delete?thread=" + tickIn(ask(site, "GET", ""), "first");
                 String tick = tickIn(ask(site, "POST", question), "first");
-                ask(site, "POST", "label?star=yes&id=" + Encoding.hex(source.thread().id()));
+                ask(
+                        site,
+                        "POST",
+                        "label?star=yes&id=" + Encoding.hex(source.thread().id()));
                 ask(site, "POST", "delete?thread=" + tick);
                 assertThat(FakeNewsroom.texts(ada)).hasSize(1);
 
@@ -264,7 +267,8 @@ class DeskSafetyTest {
                 ask(site, "POST", "unlock");
                 assertThat(ask(site, "GET", thread)).contains(Text.of("desk_earlier", 1, 1));
                 assertThat(ada.inbox().threads().getFirst().unread()).isOne();
-                assertThat(ask(site, "GET", thread + "&page=0")).contains("the one that matters", Text.of("desk_later", 5, 0));
+                assertThat(ask(site, "GET", thread + "&page=0"))
+                        .contains("the one that matters", Text.of("desk_later", 5, 0));
                 assertThat(ada.inbox().threads().getFirst().unread()).isZero();
             }
         }
@@ -286,7 +290,9 @@ class DeskSafetyTest {
             newsroom.network.daysAhead = 33;
             assertThat(newsroom.sync(ada)).contains(Text.of("warning_never_confirmed", 1, thread.name()));
             Export.write(ada, thread, root.resolve("read"));
-            assertThat(root.resolve("read").resolve(Export.TRANSCRIPT)).content(UTF_8).contains(Text.of("desk_never_confirmed"));
+            assertThat(root.resolve("read").resolve(Export.TRANSCRIPT))
+                    .content(UTF_8)
+                    .contains(Text.of("desk_never_confirmed"));
         }
     }
 
@@ -300,7 +306,8 @@ class DeskSafetyTest {
             newsroom.network.tap = (_, _, request) -> {
                 if (newsroom.parse(request) instanceof Request.Put) ada.close();
             };
-            assertThat(newsroom.connect(ada).reply(source.thread().id(), "once")).isEqualTo(2);
+            assertThat(newsroom.connect(ada).reply(source.thread().id(), "once"))
+                    .isEqualTo(2);
 
             newsroom.network.tap = (_, _, _) -> {};
             assertThat(newsroom.sync(newsroom.unlock(root.resolve("Ada")))).isEmpty();
@@ -325,7 +332,8 @@ class DeskSafetyTest {
             newsroom.start(2);
             newsroom.tamper(2, lost);
             assertThat(sync.download(Upload.ProgressListener.NONE))
-                    .containsExactly(Text.of("warning_files_lost", 1, source.thread().id().name()));
+                    .containsExactly(Text.of(
+                            "warning_files_lost", 1, source.thread().id().name()));
             assertThat(sync.download(Upload.ProgressListener.NONE)).isEmpty();
         }
     }
@@ -337,15 +345,19 @@ class DeskSafetyTest {
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
             newsroom.sync(ada);
-            String form = "?text=unsaved-words&id=" + Encoding.hex(source.thread().id());
+            String form =
+                    "?text=unsaved-words&id=" + Encoding.hex(source.thread().id());
             Export.write(ada, source.thread().id(), root.resolve("read"));
             try (var site = new LocalSite(0, new DeskPages(_ -> ada, Duration.ofHours(1)));
                     var disk = DriverManager.getConnection("jdbc:sqlite:" + root.resolve("Ada/desk.db"));
                     var statement = disk.createStatement()) {
-                statement.execute("CREATE TRIGGER full BEFORE INSERT ON records BEGIN SELECT RAISE(ABORT, 'no room'); END");
+                statement.execute(
+                        "CREATE TRIGGER full BEFORE INSERT ON records BEGIN SELECT RAISE(ABORT, 'no room'); END");
                 ask(site, "POST", "unlock");
                 for (String route : List.of("draft", "send"))
-                    assertThat(ask(site, "POST", route + form + "&scripted=yes")).startsWith("{\"problem\"").contains("no room");
+                    assertThat(ask(site, "POST", route + form + "&scripted=yes"))
+                            .startsWith("{\"problem\"")
+                            .contains("no room");
                 assertThat(ask(site, "POST", "send" + form)).contains("no room", "unsaved-words</textarea>");
             }
         }

@@ -35,7 +35,8 @@ final class Contents {
         int end = entries.size();
         int length = 0;
         for (int i = end - 1; i >= 0; i--) {
-            length += entries.get(i).textLength() + ROW_LENGTH * (1 + entries.get(i).attachments());
+            length += entries.get(i).textLength()
+                    + ROW_LENGTH * (1 + entries.get(i).attachments());
             if (length < PAGE_LENGTH && i > 0) continue;
             pages.add(entries.subList(i, end));
             end = i;

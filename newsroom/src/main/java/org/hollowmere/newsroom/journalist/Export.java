@@ -1,30 +1,28 @@
 package org.hollowmere.newsroom.journalist;
 
-import org.hollowmere.newsroom.format.ItemId;
-import java.util.Locale;
-import java.util.Map;
-import java.util.HashMap;
-import java.io.Writer;
-import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
-import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Locale;
+import java.util.Map;
 import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.FilesLink;
+import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.ThreadId;
+import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
+import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
@@ -85,10 +83,13 @@ public final class Export {
         FilesLink link = letter.files();
         if (link != null && saved.files.size() < letter.attachments().size()) {
             boolean lost = stored.marks().contains(Mark.FILES_LOST);
-            text.append(Text.of(lost ? "desk_files_lost" : "desk_files_pending", Text.day(link.key().expires())))
+            text.append(Text.of(
+                            lost ? "desk_files_lost" : "desk_files_pending",
+                            Text.day(link.key().expires())))
                     .append('\n');
         }
-        if (stored.marks().contains(Mark.NEVER_CONFIRMED)) text.append(Text.of("desk_never_confirmed")).append('\n');
+        if (stored.marks().contains(Mark.NEVER_CONFIRMED))
+            text.append(Text.of("desk_never_confirmed")).append('\n');
         return text.toString();
     }
 
@@ -97,7 +98,8 @@ public final class Export {
             throws IOException {
         var files = new ArrayList<Path>();
         for (int i = 0; i < letter.attachments().size(); i++) {
-            String name = FileNames.harmless(List.of(letter.attachments().get(i).name())).getFirst();
+            String name = FileNames.harmless(List.of(letter.attachments().get(i).name()))
+                    .getFirst();
             int use = uses.merge(name.toLowerCase(Locale.ROOT), 1, Integer::sum);
             Path file = folder.resolve(use == 1 ? name : use + "-" + name);
             if (desk.attachments().has(letter, i)) files.add(save(desk, letter, i, file));

@@ -1,13 +1,11 @@
 package org.hollowmere.newsroom.journalist;
 
-import java.util.HashMap;
-import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +27,7 @@ import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.format.Tombstone;
+import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.jspecify.annotations.Nullable;
 
@@ -132,7 +131,13 @@ public final class Inbox {
 
     /** Marks each thread's latest letter as unread. */
     synchronized void markUnread(Collection<ThreadId> threads) throws IOException {
-        mark(threads.stream().flatMap(thread -> index.entriesOf(thread).stream().max(Entry.IN_ORDER).stream()).map(Entry::id).toList(), Mark.UNREAD, true);
+        mark(
+                threads.stream()
+                        .flatMap(thread -> index.entriesOf(thread).stream().max(Entry.IN_ORDER).stream())
+                        .map(Entry::id)
+                        .toList(),
+                Mark.UNREAD,
+                true);
     }
 
     /** Marks each thread's letters as read, up to the {@link ThreadSummary#lastArrival} that was shown. */
@@ -149,7 +154,9 @@ public final class Inbox {
     /** Sets or clears a mark on those of the letters that are on the desk. */
     synchronized void mark(List<ItemId> letters, Mark mark, boolean present) throws IOException {
         List<ItemId> changed = letters.stream()
-                .filter(id -> index.get(id).filter(entry -> entry.has(mark) != present).isPresent())
+                .filter(id -> index.get(id)
+                        .filter(entry -> entry.has(mark) != present)
+                        .isPresent())
                 .toList();
         if (changed.isEmpty()) return;
         var entries = new ArrayList<Entry>();
@@ -165,14 +172,16 @@ public final class Inbox {
 
     /** Takes note that the hosts hold an item's tombstone. It erases nothing, so a colleague's mistake loses nothing. */
     synchronized void onDeletedElsewhere(ItemId item) throws IOException {
-        if (index.get(item).filter(entry -> !entry.reply()).isPresent()) mark(List.of(item), Mark.DELETED_ELSEWHERE, true);
+        if (index.get(item).filter(entry -> !entry.reply()).isPresent())
+            mark(List.of(item), Mark.DELETED_ELSEWHERE, true);
     }
 
     /** Whether each of the threads' letters has been read, or counted in a terminal's list. */
     synchronized boolean hasShown(Set<ThreadId> threads) {
         return index.entries()
                 .filter(entry -> threads.contains(entry.thread()) && entry.has(Mark.UNREAD))
-                .allMatch(entry -> entry.arrival() <= index.labelsOf(entry.thread()).listedUpTo());
+                .allMatch(entry ->
+                        entry.arrival() <= index.labelsOf(entry.thread()).listedUpTo());
     }
 
     /** Erases the threads and their files here, and keeps only the tombstones that the hosts must be given. */

@@ -157,7 +157,8 @@ final class InboxPage {
     /** A tick names a thread, and the last letter that it had when it was shown. */
     static Map<String, Object> describe(ThreadSummary thread) {
         String id = Encoding.hex(thread.id());
-        Map<String, Object> row = Json.object("id", id, "name", thread.title(), "tick", id + ":" + thread.lastArrival());
+        Map<String, Object> row =
+                Json.object("id", id, "name", thread.title(), "tick", id + ":" + thread.lastArrival());
         row.putAll(Json.object(
                 "preview", thread.preview(), "starred", thread.labels().starred(), "day", Text.day(thread.lastDay())));
         row.put("unread", thread.unread() == 0 ? "" : Text.of("desk_unread", thread.unread()));
@@ -186,8 +187,7 @@ final class InboxPage {
         for (String tick : form.fields("thread")) {
             if (!tick.matches("[0-9a-f]{64}:\\d{1,18}")) continue;
             int colon = tick.indexOf(':');
-            ticked.put(
-                    new ThreadId(HexFormat.of().parseHex(tick, 0, colon)), Long.valueOf(tick.substring(colon + 1)));
+            ticked.put(new ThreadId(HexFormat.of().parseHex(tick, 0, colon)), Long.valueOf(tick.substring(colon + 1)));
         }
         return ticked;
     }

@@ -15,19 +15,14 @@ import org.hollowmere.newsroom.text.Text;
  * @param draftHadFiles whether files were attached to the draft, which are not kept
  * @param listedUpTo the {@link StoredLetter#arrival} of the last letter that a terminal's list has counted
  */
-public record Labels(
-        boolean starred, String name, String draft, boolean draftHadFiles, long listedUpTo) {
+public record Labels(boolean starred, String name, String draft, boolean draftHadFiles, long listedUpTo) {
     static final Labels NONE = new Labels(false, "", "", false, 0);
 
     private static final int MAX_NAME = 80;
 
     static Labels read(WireReader in) throws Malformed {
         return new Labels(
-                in.flag(),
-                Encoding.text(in),
-                new String(in.bytes(Encoding.number(in)), UTF_8),
-                in.flag(),
-                in.i64());
+                in.flag(), Encoding.text(in), new String(in.bytes(Encoding.number(in)), UTF_8), in.flag(), in.i64());
     }
 
     void write(WireWriter out) {

@@ -1,9 +1,9 @@
 package org.hollowmere.newsroom.journalist;
 
-import java.util.Set;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -132,6 +132,11 @@ final class LetterReader implements LogFetcher.Reader {
         Optional<String> name = letter.isReply() ? roster.authorOf(letter).map(Journalist::name) : Optional.of("");
         // Anyone can write a reply that no roster vouches for. Fetched at every check, they would crowd out tips.
         if (name.isEmpty()) inbox.defer(item, opened, roster.terms().number());
-        else inbox.add(item, new StoredLetter(item.id(), name.get(), Set.of(StoredLetter.Mark.UNREAD), opened.tombstone(), letter), false);
+        else
+            inbox.add(
+                    item,
+                    new StoredLetter(
+                            item.id(), name.get(), Set.of(StoredLetter.Mark.UNREAD), opened.tombstone(), letter),
+                    false);
     }
 }

@@ -1,9 +1,9 @@
 package org.hollowmere.newsroom.journalist;
 
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;

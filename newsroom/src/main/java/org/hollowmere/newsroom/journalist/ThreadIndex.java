@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom.journalist;
 
-import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.ThreadId;
+import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.text.Text;
 import org.jspecify.annotations.Nullable;
 
@@ -48,18 +48,18 @@ final class ThreadIndex {
         static Entry of(StoredLetter stored) {
             Letter letter = stored.letter();
             return new Entry(
-                        stored.id(),
-                        letter.thread().id(),
-                        letter.day(),
-                        letter.number(),
-letter.answers(),
-stored.arrival(),
-                        letter.isReply(),
-                        stored.marks(),
-                        letter.files(),
-                        letter.attachments().size(),
-letter.text().length(),
-                        Text.firstLine(letter.text(), PREVIEW_LENGTH));
+                    stored.id(),
+                    letter.thread().id(),
+                    letter.day(),
+                    letter.number(),
+                    letter.answers(),
+                    stored.arrival(),
+                    letter.isReply(),
+                    stored.marks(),
+                    letter.files(),
+                    letter.attachments().size(),
+                    letter.text().length(),
+                    Text.firstLine(letter.text(), PREVIEW_LENGTH));
         }
 
         boolean has(Mark mark) {
@@ -140,10 +140,22 @@ letter.text().length(),
                 .orElse(last);
         boolean deleted = !tips.isEmpty() && tips.stream().allMatch(tip -> tip.has(Mark.DELETED_ELSEWHERE));
         long arrival = entries.stream().mapToLong(Entry::arrival).max().orElseThrow();
-        int unread = (int) entries.stream().filter(entry -> entry.has(Mark.UNREAD)).count();
+        int unread =
+                (int) entries.stream().filter(entry -> entry.has(Mark.UNREAD)).count();
         int replies = (int) entries.stream().filter(Entry::reply).count();
         int files = entries.stream().mapToInt(Entry::attachments).sum();
         return new ThreadSummary(
-                id, name, entries.size(), unread, last.day, last.reply, replies, files, shown.preview, arrival, deleted, labelsOf(id));
+                id,
+                name,
+                entries.size(),
+                unread,
+                last.day,
+                last.reply,
+                replies,
+                files,
+                shown.preview,
+                arrival,
+                deleted,
+                labelsOf(id));
     }
 }

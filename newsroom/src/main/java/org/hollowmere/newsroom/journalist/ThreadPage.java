@@ -1,8 +1,7 @@
 package org.hollowmere.newsroom.journalist;
 
 import static java.util.Objects.requireNonNullElse;
-import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
-import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,8 @@ import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.ThreadId;
+import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
+import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.Composer;
@@ -139,8 +140,13 @@ final class ThreadPage implements AutoCloseable {
         for (Entry entry : letters) described.add(describe(inbox.letter(entry.id()), contents));
         Labels labels = summary.labels();
         values.putAll(InboxPage.describe(summary));
-        values.putAll(
-                Json.object("letters", described, "draft", requireNonNullElse(unsavedDraft, labels.draft()), "keep_open", Text.of("desk_keep_open")));
+        values.putAll(Json.object(
+                "letters",
+                described,
+                "draft",
+                requireNonNullElse(unsavedDraft, labels.draft()),
+                "keep_open",
+                Text.of("desk_keep_open")));
         values.putAll(Json.object("own_name", labels.name(), "made_up_name", summary.name()));
         values.put("deleted_elsewhere", summary.deletedElsewhere());
         values.put("files_dropped", labels.draftHadFiles() && !composer.hasFiles());
@@ -178,7 +184,8 @@ final class ThreadPage implements AutoCloseable {
         values.putAll(Json.object("text", Text.printable(letter.text()), "reply", letter.isReply()));
         values.putAll(Json.object("new", stored.unread(), "gap", contents.hasGapBefore(letter)));
         values.put("has_files", link != null);
-        if (link != null) values.putAll(describeFiles(letter, link, stored.marks().contains(Mark.FILES_LOST)));
+        if (link != null)
+            values.putAll(describeFiles(letter, link, stored.marks().contains(Mark.FILES_LOST)));
         values.put(
                 "any_cleaned",
                 !letter.isReply() && letter.attachments().stream().anyMatch(Letter.Attachment::cleaned));

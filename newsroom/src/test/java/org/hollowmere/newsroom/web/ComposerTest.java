@@ -76,7 +76,8 @@ class ComposerTest {
         var request = HttpRequest.newBuilder(URI.create(site.revealUrl() + path + "&scripted=yes"))
                 .POST(HttpRequest.BodyPublishers.noBody());
         try (var client = HttpClient.newHttpClient()) {
-            return client.send(request.build(), HttpResponse.BodyHandlers.ofString()).body();
+            return client.send(request.build(), HttpResponse.BodyHandlers.ofString())
+                    .body();
         }
     }
 }
