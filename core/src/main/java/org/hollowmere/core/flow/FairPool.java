@@ -150,9 +150,12 @@ public final class FairPool<T> {
             dueAt = time;
         }
 
-        /** Adds time that progress has earned, of which at most {@code maxAheadMillis} can be saved up. */
+        /**
+         * Adds time that progress has earned, of which at most {@code maxAheadMillis} can be saved up. Arrears must be
+         * made up first, or a trickle could be timed to look like progress.
+         */
         public void earn(long millis, long maxAheadMillis) {
-            dueAt = Math.min(Math.max(dueAt, timers.now()) + millis, timers.now() + maxAheadMillis);
+            dueAt = Math.min(dueAt + millis, timers.now() + maxAheadMillis);
         }
 
         public long dueAt() {

@@ -3,6 +3,7 @@ package org.hollowmere.core.stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timers;
+import org.jspecify.annotations.Nullable;
 
 /** Paces one stream's lookups: one at a time, with exponential backoff until the peer is heard from. */
 final class LookupPacer {
@@ -13,12 +14,15 @@ final class LookupPacer {
     private final StreamEnvironment env;
     private final Resolver resolver;
     private final SendScheduler scheduler;
+    private final @Nullable LookupQuota quota;
     private boolean asking;
     private long notBefore = Long.MIN_VALUE;
     private long answeredAt;
     private int lookupsSincePeerHeard;
 
-    LookupPacer(StreamEnvironment env, Resolver resolver, SendScheduler scheduler) {
+    /** Only a stream that the peer opened has a {@code quota}. */
+    LookupPacer(StreamEnvironment env, Resolver resolver, SendScheduler scheduler, @Nullable LookupQuota quota) {
+        this.quota = quota;
         this.scheduler = scheduler;
         this.env = env;
         this.resolver = resolver;
@@ -30,6 +34,10 @@ final class LookupPacer {
         long gap = urgent ? Math.min(doubled, RestartTimers.MAX_LOOKUP_PAUSE) : Math.min(16 * doubled, IDLE_GAP_MILLIS);
         notBefore = lookupsSincePeerHeard == 0 ? Long.MIN_VALUE : answeredAt + gap;
         if (asking || env.now() < notBefore) return;
+        if (quota != null && !quota.take(peer)) {
+            notBefore = env.now() + LookupQuota.TURN_MILLIS;
+            return;
+        }
         // The first lookup does not use the retry budget.
         if ((newerThan >= 0 || lookupsSincePeerHeard > 0) && !mayRetry(peer)) return;
         askNow(peer, newerThan, answer);

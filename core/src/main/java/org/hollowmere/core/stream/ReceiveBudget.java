@@ -1,8 +1,10 @@
 package org.hollowmere.core.stream;
 
-import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.flow.RateMeter;
 
 /**
@@ -20,13 +22,25 @@ final class ReceiveBudget {
     /** To be evicted merely for another stream's out-of-order message, a stream must have been behind for this long. */
     private static final long FAR_BEHIND_MILLIS = 12_000;
 
-    private final MemoryBudget memory = new MemoryBudget();
+    private final MemoryBudget<ReceiveBuffer> memory;
     private final RateMeter unusedReservations = new RateMeter(10_000);
-    /** The buffers that hold messages which they cannot hand over yet. */
-    private final LinkedHashSet<ReceiveBuffer> waiting = new LinkedHashSet<>(2);
+
+    /** For each limit, so that a sweep which frees little for an attacker does not postpone one that frees more. */
+    private final Map<Integer, Long> nextSweep = new HashMap<>(2);
 
     private long noReservationsUntil = Long.MIN_VALUE;
-    private long nextSweep = Long.MIN_VALUE;
+
+    ReceiveBudget(FairPool<ReceiveBuffer> pool) {
+        this.memory = new MemoryBudget<>(pool);
+    }
+
+    /**
+     * For the messages that a buffer cannot hand over yet. The others are the application's, and count only against
+     * this destination, so that an application that has stopped reading holds up no other.
+     */
+    FairPool<ReceiveBuffer>.Holding holding(Address peer, ReceiveBuffer buffer) {
+        return memory.holding(peer, buffer);
+    }
 
     boolean reserves(long now) {
         return now >= noReservationsUntil;
@@ -37,8 +51,8 @@ final class ReceiveBudget {
      * asker}.
      */
     boolean makeRoom(int level, ReceiveBuffer asker, long now) {
-        if (!memory.isBelow(level) && now >= nextSweep) sweep(level, asker, now);
-        return memory.isBelow(level);
+        if (!memory.hasRoom(level) && now >= nextSweep.getOrDefault(level, now)) sweep(level, asker, now);
+        return memory.hasRoom(level);
     }
 
     void charge(int bytes) {
@@ -50,23 +64,17 @@ final class ReceiveBudget {
         if (unusedReservations.recentTotal(now) >= MAX_UNUSED_BYTES) noReservationsUntil = now + NO_RESERVATIONS_MILLIS;
     }
 
-    void setWaiting(ReceiveBuffer receiveBuffer, boolean waits) {
-        if (waits) waiting.add(receiveBuffer);
-        else waiting.remove(receiveBuffer);
-    }
-
     private void sweep(int level, ReceiveBuffer asker, long now) {
-        nextSweep = now + SWEEP_EVERY_MILLIS;
-        List<ReceiveBuffer> slowestFirst = waiting.stream()
-                .filter(receiveBuffer -> receiveBuffer.behindAt() <= now && !receiveBuffer.equals(asker))
-                .sorted(Comparator.comparingLong(ReceiveBuffer::behindAt))
+        nextSweep.put(level, now + SWEEP_EVERY_MILLIS);
+        List<ReceiveBuffer> slowestFirst = memory.overdue(level).stream()
+                .filter(receiveBuffer -> !receiveBuffer.equals(asker))
                 .toList();
-        for (ReceiveBuffer receiveBuffer : slowestFirst) receiveBuffer.giveUpReservations(now);
-        if (memory.isBelow(level)) return;
+        for (ReceiveBuffer receiveBuffer : slowestFirst) receiveBuffer.forfeitReservations(now);
+        if (memory.hasRoom(level)) return;
         long behindSince = level == MemoryBudget.BASE_LIMIT ? now - FAR_BEHIND_MILLIS : now;
         for (ReceiveBuffer receiveBuffer : slowestFirst) {
-            if (memory.isBelow(level - MessageFrame.MAX_SIZE) || receiveBuffer.behindAt() > behindSince) return;
-            receiveBuffer.evict();
+            if (memory.hasRoom(level - MessageFrame.MAX_SIZE)) return;
+            if (receiveBuffer.behindAt() <= behindSince) receiveBuffer.evict();
         }
     }
 }

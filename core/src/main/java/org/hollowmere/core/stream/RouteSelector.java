@@ -219,6 +219,16 @@ final class RouteSelector {
         tunnels.request(wanted.get(env.random().nextInt(wanted.size())));
     }
 
+    /** How many routes it keeps in memory. One that has carried fragments is kept twice. */
+    int count() {
+        return used.size() + conflicts.count();
+    }
+
+    void clear() {
+        used.clear();
+        conflicts.forgetBefore(Timers.NEVER);
+    }
+
     Obstacle obstacle() {
         return obstacle;
     }

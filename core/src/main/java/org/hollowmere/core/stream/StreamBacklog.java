@@ -25,12 +25,12 @@ final class StreamBacklog {
 
     private final Timers timers;
     private final StreamRateLimiter limiter;
-    private final MemoryBudget sending;
+    private final MemoryBudget<?> sending;
     private final StarvationGuard starvation;
     private final Timer review;
     private final ArrayDeque<Waiting> oldestFirst = new ArrayDeque<>(1);
 
-    StreamBacklog(Timers timers, StreamRateLimiter limiter, MemoryBudget sending) {
+    StreamBacklog(Timers timers, StreamRateLimiter limiter, MemoryBudget<?> sending) {
         this.timers = timers;
         this.limiter = limiter;
         this.sending = sending;

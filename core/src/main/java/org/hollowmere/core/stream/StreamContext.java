@@ -11,5 +11,6 @@ record StreamContext(
         SendScheduler scheduler,
         StreamTable streamTable,
         StreamBacklog backlog,
-        MemoryBudget sending,
-        ReceiveBudget receiveBudget) {}
+        SendBudget sendBudget,
+        ReceiveBudget receiveBudget,
+        LookupQuota lookupQuota) {}

@@ -39,6 +39,10 @@ final class StreamSender {
     private static final long NO_ROUTE_RETRY_MILLIS = 1_000;
     private static final long MIN_BACKOFF_MILLIS = 250;
 
+    // The memory that a peer can make a stream keep, in bytes.
+    private static final int ROUTE_WEIGHT = 400;
+    private static final int RECORD_WEIGHT = 100;
+
     /** The stream that this sends for. */
     interface Owner {
         /** Requests a call of {@link StreamSender#advance} in this event-loop iteration. */
@@ -73,6 +77,7 @@ final class StreamSender {
 
     private boolean heardFromPeer;
     private boolean fragmentsStranded;
+    private boolean owesEnd;
 
     /** In network time. */
     private long firstSentAt = Timers.NEVER;
@@ -106,6 +111,20 @@ final class StreamSender {
 
     GarlicSession session() {
         return session;
+    }
+
+    Address peer() {
+        return owner.peer();
+    }
+
+    /** The memory of its routes and records. Records beyond a few are in proportion to messages, and count with those. */
+    int weight() {
+        return ROUTE_WEIGHT * routes.count() + RECORD_WEIGHT * lossDetector.spareRecords();
+    }
+
+    /** Whether it could send fragments now, if our own tunnels had room, and the peer has missed none. */
+    boolean waitsForOurTunnels() {
+        return flow != null && flow.ready.contains(this) && !flow.rate.isLimiting() && lossDetector.timeouts() == 0;
     }
 
     /** Fetched on first use, since a stream that only sends ACKs needs none. */
@@ -294,8 +313,16 @@ final class StreamSender {
         return Math.min(nextTimeout, lossDetector.checkAt());
     }
 
-    /** Sends a due ACK or probe, piggybacked on fragments if any may be sent. */
+    /** Sends a due ACK, probe or END, piggybacked on fragments if any may be sent. */
     Progress sendAnswer() {
+        if (end != null) {
+            if (routes.choose(Need.ROOM, null) == null && routes.obstacle() == RouteSelector.Obstacle.ROOM) {
+                return Progress.NO_ROOM;
+            }
+            sendEnd();
+            owner.rearm();
+            return Progress.SENT;
+        }
         if (!isAnswerDue()) return Progress.IDLE;
         boolean rides = hasData() && flow().rate.delayMillis() == 0 && sendFragments() == Progress.SENT;
         if (rides && !isAnswerDue()) return Progress.SENT;
@@ -324,14 +351,33 @@ final class StreamSender {
         return Progress.SENT;
     }
 
-    /** From now on, only {@link #sendEnd} sends anything. */
+    /** From now on, it sends nothing but END. */
     void stop(End last) {
         end = last;
         lossDetector.clear();
         scheduler.remove(this, flow);
     }
 
+    /** Queues the END like an ACK, since the peer decides how often it is asked for. */
+    void oweEnd() {
+        if (session.isNearlyOutOfCounters()) return;
+        owesEnd = true;
+        scheduler.requestAnswer(this);
+    }
+
+    /** Called before the session is erased. The scheduler may refer to this for a while yet, so it is made small. */
+    void forget() {
+        scheduler.remove(this, flow);
+        lossDetector.clear();
+        routes.clear();
+    }
+
+    void sendEndIfOwed() {
+        if (owesEnd) sendEnd();
+    }
+
     void sendEnd() {
+        owesEnd = false;
         // Under load, do not spend a whole session init on a peer that may never have heard of this stream.
         if (!session.isEstablished() && (env.load().isCongested() || initPacer.isPeerBusy())) return;
         Route route = env.time().isSynchronised() ? routes.choose(Need.NOTHING, null) : null;

@@ -5,37 +5,34 @@ import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.time.ExpiringMap;
-import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 
-/**
- * A destination's streams: the open ones, those among them that wait for room, and ended ones that linger to repeat
- * END.
- */
+/** A destination's streams: the open ones, and ended ones that linger to repeat END. */
 final class StreamTable {
-    /** Beyond this, connecting is refused and session inits are ignored. */
-    static final int MAX_OPEN = 65_536;
-
-    /** Beyond this the oldest is dropped, and a peer that missed its END times out. */
-    private static final int MAX_LINGERING = 8_192;
-
-    private static final long ROOM_CHECK_MILLIS = 50;
-    private static final int MAX_PASSED_OVER = 64;
+    /** Among more streams than this, abandoned ones time out quickly. */
+    private static final int MANY = 1_024;
 
     private final LinkedHashSet<StreamConnection> open = new LinkedHashSet<>(2);
     private final LinkedHashSet<StreamConnection> lingering = new LinkedHashSet<>(2);
-    private final LinkedHashSet<StreamConnection> awaitingRoom = new LinkedHashSet<>(2);
     private final ExpiringMap<Address, Long> incarnations;
-    private final Timer roomCheck;
 
-    StreamTable(Timers timers) {
+    /** Apart from the application's own, which strangers therefore cannot push out. */
+    final StreamPlaces acceptedPlaces;
+
+    final StreamPlaces connectedPlaces;
+
+    /** A peer that missed the END of a stream which loses its place here times out. */
+    final StreamPlaces lingeringPlaces;
+
+    StreamTable(Timers timers, StreamMemory memory) {
         this.incarnations = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
-        this.roomCheck = timers.timer(this::offerRoom);
+        this.acceptedPlaces = new StreamPlaces(timers, memory.open, stream -> stream.abort(Reason.PEER_FULL));
+        this.connectedPlaces = new StreamPlaces(timers, memory.open, stream -> stream.abort(Reason.PEER_FULL));
+        this.lingeringPlaces = new StreamPlaces(timers, memory.lingering, StreamConnection::forget);
     }
 
-    /** Whether the table is full enough that abandoned streams should time out quickly. */
     boolean isFilling() {
-        return count() > MAX_OPEN / 64;
+        return count() > MANY;
     }
 
     int count() {
@@ -61,15 +58,8 @@ final class StreamTable {
             if (stream.peer().equals(peer) && stream.hasSession()) stream.learn(found);
     }
 
-    void awaitRoom(StreamConnection stream) {
-        awaitingRoom.add(stream);
-        if (!roomCheck.isSet()) roomCheck.after(ROOM_CHECK_MILLIS);
-    }
-
     void onEnded(StreamConnection stream) {
         open.remove(stream);
-        awaitingRoom.remove(stream);
-        if (lingering.size() == MAX_LINGERING) lingering.getFirst().forget();
         lingering.add(stream);
     }
 
@@ -78,19 +68,6 @@ final class StreamTable {
     }
 
     void forgetEnded() {
-        while (!lingering.isEmpty()) lingering.getFirst().forget();
-        roomCheck.cancel();
-    }
-
-    /** A stream that still has no room is added again at the back of the queue. */
-    private void offerRoom() {
-        int passedOver = 0;
-        for (int left = awaitingRoom.size(); left > 0 && !awaitingRoom.isEmpty(); left--) {
-            StreamConnection stream = awaitingRoom.removeFirst();
-            boolean blocked = !stream.destinationHasRoom();
-            stream.offerRoom();
-            if (blocked && ++passedOver == MAX_PASSED_OVER) break;
-        }
-        if (!awaitingRoom.isEmpty()) roomCheck.after(ROOM_CHECK_MILLIS);
+        while (!lingering.isEmpty()) lingering.getFirst().sendEndAndForget();
     }
 }

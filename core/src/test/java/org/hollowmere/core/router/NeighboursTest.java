@@ -56,12 +56,12 @@ class NeighboursTest {
 
     /** Anything added to this list is a possible leak, and belongs in docs/threat-model.md. */
     @Test
-    void theyShareOnlyTheirGuardsAndTheirViewOfOtherRouters() throws Exception {
+    void theyShareOnlyTheirGuardsTheirMemoryAndTheirViewOfOtherRouters() throws Exception {
         for (App app : List.of(first, second)) {
             prober.tell(app, new byte[2_000]);
             app.tell(prober, new byte[2_000]);
         }
-        List<String> doors = List.of("CircuitManager", "Guard", "FloodfillTable", "LocalRouterInfo");
+        List<String> doors = List.of("CircuitManager", "Guard", "FloodfillTable", "LocalRouterInfo", "FairPool");
         Set<Object> common = reachableFrom(first.destination(), doors);
         assertThat(common).hasSizeGreaterThan(200);
         common.retainAll(reachableFrom(second.destination(), doors));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.flow.ReplayWindow;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.hollowmere.core.stream.FakeNetwork.Wire;
@@ -63,7 +65,8 @@ class ReceiptSizeTest {
 
     @Test
     void whileAcksQueueAResendThatCrossedItsAckIsNotAnsweredAgain() {
-        var acks = new PendingAcks(new ReplayWindow(64), new ReceiveBuffer(new ReceiveBudget(), () -> {}));
+        var budget = new ReceiveBudget(new FairPool<>(new Timers(0), 0));
+        var acks = new PendingAcks(new ReplayWindow(64), new ReceiveBuffer(budget, bob.address, () -> {}));
         var resend = new Cloves(null, Cloves.Ask.AGAIN, List.of(), List.of(), List.of(), null);
         acks.oweBy(0);
         acks.onSent(0);

@@ -2,12 +2,15 @@ package org.hollowmere.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.stream.ReceiveBuffer.Fate;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Test;
 
 class ReceiveBufferTest {
-    private final ReceiveBudget receiveBudget = new ReceiveBudget();
+    private final ReceiveBudget receiveBudget = new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.SHIPPED).receiving);
 
     @Test
     void messagesThatAreBegunAndNeverFinishedDoNotShutOutAShortOne() throws Malformed {
@@ -19,7 +22,7 @@ class ReceiveBufferTest {
     }
 
     private Fate beginOnANewStream(int size) throws Malformed {
-        return new ReceiveBuffer(receiveBudget, () -> {})
+        return new ReceiveBuffer(receiveBudget, new Address(new byte[32]), () -> {})
                 .add(new Fragment(0, size, 0, new byte[Fragment.length(size, 0)]), 0);
     }
 }

@@ -22,6 +22,7 @@ final class FakeDestination implements NetworkTime, Resolver {
     private static final long PROOF_MILLIS = 24_000;
 
     final Address address;
+    StreamMemory memory;
     long clockError;
     boolean synchronised = true;
     boolean mute;
@@ -47,7 +48,8 @@ final class FakeDestination implements NetworkTime, Resolver {
     private record Life(
             long incarnation, Timers timers, PreKeys keys, FakeTunnels tunnels, Streams streams, StreamApp app) {}
 
-    FakeDestination(FakeNetwork world) {
+    FakeDestination(FakeNetwork world, StreamMemory memory) {
+        this.memory = memory;
         this.world = world;
         this.seed = Seed.generate(world.random);
         this.address = seed.address(world.crypto);
@@ -71,6 +73,7 @@ final class FakeDestination implements NetworkTime, Resolver {
         if (life != null) {
             life.tunnels.close();
             life.app.onKilled();
+            memory = world.newMemory();
         }
         missed.clear();
         startedAt = FakeNetwork.EPOCH + world.now() + clockError;
@@ -83,6 +86,7 @@ final class FakeDestination implements NetworkTime, Resolver {
         var streams = new Streams(
                 new Environment(world.crypto, world.random, timers, this),
                 CryptoWorkers.inPlace(world.crypto),
+                memory,
                 seed,
                 incarnation,
                 keys,

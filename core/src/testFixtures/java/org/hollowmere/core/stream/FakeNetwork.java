@@ -11,7 +11,9 @@ import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.testing.Seeds;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ final class FakeNetwork {
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
+    private final Timers clock = new Timers(0);
     private long now;
     private long order;
 
@@ -70,7 +73,20 @@ final class FakeNetwork {
     }
 
     FakeDestination destination() {
-        var destination = new FakeDestination(this);
+        return add(newMemory());
+    }
+
+    /** A destination that shares the other's memory for streams, as on one router. */
+    FakeDestination neighbourOf(FakeDestination other) {
+        return add(other.memory);
+    }
+
+    StreamMemory newMemory() {
+        return new StreamMemory(clock, MemoryPlan.SHIPPED);
+    }
+
+    private FakeDestination add(StreamMemory memory) {
+        var destination = new FakeDestination(this, memory);
         sites.put(destination.address, destination);
         return destination;
     }
@@ -92,9 +108,11 @@ final class FakeNetwork {
         while (!events.isEmpty() && events.element().at <= end) {
             Event event = events.remove();
             now = event.at;
+            clock.advance(now);
             event.action.run();
         }
         now = end;
+        clock.advance(now);
     }
 
     List<Wire> sentBy(FakeDestination destination, long since) {

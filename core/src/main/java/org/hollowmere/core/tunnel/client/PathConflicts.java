@@ -71,6 +71,10 @@ public final class PathConflicts {
         routes.getLast().lastUsed = now;
     }
 
+    public int count() {
+        return routes.size();
+    }
+
     /** Forgets the routes that have carried nothing since {@code time}, because all that they carried is finished. */
     public void forgetBefore(long time) {
         for (int i = routes.size() - 1; i >= 0; i--) {

@@ -8,6 +8,7 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.CryptoWorkers;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.garlic.PreKeys;
@@ -32,6 +33,7 @@ public final class StreamTarget extends Echo implements Target, Resolver, Sessio
     private final Streams victim = new Streams(
             new Environment(crypto, random, clock.timers, clock),
             CryptoWorkers.inPlace(crypto),
+            new StreamMemory(clock.timers, MemoryPlan.SHIPPED),
             seed,
             1,
             keys,

@@ -1,0 +1,67 @@
+package org.hollowmere.core.stream;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
+
+/**
+ * The memory for the state of one kind of a destination's streams, which may be half of the router's. A peer can make a
+ * stream ten times as large as usual, so they are weighed and not counted. Beyond the limit, the idlest lose their place.
+ */
+final class StreamPlaces {
+    private final FairPool<StreamConnection>.Group group;
+    private final long limit;
+    private final Consumer<StreamConnection> evict;
+    private final Timer eviction;
+
+    /** {@code evict} must release the stream's place. The stream may be another destination's. */
+    StreamPlaces(Timers timers, FairPool<StreamConnection> pool, Consumer<StreamConnection> evict) {
+        this.group = pool.group();
+        this.limit = pool.capacity() / 2;
+        this.evict = evict;
+        this.eviction = timers.timer(this::evictIdlest);
+    }
+
+    FairPool<StreamConnection>.Holding placeFor(StreamConnection stream) {
+        return group.holding(stream.peer(), stream);
+    }
+
+    /** Whether new streams here may soon cost others here their place, rather than those of a larger group. */
+    boolean isCrowded() {
+        return isOver(15 / 16.0) || (isPoolOver(15 / 16.0) && group.hasFullShare());
+    }
+
+    /** True only until the eviction, later in this event-loop iteration. */
+    boolean isOverfull() {
+        return isOver(1) || isPoolOver(1);
+    }
+
+    void onGrown() {
+        if (isOverfull() && !eviction.isSet()) eviction.after(0);
+    }
+
+    /** Frees a batch, since ranking all streams is costly. */
+    private void evictIdlest() {
+        if (isOver(1)) evictWhileOver(group.overdue(), false);
+        if (isPoolOver(1)) evictWhileOver(group.overdueInPool(), true);
+    }
+
+    private void evictWhileOver(List<StreamConnection> idlestFirst, boolean ofPool) {
+        double target = 63 / 64.0;
+        for (Iterator<StreamConnection> next = idlestFirst.iterator();
+                next.hasNext() && (ofPool ? isPoolOver(target) : isOver(target)); ) {
+            evict.accept(next.next());
+        }
+    }
+
+    private boolean isOver(double fraction) {
+        return group.held() > fraction * limit;
+    }
+
+    private boolean isPoolOver(double fraction) {
+        return group.pool().held() > fraction * group.pool().capacity();
+    }
+}
