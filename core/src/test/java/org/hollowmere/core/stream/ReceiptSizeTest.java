@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hollowmere.core.flow.FairPool;
-import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.flow.ReplayWindow;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.hollowmere.core.stream.FakeNetwork.Wire;

@@ -10,7 +10,8 @@ import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Test;
 
 class ReceiveBufferTest {
-    private final ReceiveBudget receiveBudget = new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.SHIPPED).receiving);
+    private final ReceiveBudget receiveBudget =
+            new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.SHIPPED).receiving);
 
     @Test
     void messagesThatAreBegunAndNeverFinishedDoNotShutOutAShortOne() throws Malformed {
