@@ -18,3 +18,5 @@ remembered in the wrong cache. And a worker could compute with a secret that had
 - `PreKeys` overwrites an erased secret with its hash.
 
 **Cost.** None: honest parts always agreed.
+
+**Rerun.** The review's `pose` attack on ten real routers sent its 24 MB across an erasure, and the application got no message.

@@ -1,0 +1,14 @@
+# An ended stream answered ahead of all others
+
+    Findings: D8
+    Status: fixed
+    Test: EndedStreamFloodTest, AnswerQueueTest
+
+**How it showed.** 1,000 ACK requests a second on an ended stream made honest senders wait 45 s for their receipts. They now wait 0.6 s.
+
+**Cause.** A lingering stream sent its END for each request, past the scheduler, whether or not a tunnel had room.
+
+**Cure.** A repeated END waits in the scheduler like an ACK. So does the first END of a lingering stream while ACKs queue, since a
+peer can end streams as fast as it opens them. Peers now take turns in that queue, however many streams each has.
+
+**Cost.** None was seen. Many addresses still get a turn each. Only virtual time was run, as in the review.

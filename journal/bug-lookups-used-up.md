@@ -1,0 +1,14 @@
+# A peer could use up a destination's lookups
+
+    Findings: D9
+    Status: fixed
+    Test: LookupFloodTest
+
+**How it showed.** A stranger opened 100 streams a second from new addresses, with only an expired lease. The victim's own first contacts took up to 39 s.
+
+**Cause.** Each such stream had its peer looked up, again and again, from the places and retries that the application's lookups need.
+
+**Cure.** `LookupQuota` gives the streams that peers opened five lookups a second, with a burst of 64. One peer's streams share one a second.
+
+**Cost.** Under such a flood, an honest caller whose leases have all died is not looked up. It is reached when it next sends its leases.
+Only virtual time was run, as in the review.
