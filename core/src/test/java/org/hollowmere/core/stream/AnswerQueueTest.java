@@ -19,8 +19,10 @@ class AnswerQueueTest {
         var peer = new SlowSender(world, bob);
         var sessions = new ArrayList<GarlicSession>();
         while (sessions.size() < 500) sessions.add(peer.open());
-        var request = new Cloves(null, Cloves.Ask.ONCE, world.destination().leaseSet(0).leases(), List.of(), List.of(), null);
-        for (GarlicSession session : sessions) bob.turn(() -> bob.streams().onDatagram(session.seal(request.toBytes())));
+        var request = new Cloves(
+                null, Cloves.Ask.ONCE, world.destination().leaseSet(0).leases(), List.of(), List.of(), null);
+        for (GarlicSession session : sessions)
+            bob.turn(() -> bob.streams().onDatagram(session.seal(request.toBytes())));
 
         Letter letter = alice.app().send(alice.app().connect(bob.address), 100);
         world.run(5_000);
