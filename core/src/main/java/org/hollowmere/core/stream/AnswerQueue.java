@@ -2,11 +2,12 @@ package org.hollowmere.core.stream;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.hollowmere.core.crypto.Address;
 
 /** The streams that wait to send an ACK, a probe or an END. Peers take turns, however many streams each has. */
 final class AnswerQueue {
-    private final LinkedHashMap<Address, LinkedHashSet<StreamSender>> byPeer = new LinkedHashMap<>(2);
+    private final LinkedHashMap<Address, SequencedSet<StreamSender>> byPeer = new LinkedHashMap<>(2);
 
     boolean isEmpty() {
         return byPeer.isEmpty();
@@ -19,24 +20,24 @@ final class AnswerQueue {
 
     /** Gives a stream back the turn that it could not use. */
     void addFirst(StreamSender stream) {
-        LinkedHashSet<StreamSender> streams = streamsTo(stream.peer());
+        SequencedSet<StreamSender> streams = streamsTo(stream.peer());
         streams.addFirst(stream);
         byPeer.putFirst(stream.peer(), streams);
     }
 
     StreamSender removeFirst() {
-        LinkedHashSet<StreamSender> streams = byPeer.pollFirstEntry().getValue();
+        SequencedSet<StreamSender> streams = byPeer.pollFirstEntry().getValue();
         StreamSender next = streams.removeFirst();
         if (!streams.isEmpty()) byPeer.put(next.peer(), streams);
         return next;
     }
 
     void remove(StreamSender stream) {
-        LinkedHashSet<StreamSender> streams = byPeer.get(stream.peer());
+        SequencedSet<StreamSender> streams = byPeer.get(stream.peer());
         if (streams != null && streams.remove(stream) && streams.isEmpty()) byPeer.remove(stream.peer());
     }
 
-    private LinkedHashSet<StreamSender> streamsTo(Address peer) {
+    private SequencedSet<StreamSender> streamsTo(Address peer) {
         return byPeer.computeIfAbsent(peer, _ -> new LinkedHashSet<>(2));
     }
 }

@@ -1,6 +1,7 @@
 package org.hollowmere.core.stream;
 
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.time.Timer;
@@ -65,7 +66,7 @@ final class SendBudget {
     }
 
     /** A stream that still has no room is added again at the back of a queue. */
-    private void offerRoom(LinkedHashSet<StreamConnection> waiting) {
+    private void offerRoom(SequencedSet<StreamConnection> waiting) {
         int passedOver = 0;
         for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && passedOver < MAX_PASSED_OVER; left--) {
             StreamConnection stream = waiting.removeFirst();
