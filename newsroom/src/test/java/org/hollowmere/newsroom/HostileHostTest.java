@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.newsroom.protocol.Lineage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -180,7 +181,7 @@ class HostileHostTest {
                     .toList();
             newsroom.tamper(1, (request, response) -> switch (request) {
                 case Request.ListLetters _ ->
-                    new Response.Listing(Cursor.START, false, Freshness.CAUGHT_UP, 0, true, 0, 0, junk, List.of());
+                    new Response.Listing(Cursor.START, false, Freshness.CAUGHT_UP, Lineage.NONE, 0, 0, junk, List.of());
                 case Request.Get _ -> {
                     if (ada.inbox().threads().isEmpty())
                         LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.newsroom.protocol.Lineage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -57,7 +58,7 @@ class JunkTest {
                 if (!(response instanceof Response.Listing) || request instanceof Request.ListBoxes) return response;
                 if (request instanceof Request.ListAll) offered.incrementAndGet();
                 LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
-                return new Response.Listing(Cursor.START, true, Freshness.CAUGHT_UP, 0, true, 0, 0, List.of(), junk);
+                return new Response.Listing(Cursor.START, true, Freshness.CAUGHT_UP, Lineage.NONE, 0, 0, List.of(), junk);
             });
             newsroom.send(newsroom.newSource(), "tip");
             Polling.await("host 2 to be offered the junk twice", () -> offered.get() >= 2);
@@ -84,7 +85,7 @@ class JunkTest {
                         host,
                         (request, response) -> request instanceof Request.ListLetters && first.getAndSet(false)
                                 ? new Response.Listing(
-                                        Cursor.START, true, Freshness.CAUGHT_UP, 0, true, 0, 0, gone, List.of())
+                                        Cursor.START, true, Freshness.CAUGHT_UP, Lineage.NONE, 0, 0, gone, List.of())
                                 : response);
             }
             newsroom.sync(ada);

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.format;
 
+import org.hollowmere.core.wire.Bytes;
+import java.util.List;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Optional;
@@ -62,6 +64,17 @@ public record FilesKey(Seed secret, int day, int expires, long length) {
     /** The last chunks end in padding. */
     public byte[] open(int index, byte[] ciphertext) throws Malformed {
         return Suite.open(chunkKey(), index, ciphertext);
+    }
+
+    /**
+     * Tells whether a stored tip with these files says the same. It needs their secret, so once the {@link ResumeNote} has
+     * gone, someone who has the phrase cannot test a guess at the text.
+     */
+    public long tagOf(String text, List<Letter.Attachment> attachments) {
+        var said = new WireWriter();
+        Encoding.writeText(said, text);
+        Encoding.writeList(said, attachments, Letter.Attachment::write);
+        return Bytes.i64(Suite.derive(secret.reveal(), "text tag", said.toBytes()), 0);
     }
 
     Item.Header header() {

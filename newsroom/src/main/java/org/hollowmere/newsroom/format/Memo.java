@@ -8,21 +8,28 @@ import org.hollowmere.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a source can read of their own tip on a later visit: enough to tell whether the hosts have lost anything.
+ * All that a source can read of their own tip on a later visit: enough to count what is stored, and not to send a tip twice.
  *
- * @param epoch the hosts' epoch when the tip was sealed
+ * @param textTag 0 for a tip without files. Otherwise see {@link FilesKey#tagOf}
  */
-public record Memo(int number, long epoch, @Nullable ItemId files) {
+public record Memo(int number, long textTag, @Nullable ItemId files) {
     static final int SIZE = Integer.BYTES + Long.BYTES + Id.SIZE;
+
+    public static Memo of(Letter tip, NewsroomId newsroom) {
+        FilesLink files = tip.files();
+        return files == null
+                ? new Memo(tip.number(), 0, null)
+                : new Memo(tip.number(), files.key().tagOf(tip.text(), tip.attachments()), files.item(newsroom));
+    }
 
     static Memo read(WireReader in) throws Malformed {
         int number = Encoding.number(in);
-        long epoch = in.i64();
+        long textTag = in.i64();
         byte[] files = in.bytes(Id.SIZE);
-        return new Memo(number, epoch, Arrays.equals(files, new byte[Id.SIZE]) ? null : new ItemId(files));
+        return new Memo(number, textTag, Arrays.equals(files, new byte[Id.SIZE]) ? null : new ItemId(files));
     }
 
     void write(WireWriter out) {
-        out.u32(number).i64(epoch).bytes(files == null ? new byte[Id.SIZE] : files.reveal());
+        out.u32(number).i64(textTag).bytes(files == null ? new byte[Id.SIZE] : files.reveal());
     }
 }

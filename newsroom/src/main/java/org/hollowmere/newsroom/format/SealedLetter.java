@@ -56,11 +56,9 @@ public final class SealedLetter {
             Letter letter,
             SourceKeys source,
             KeyDirectory directory,
-            long epoch,
             boolean provisional,
             RandomGenerator random) {
-        FilesLink files = letter.files();
-        var memo = new Memo(letter.number(), epoch, files == null ? null : files.item(source.newsroom()));
+        Memo memo = Memo.of(letter, source.newsroom());
         Function<Item.Header, byte[]> sealedMemo =
                 header -> Suite.seal(source.ownKey(header), 0, Encoding.bytesOf(memo::write));
         return seal(letter, source.signer(), source.boxKey(letter.day()), provisional, directory, sealedMemo, random);

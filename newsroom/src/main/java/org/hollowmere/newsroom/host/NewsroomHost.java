@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.host;
 
+import org.hollowmere.newsroom.protocol.Lineage;
+import java.util.concurrent.atomic.AtomicReference;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -50,7 +52,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     /** Drawn at each start. A cursor from another run reads the log from its beginning, since the disk may be older. */
     private final long runId = Platform.current().random().nextLong();
 
-    private final Epoch epoch = new Epoch();
+    private final AtomicReference<Lineage> lineage;
     private final Map<Address, Replicator> peers = new ConcurrentHashMap<>();
     private final SequencedMap<Address, JournalistId> desks = new LinkedHashMap<>();
     private final OperatorWarnings warnings;
@@ -70,6 +72,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         this.store = store;
         address = key.address();
         newsroom = key.roster().newsroom();
+        lineage = new AtomicReference<>(new Lineage(runId, key.roster().terms().hosts(), Map.of()));
         storage = new StoragePolicy(store, key, quotaBytes, this::onChange);
         warnings = new OperatorWarnings(address, storage);
     }
@@ -128,6 +131,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         Today today = network.today();
         // Before anything is read, so that the answer is at least as fresh as it says.
         Freshness freshness = freshness();
+        Lineage lineage = this.lineage.get();
         Replicator peer = peers.get(caller);
         boolean reads = request instanceof Request.GetDirectory
                 || request instanceof Request.GetTombstones
@@ -139,7 +143,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         return switch (request) {
             case Request.GetDirectory(int firstWeek, int weeks) ->
                 new Response.Published(
-                        freshness, epoch.value(), storage.directory().weeks(firstWeek, weeks));
+                        freshness, runId, storage.directory().weeks(firstWeek, weeks));
             case Request.PutDirectory(KeyDirectory directory) -> {
                 storage.merge(directory, today);
                 yield new Response.Done();
@@ -162,12 +166,13 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 yield new Response.Tombstones(freshness, tombstones);
             }
             case Request.ListBoxes(Cursor after, List<MailboxTag> boxes) ->
-                listing(after, freshness, store.changesIn(boxes, positionOf(after, freshness)), false);
+                listing(after, freshness, Lineage.NONE, store.changesIn(boxes, positionOf(after, freshness)), false);
             case Request.ListLetters(Cursor after, Credential credential) ->
                 admitDesk(caller, credential)
                         ? listing(
                                 after,
                                 freshness,
+                                lineage,
                                 store.letterChanges(positionOf(after, freshness), showsProvisional),
                                 true)
                         : refused(Response.Refusal.NOT_ALLOWED);
@@ -179,7 +184,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             case Request.ListAll(Cursor after) ->
                 peer == null
                         ? refused(Response.Refusal.NOT_ALLOWED)
-                        : listing(after, freshness, store.allChanges(positionOf(after, freshness)), true);
+                        : listing(after, freshness, lineage, store.allChanges(positionOf(after, freshness)), true);
             case Request.Changed() -> {
                 if (peer == null) yield refused(Response.Refusal.NOT_ALLOWED);
                 peer.onPeerChanged();
@@ -224,9 +229,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             noLongerStale |= others.stream().anyMatch(Replicator::hasCopiedCurrentLog)
                     || others.stream().allMatch(Replicator::hasCopiedLog);
             if (!noLongerStale) return Freshness.STALE;
-            if (!others.stream().allMatch(Replicator::isCaughtUp)) return Freshness.COPYING;
-            epoch.onCaughtUp();
-            return Freshness.CAUGHT_UP;
+            return others.stream().allMatch(Replicator::isCaughtUp) ? Freshness.CAUGHT_UP : Freshness.COPYING;
         }
     }
 
@@ -254,7 +257,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         return cursor.run() == cursorRunId(freshness) ? cursor.position() : 0;
     }
 
-    private Response listing(Cursor after, Freshness freshness, List<HostStore.Change> changes, boolean forNewsroom)
+    private Response listing(Cursor after, Freshness freshness, Lineage lineage, List<HostStore.Change> changes, boolean forNewsroom)
             throws IOException {
         var entries = new ArrayList<Response.Listing.Entry>();
         var deletions = new ArrayList<Deletion>();
@@ -270,8 +273,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                                 : changes.getLast().position()),
                 changes.size() == Response.Listing.PAGE,
                 freshness,
-                epoch.value(),
-                epoch.isSettled(),
+                lineage,
                 forNewsroom ? storage.usage().percent() : 0,
                 forNewsroom ? storage.directoryDigest() : 0,
                 entries,
@@ -300,15 +302,18 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             if (!hosts.containsAll(peers.keySet())) {
                 peers.values().forEach(Replicator::close);
                 peers.clear();
-                epoch.onHostRemoved();
             }
             for (Address peer : hosts) {
                 if (peer.equals(address) || peers.containsKey(peer)) continue;
-                var replicator = new Replicator(network, storage, epoch, peer, this::onProgress);
+                var replicator = new Replicator(network, storage, peer, this::onProgress, theirs -> inherit(peer, theirs));
                 peers.put(peer, replicator);
                 replicator.start();
             }
         }
+    }
+
+    private void inherit(Address peer, Lineage theirs) {
+        lineage.updateAndGet(own -> own.inheriting(peer, theirs.runsWith(address)));
     }
 
     private void runUpkeep(RpcTransport network) {
@@ -317,17 +322,27 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             for (int sweptOn = 0; ; Platform.current().sleep(timeouts.retry())) {
                 try {
                     Today today = network.today();
-                    if (today.earliest() != sweptOn) store.expire(today.earliest());
-                    sweptOn = today.earliest();
+                    if (today.earliest() != sweptOn && sweep(today)) sweptOn = today.earliest();
                     warnings.update(today, freshness(), !isCatchingUp(network), peers.values());
                     status = Optional.of(describe(today));
                 } catch (IOException e) {
-                    LOG.warn("Cannot erase what has expired: {}", e.getMessage());
+                    LOG.warn("Cannot check the newsroom host: {}", e.getMessage());
                 }
                 upkeepDue.await(lastFreshness == Freshness.STALE ? timeouts.straggler() : timeouts.response());
             }
         } catch (InterruptedException _) {
             // The host is stopping.
+        }
+    }
+
+    /** A full disk must not keep the operator from being told that it is full. */
+    private boolean sweep(Today today) {
+        try {
+            store.expire(today.earliest());
+            return true;
+        } catch (IOException e) {
+            warnings.onSweepFailure(e);
+            return false;
         }
     }
 }

@@ -28,6 +28,7 @@ final class OperatorWarnings {
     private final StoragePolicy storage;
     private volatile List<String> current = List.of(CATCHING_UP);
     private volatile boolean storageFailed;
+    private boolean sweepFailed;
 
     OperatorWarnings(Address address, StoragePolicy storage) {
         this.address = address;
@@ -44,6 +45,11 @@ final class OperatorWarnings {
     void onStorageFailure(IOException failure) {
         if (!storageFailed) LOG.error("A request failed: {}", failure.getMessage());
         storageFailed = true;
+    }
+
+    void onSweepFailure(IOException failure) {
+        LOG.warn("Cannot erase what has expired: {}", failure.getMessage());
+        sweepFailed = true;
     }
 
     /** With {@code settled}, the first try at copying from the other hosts is over. */
@@ -63,6 +69,8 @@ final class OperatorWarnings {
         }
         if (storageFailed) now.add("The newsroom host has failed to answer a request. The log says why.");
         storageFailed = false;
+        if (sweepFailed) now.add("The newsroom host cannot erase mail that has expired. The log says why.");
+        sweepFailed = false;
         if (!today.clocksAgree()) {
             now.add(
                     "This machine's date is not the network's. Mail is accepted and erased only by the earlier of the two.");

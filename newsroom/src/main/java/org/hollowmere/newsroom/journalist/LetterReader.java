@@ -40,7 +40,6 @@ final class LetterReader implements LogFetcher.Reader {
     private final Address self;
     private final Roster roster;
     private final Today today;
-    private @Nullable Item lastFetched;
 
     LetterReader(JournalistStore desk, Address self, Roster roster, Today today) {
         this.desk = desk;
@@ -55,11 +54,6 @@ final class LetterReader implements LogFetcher.Reader {
         return vault.get(Vault.Kind.CURSOR, host, SavedCursor::read)
                 .map(SavedCursor::cursor)
                 .orElse(Cursor.START);
-    }
-
-    @Nullable
-    Item lastFetched() {
-        return lastFetched;
     }
 
     @Override
@@ -121,7 +115,6 @@ final class LetterReader implements LogFetcher.Reader {
     }
 
     private void receive(Item item) throws IOException {
-        lastFetched = item;
         SealedLetter.Opened opened = desk.keyring().open(item).orElse(null);
         if (opened == null) {
             desk.warnings().raise(StoredWarnings.Topic.UNOPENED);

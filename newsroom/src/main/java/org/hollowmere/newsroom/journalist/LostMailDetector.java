@@ -1,80 +1,118 @@
 package org.hollowmere.newsroom.journalist;
 
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.Encoding;
-import org.hollowmere.newsroom.format.Item;
-import org.hollowmere.newsroom.format.ItemId;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
-import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.protocol.Lineage;
+import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.LogFetcher;
-import org.hollowmere.node.problem.Problem;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Notices when the hosts have lost every copy of some mail, or may have. It is certain if they have neither the last
- * letter that this desk fetched nor its tombstone, and possible whenever their epoch has changed.
+ * Notices when the hosts may have lost every copy of mail that two of them had signed for. For each pair of hosts, one of
+ * the two must show a {@link Lineage} that goes back to a run which this desk saw before its last complete fetch. So one
+ * hostile host can neither raise the warning by itself, nor hide what two others have lost.
  */
 final class LostMailDetector {
-    private record Canary(ItemId item, int expires) {
-        static Canary read(WireReader in) throws Malformed {
-            return new Canary(ItemId.read(in), Encoding.number(in));
+    /** What the hosts said before a complete fetch, so that whatever it did not bring was stored later. */
+    private record Checkpoint(Roster roster, Map<Address, Long> runs) {
+        static Checkpoint read(WireReader in) throws Malformed {
+            var checkpoint = new Checkpoint(Roster.read(in), new LinkedHashMap<>());
+            Encoding.list(in, Roster.MAX_HOSTS, _ -> Map.entry(new Address(in.bytes(Id.SIZE)), in.i64()))
+                    .forEach(host -> checkpoint.runs.put(host.getKey(), host.getValue()));
+            return checkpoint;
         }
 
         void write(WireWriter out) {
-            out.bytes(item.reveal()).u32(expires);
+            roster.write(out);
+            Encoding.writeList(out, runs.entrySet(), (host, _) -> out.bytes(host.getKey().reveal()).i64(host.getValue()));
+        }
+
+        boolean names(Address host) {
+            return roster.terms().hosts().contains(host);
+        }
+
+        /** Whether the host still has all that it and its peer have both signed for since then. */
+        boolean isKept(Address host, Address peer, Map<Address, Lineage> lineages) {
+            Lineage lineage = lineages.get(host);
+            if (lineage == null) return false;
+            boolean addedAfterPeerLeft = names(peer) && !names(host) && !lineage.firstHosts().contains(peer);
+            List<Long> since = lineage.runsWith(peer);
+            return addedAfterPeerLeft || since.contains(runs.get(host)) || since.contains(runs.get(peer));
         }
     }
 
-    private final Vault vault;
-    private final HostGroup hosts;
-    private final StoredWarnings warning;
+    private final JournalistStore desk;
 
-    LostMailDetector(Vault vault, HostGroup hosts, StoredWarnings warning) {
-        this.vault = vault;
-        this.hosts = hosts;
-        this.warning = warning;
+    LostMailDetector(JournalistStore desk) {
+        this.desk = desk;
     }
 
-    /** A change of epoch is found only once, so the warning is stored before the new epoch is. */
-    void checkEpoch(LogFetcher.Outcome fetched) throws IOException {
-        Optional<Long> known = vault.get(Vault.Kind.EPOCH, hosts.newsroom(), WireReader::i64);
-        // Until every host has caught up, the epoch may change again.
-        boolean isNew = known.isEmpty() ? fetched.epoch() != 0 : fetched.isComplete() && fetched.epoch() != known.get();
-        if (!isNew) return;
-        if (known.isPresent()) warning.raise(StoredWarnings.Topic.MAY_HAVE_LOST);
-        vault.put(Vault.Kind.EPOCH, hosts.newsroom(), out -> out.i64(fetched.epoch()));
+    /** Before the first prekey is published, so that no letter to this desk is older than the checkpoint. */
+    void begin(DirectoryView view) throws IOException {
+        if (load().isEmpty()) save(view, Map.of());
     }
 
-    /** The canary is replaced only once it has been checked, or a newer letter would hide the loss. */
-    void afterFetch(@Nullable Item lastFetched, boolean complete) throws IOException, Problem {
-        Canary canary =
-                vault.get(Vault.Kind.CANARY, hosts.newsroom(), Canary::read).orElse(null);
-        // A host's day can be ahead of ours.
-        if (canary != null && canary.expires > hosts.today().latest() + 1 && !(complete && check(canary))) return;
-        if (lastFetched == null) return;
-        var next = new Canary(lastFetched.id(), lastFetched.header().expires());
-        vault.put(Vault.Kind.CANARY, hosts.newsroom(), next::write);
+    /** The loss cannot be noticed from the new checkpoint, so the warning is stored first. */
+    void afterFetch(DirectoryView before, LogFetcher.Outcome fetched) throws IOException {
+        Checkpoint last = load().orElseThrow(() -> new IOException("a record is missing"));
+        if (mayHaveLost(last, before.directory().roster(), fetched.lineages())) 
+            desk.warnings().raise(StoredWarnings.Topic.MAY_HAVE_LOST);
+        if (fetched.isComplete()) save(before, last.runs);
     }
 
-    /** False if that needs an answer from a host that gave none. */
-    private boolean check(Canary canary) throws IOException {
-        Map<Address, Response> answers;
-        try {
-            answers = hosts.askAll(host -> host.ask(new Request.GetProgress(canary.item)));
-        } catch (Problem _) {
-            return false;
+    /** A host that is in the roster and has not answered may yet vouch for its pairs. */
+    private static boolean mayHaveLost(Checkpoint last, Roster roster, Map<Address, Lineage> lineages) {
+        var hosts = new LinkedHashSet<>(last.roster.terms().hosts());
+        hosts.addAll(lineages.keySet());
+        int unseen = unseenHosts(last.roster.terms(), roster.terms());
+        boolean alone = hosts.size() == 1 && roster.terms().hosts().size() == 1;
+        hosts.removeIf(host -> roster.terms().hosts().contains(host) && !lineages.containsKey(host));
+        for (Address host : hosts) {
+            Lineage lineage = lineages.get(host);
+            if (lineage != null && Long.valueOf(lineage.run()).equals(last.runs.get(host))) continue;
+            if (alone || unseen > 0) return true;
+            for (Address peer : hosts) {
+                boolean kept = last.isKept(host, peer, lineages) || last.isKept(peer, host, lineages);
+                if (!kept && !peer.equals(host)) return true;
+            }
         }
-        if (!answers.values().stream().allMatch(new Response.Refused(Response.Refusal.NOT_HELD)::equals)) return true;
-        if (!answers.keySet().containsAll(hosts.addresses())) return false;
-        warning.raise(StoredWarnings.Topic.LOST);
-        vault.delete(Vault.Kind.CANARY, hosts.newsroom());
-        return true;
+        return unseen > 1;
+    }
+
+    /** How many hosts may have been added and removed again between two rosters. Each change takes one number. */
+    private static int unseenHosts(Roster.Terms from, Roster.Terms to) {
+        int explained = differences(from.hosts(), to.hosts()) + differences(from.journalists(), to.journalists());
+        return (to.number() - from.number() - explained) / 2;
+    }
+
+    private static <T> int differences(List<T> some, List<T> others) {
+        Set<T> all = new HashSet<>(some);
+        all.addAll(others);
+        return 2 * all.size() - some.size() - others.size();
+    }
+
+    private Optional<Checkpoint> load() throws IOException {
+        return desk.vault().get(Vault.Kind.CHECKPOINT, null, Checkpoint::read);
+    }
+
+    /** A host that was slow to give its directory keeps its earlier run. */
+    private void save(DirectoryView view, Map<Address, Long> earlier) throws IOException {
+        Roster roster = view.directory().roster();
+        var runs = new LinkedHashMap<>(earlier);
+        view.answers().forEach((host, answer) -> runs.put(host, answer.run()));
+        runs.keySet().retainAll(roster.terms().hosts());
+        desk.vault().put(Vault.Kind.CHECKPOINT, null, new Checkpoint(roster, runs)::write);
     }
 }

@@ -20,7 +20,6 @@ import org.hollowmere.newsroom.text.Text;
 public final class StoredWarnings {
     /** Its text has the key {@code warning_topic}, and is given how often it was raised, and the latest detail. */
     enum Topic {
-        LOST,
         MAY_HAVE_LOST,
         FOREIGN_KEYS,
         UNOPENED,

@@ -48,10 +48,9 @@ final class Vault implements Closeable {
         OUTBOX,
         TOMBSTONE,
         CURSOR,
-        CANARY,
         LABELS,
         WORDS,
-        EPOCH,
+        CHECKPOINT,
         WARNINGS,
         DEFERRED
     }

@@ -27,15 +27,20 @@ public sealed interface Response {
         FULL,
         /** The host has just started, and has not yet asked the others what it missed. */
         CATCHING_UP,
-        STORAGE_FAILED
+        STORAGE_FAILED;
+
+        /** Any other refusal says nothing of what the host has. */
+        public boolean meansAbsent() {
+            return this == NOT_HELD || this == DELETED;
+        }
     }
 
     record Done() implements Response {}
 
     record Refused(Refusal why) implements Response {}
 
-    /** The epoch is the highest that the host knows. */
-    record Published(Freshness freshness, long epoch, KeyDirectory directory) implements Response {}
+    /** The host drew {@code run} when it started. */
+    record Published(Freshness freshness, long run, KeyDirectory directory) implements Response {}
 
     record Tombstones(Freshness freshness, List<Tombstone> tombstones) implements Response {}
 
@@ -52,8 +57,6 @@ public sealed interface Response {
     /**
      * A page of the log of changes.
      *
-     * @param epoch changes whenever the hosts may have lost mail
-     * @param settled false while this host may lack something that only one other has; its epoch may then still change
      * @param percentFull of the space for files, or of that for letters, whichever is fuller
      * @param directoryDigest changes with the host's directory
      */
@@ -61,8 +64,7 @@ public sealed interface Response {
             Cursor next,
             boolean more,
             Freshness freshness,
-            long epoch,
-            boolean settled,
+            Lineage lineage,
             int percentFull,
             long directoryDigest,
             List<Entry> entries,
@@ -94,8 +96,7 @@ public sealed interface Response {
                                 Cursor.read(in),
                                 in.flag(),
                                 in.oneOf(Freshness.values()),
-                                in.i64(),
-                                in.flag(),
+                                Lineage.read(in),
                                 in.u8(),
                                 in.i64(),
                                 Encoding.list(
@@ -112,8 +113,8 @@ public sealed interface Response {
         switch (this) {
             case Done() -> out.u8(1);
             case Refused(Refusal why) -> out.u8(2).u8(why.ordinal());
-            case Published(Freshness freshness, long epoch, KeyDirectory directory) ->
-                directory.write(out.u8(3).u8(freshness.ordinal()).i64(epoch));
+            case Published(Freshness freshness, long run, KeyDirectory directory) ->
+                directory.write(out.u8(3).u8(freshness.ordinal()).i64(run));
             case Tombstones(Freshness freshness, List<Tombstone> tombstones) ->
                 Encoding.writeList(out.u8(9).u8(freshness.ordinal()), tombstones, Tombstone::write);
             case Price(int times) -> out.u8(4).u16(times);
@@ -125,7 +126,7 @@ public sealed interface Response {
             case Chunk(byte[] sealed) -> out.u8(7).bytes(sealed);
             case Listing page -> {
                 page.next.write(out.u8(8)).flag(page.more).u8(page.freshness.ordinal());
-                out.i64(page.epoch).flag(page.settled).u8(page.percentFull).i64(page.directoryDigest);
+                page.lineage.write(out).u8(page.percentFull).i64(page.directoryDigest);
                 Encoding.writeList(
                         out,
                         page.entries,

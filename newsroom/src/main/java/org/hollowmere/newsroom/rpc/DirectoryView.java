@@ -45,13 +45,6 @@ public record DirectoryView(KeyDirectory directory, int week, Map<Address, Respo
         return isFromAll() || hostsCaughtUp() > 1;
     }
 
-    public long epoch() {
-        return answers.values().stream()
-                .mapToLong(Response.Published::epoch)
-                .max()
-                .orElse(0);
-    }
-
     private boolean isFromAll() {
         return answers.keySet().containsAll(hosts());
     }

@@ -41,11 +41,6 @@ public final class HostClient implements AutoCloseable {
             super(why.name().toLowerCase(Locale.ROOT));
             this.why = why;
         }
-
-        /** Any other refusal says nothing of what the host has. */
-        public boolean meansAbsent() {
-            return why == Response.Refusal.NOT_HELD || why == Response.Refusal.DELETED;
-        }
     }
 
     /** The host's response was forged, altered or senseless. */
@@ -143,20 +138,14 @@ public final class HostClient implements AutoCloseable {
         }
     }
 
-    /** Fetches items, and passes over those that the host no longer has. Returns those of which it has no tombstone either. */
-    public List<ItemId> getItems(List<ItemId> ids, Step<Response.Found> onFound) throws IOException {
-        var notHeld = new ArrayList<ItemId>();
+    /** Fetches items, and passes over those that the host no longer has. */
+    public void getItems(List<ItemId> ids, Step<Response.Found> onFound) throws IOException {
         askEach(ids, Request.Get::new, (i, response) -> {
-            if (response instanceof Response.Refused(var why)
-                    && (why == Response.Refusal.NOT_HELD || why == Response.Refusal.DELETED)) {
-                if (why == Response.Refusal.NOT_HELD) notHeld.add(ids.get(i));
-                return;
-            }
+            if (response instanceof Response.Refused(var why) && why.meansAbsent()) return;
             Response.Found found = as(Response.Found.class, response);
             if (!found.item().id().equals(ids.get(i))) throw new BadResponse("an item was altered");
             onFound.accept(i, found);
         });
-        return notHeld;
     }
 
     public void getChunks(Item item, int from, int to, Step<byte[]> onChunk) throws IOException {

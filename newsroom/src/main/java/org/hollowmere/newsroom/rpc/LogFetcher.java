@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.rpc;
 
+import org.hollowmere.newsroom.protocol.Lineage;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -65,9 +66,9 @@ public final class LogFetcher {
      *
      * @param readAll whether every host's log was read to its end, with all that was wanted of it
      * @param caughtUp whether every host that answered had caught up
-     * @param epoch the highest of a host that was settled, or 0
+     * @param lineages of each host that answered, as of its last page
      */
-    public record Outcome(boolean readAll, boolean caughtUp, long epoch, int percentFull) {
+    public record Outcome(boolean readAll, boolean caughtUp, Map<Address, Lineage> lineages, int percentFull) {
         /** Only then may anyone be told that there is nothing more. */
         public boolean isComplete() {
             return readAll && caughtUp;
@@ -91,9 +92,9 @@ public final class LogFetcher {
     private final Timeouts timeouts;
     private final Reader reader;
     private final Map<Address, Position> busy = new LinkedHashMap<>();
+    private final Map<Address, Lineage> lineages = new LinkedHashMap<>();
     private boolean readAll = true;
     private boolean caughtUp = true;
-    private long epoch;
     private int percentFull;
     private long effortAccepted;
 
@@ -114,12 +115,12 @@ public final class LogFetcher {
         for (boolean first = true; !busy.isEmpty(); first = false) {
             if (Futures.hasPassed(timeouts.response().plus(TIME_PER_EFFORT.multipliedBy(effortAccepted)), startedAt)
                     || Futures.hasPassed(timeouts.response().multipliedBy(MAX_TIMEOUTS), startedAt)) {
-                return new Outcome(false, caughtUp, epoch, percentFull);
+                return new Outcome(false, caughtUp, lineages, percentFull);
             }
             listMore(first);
             for (Address host : List.copyOf(busy.keySet())) takeTurn(host, requireNonNull(busy.get(host)));
         }
-        return new Outcome(readAll, caughtUp, epoch, percentFull);
+        return new Outcome(readAll, caughtUp, lineages, percentFull);
     }
 
     private void listMore(boolean first) throws Problem {
@@ -136,6 +137,7 @@ public final class LogFetcher {
         } catch (Problem e) {
             if (first) throw e;
         }
+        batches.forEach((host, batch) -> lineages.put(host, batch.lastPage.lineage()));
         Set<ItemId> deleted = deletedAmong(batches);
         for (Map.Entry<Address, Position> each : idle.entrySet()) {
             Batch batch = batches.get(each.getKey());
@@ -185,7 +187,6 @@ public final class LogFetcher {
         position.more = batch.lastPage.more();
         // A stale host leaves provisional letters out.
         readAll &= batch.lastPage.freshness() != Freshness.STALE;
-        if (batch.lastPage.settled()) epoch = Math.max(epoch, batch.lastPage.epoch());
         caughtUp &= batch.lastPage.freshness() == Freshness.CAUGHT_UP;
         percentFull = Math.max(percentFull, batch.lastPage.percentFull());
     }

@@ -195,8 +195,6 @@ public record SourceThread(
             }
             if (unverified) warnings.add(Text.of("source_unverified"));
             if (!complete) warnings.add(Text.of("source_incomplete"));
-            else if (tips.stream().anyMatch(tip -> tip.epoch() != fetched.epoch()))
-                warnings.add(Text.of("source_may_have_lost"));
             // If the network's clock is the wrong one, so were the boxes.
             if (!today.clocksAgree()) warnings.add(Text.of("source_clock"));
             return new SourceThread(

@@ -20,7 +20,7 @@ class SealedLetterTest {
             assertThat(opened.tombstone().item(Example.NEWSROOM)).isEqualTo(tip.id());
         }
         assertThat(SealedLetter.memo(tip, Example.SOURCE))
-                .isEqualTo(new Memo(0, 7, Example.files().id()));
+                .isEqualTo(new Memo(0, Example.FILES.tagOf(Example.tipLetter().text(), Example.tipLetter().attachments()), Example.files().id()));
         assertThatThrownBy(() -> SealedLetter.open(tip, Example.SOURCE.replyKey()))
                 .isInstanceOf(Malformed.class);
     }
@@ -85,7 +85,7 @@ class SealedLetterTest {
                 List.of(new Letter.Attachment("a", 0, false)),
                 link);
         assertDoesNotOpen(
-                SealedLetter.tip(letter, Example.SOURCE, Example.directory(), 0, false, Example.random("tip")));
+                SealedLetter.tip(letter, Example.SOURCE, Example.directory(), false, Example.random("tip")));
     }
 
     @Test
@@ -140,7 +140,7 @@ class SealedLetterTest {
                 Collections.nCopies(files, new Letter.Attachment("n".repeat(Letter.MAX_FILE_NAME_BYTES), 0, false));
         FilesLink link = files == 0 ? null : new FilesLink(new FilesKey(Example.seed(1), 1, 2, 0), new byte[32]);
         var letter = new Letter(Example.SOURCE.thread(), null, 0, 0, Example.DAY, text, attachments, link);
-        return SealedLetter.tip(letter, Example.SOURCE, Example.directory(), 0, false, Example.random("tip"));
+        return SealedLetter.tip(letter, Example.SOURCE, Example.directory(), false, Example.random("tip"));
     }
 
     private static Letter open(byte[] item, NewsroomId newsroom) throws Malformed {

@@ -97,7 +97,7 @@ final class Example {
     }
 
     static Item tip() throws IOException, Malformed {
-        return SealedLetter.tip(tipLetter(), SOURCE, directory(), 7, false, random("tip"));
+        return SealedLetter.tip(tipLetter(), SOURCE, directory(), false, random("tip"));
     }
 
     static Letter replyLetter() {

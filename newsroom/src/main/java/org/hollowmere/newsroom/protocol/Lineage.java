@@ -1,0 +1,75 @@
+package org.hollowmere.newsroom.protocol;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.format.Encoding;
+import org.hollowmere.newsroom.format.Roster;
+
+/**
+ * How far back a host's mail goes without a break. Hosts that have all gone back to old disks agree with each other, so
+ * no disk can show what they lost, and this is kept in memory only. What concerns two hosts passes only between those
+ * two, so a third cannot falsify it.
+ *
+ * @param run drawn when the host started
+ * @param firstHosts those of the roster that added this host
+ * @param inherited for each peer, earlier runs of either of the two, newest first. This run has all the mail that both
+ *     have signed for since any of those began.
+ */
+public record Lineage(long run, List<Address> firstHosts, Map<Address, List<Long>> inherited) {
+    /** For a source, who keeps nothing to compare it with. */
+    public static final Lineage NONE = new Lineage(0, List.of(), Map.of());
+
+    /** Beyond these the oldest are forgotten, which can cause a warning but cannot hide one. */
+    private static final int MAX_RUNS = 16;
+
+    private static final int MAX_PEERS = 2 * Roster.MAX_HOSTS;
+
+    /** This run, and those that it has inherited from the peer. */
+    public List<Long> runsWith(Address peer) {
+        return Stream.concat(Stream.of(run), inherited.getOrDefault(peer, List.of()).stream())
+                .toList();
+    }
+
+    /** After this run has copied all that the peer had, whose {@link #runsWith} this host were {@code runs}. */
+    public Lineage inheriting(Address peer, List<Long> runs) {
+        var all = new LinkedHashMap<>(inherited);
+        all.putLast(
+                peer,
+                Stream.concat(runs.stream(), inherited.getOrDefault(peer, List.of()).stream())
+                        .distinct()
+                        .limit(MAX_RUNS)
+                        .toList());
+        if (all.size() > MAX_PEERS) all.pollFirstEntry();
+        return new Lineage(run, firstHosts, all);
+    }
+
+    static Lineage read(WireReader in) throws Malformed {
+        long run = in.i64();
+        List<Address> firstHosts = Encoding.list(in, Roster.MAX_HOSTS, Lineage::readAddress);
+        var inherited = new LinkedHashMap<Address, List<Long>>();
+        Encoding.list(in, MAX_PEERS, _ -> Map.entry(readAddress(in), Encoding.list(in, MAX_RUNS, WireReader::i64)))
+                .forEach(peer -> inherited.put(peer.getKey(), peer.getValue()));
+        return new Lineage(run, firstHosts, inherited);
+    }
+
+    WireWriter write(WireWriter out) {
+        Encoding.writeIds(out.i64(run), firstHosts);
+        Encoding.writeList(
+                out,
+                inherited.entrySet(),
+                (peer, _) -> Encoding.writeList(
+                        out.bytes(peer.getKey().reveal()), peer.getValue(), (each, _) -> out.i64(each)));
+        return out;
+    }
+
+    private static Address readAddress(WireReader in) throws Malformed {
+        return new Address(in.bytes(Id.SIZE));
+    }
+}
