@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.cli;
 
+import org.hollowmere.newsroom.format.ResumeNote;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.LocalDate;
@@ -129,7 +130,7 @@ final class TipCommand implements Callable<Integer> {
 
         @Option(
                 names = "--send-unchecked",
-                description = "Send even if no server can check the newsroom's list of journalists just now.")
+                description = "Send without asking, even if no server can check the newsroom's list of journalists just now.")
         boolean sendUnchecked;
 
         @Mixin
@@ -148,21 +149,30 @@ final class TipCommand implements Callable<Integer> {
             Optional<String> earlier = Prompts.secret(PHRASE, Text.of("phrase_prompt_optional"));
             Phrase phrase = earlier.isPresent() ? Phrases.parse(earlier.get()) : Phrase.generate(new SecureRandom());
             visit(invitation, phrase, visit -> {
-                visit.rosterWarning().ifPresent(System.err::println);
                 visit.allowProvisional(sendUnchecked);
                 if (earlier.isPresent() && visit.canRead())
                     visit.read().warnings().forEach(System.err::println);
+                warn(visit);
                 // Printed for programs too: one that is killed during the upload needs the phrase to resume.
                 if (earlier.isEmpty() && !files.isEmpty())
                     System.err.println(Text.of("phrase_before_upload", phrase.revealText()));
                 try {
-                    report(visit.send(text, attachments, new ProgressLines(output)), phrase, earlier.isEmpty());
+                    SourceSession.Sent sent = visit.send(text, attachments, new ProgressLines(output), confirmed -> report(confirmed, phrase, earlier.isEmpty()));
+                    if (sent.noteLeft()) output.progress(Text.of("sent_note_left", ResumeNote.LIFETIME_DAYS));
                 } catch (Problem e) {
                     // It may have arrived all the same, and then be answered.
                     if (earlier.isEmpty()) System.err.println(Text.of("phrase_after_sending", phrase.revealText()));
                     throw e;
                 }
             });
+        }
+
+        /** Whoever can read the warning is asked. A tip that needs consent is refused by the session itself. */
+        private void warn(SourceSession visit) throws Problem {
+            Optional<String> warning = visit.rosterWarning();
+            warning.ifPresent(System.err::println);
+            if (warning.isEmpty() || sendUnchecked || visit.needsConsent()) return;
+            if (Terminal.declines(Text.of("source_send_anyway"), Text.of("source_yes"))) throw Text.problem("declined");
         }
 
         private void report(SourceSession.Sent sent, Phrase phrase, boolean isNew) throws Problem {

@@ -222,7 +222,7 @@ public final class Administration {
         if (routers.size() > Invitation.MAX_ROUTERS) {
             throw new Problem("An invitation names at most " + Invitation.MAX_ROUTERS + " routers.", "Name fewer.");
         }
-        var invitation = new Invitation(roster.newsroom(), roster.terms().hosts(), routers);
+        var invitation = new Invitation(roster.newsroom(), roster.terms().number(), roster.terms().hosts(), routers);
         try {
             PrivateFiles.replace(invitationFile(), Bytes.ascii(invitation.link() + "\n"));
             PrivateFiles.replace(qrCodeFile(), Bytes.ascii(QrCodes.svg(invitation.link())));

@@ -64,9 +64,10 @@ final class Broadcast<T> {
         for (Address address : addresses) {
             T result = results.get(address);
             if (result != null) answers.put(address, result);
-            else suspected.add(address);
         }
+        // If all are silent, the fault is as likely to be at this end.
         if (answers.isEmpty()) throw whyNone();
+        addresses.stream().filter(address -> !answers.containsKey(address)).forEach(suspected::add);
         return answers;
     }
 

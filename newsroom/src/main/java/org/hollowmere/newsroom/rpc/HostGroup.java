@@ -47,6 +47,7 @@ public final class HostGroup {
 
     private final RpcTransport network;
     private final NewsroomId newsroom;
+    private final int oldestRoster;
 
     /** Those that were silent last time are not waited for so long again. */
     private final Set<Address> suspected = ConcurrentHashMap.newKeySet();
@@ -57,6 +58,7 @@ public final class HostGroup {
     public HostGroup(RpcTransport network, Invitation invitation) {
         this.network = network;
         newsroom = invitation.newsroom();
+        oldestRoster = invitation.roster();
         addresses = invitation.hosts();
     }
 
@@ -141,6 +143,7 @@ public final class HostGroup {
                     .reduce(KeyDirectory::merge)
                     .orElseThrow());
             if (!asked.containsAll(addresses)) continue;
+            if (merged.roster().terms().number() < oldestRoster) throw Text.problem("old_roster");
             // A host that the newest roster has removed vouches for nothing.
             answers.keySet().retainAll(addresses);
             if (answers.isEmpty()) throw Text.problem("no_hosts");
@@ -193,8 +196,8 @@ public final class HostGroup {
         if (!items.isEmpty()) {
             tryAll(host -> {
                 host.askEach(items, Request.GetProgress::new, (i, response) -> {
-                    if (response instanceof Response.Progress progress && progress.receipt() != null)
-                        missing.remove(items.get(i));
+                    if (response instanceof Response.Refused(var why) && why.meansAbsent()) return;
+                    if (HostClient.as(Response.Progress.class, response).receipt() != null) missing.remove(items.get(i));
                 });
                 return answered.add(host.address());
             });

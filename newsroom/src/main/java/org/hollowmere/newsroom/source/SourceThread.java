@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.source;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -37,6 +39,7 @@ import org.hollowmere.node.problem.Problem;
  * @param tips how many the source has sent, as far as anything still shows
  * @param tipsStored how many of those a host has, with all of their files
  * @param nextNumber for the source's next tip; less than {@code tips} if some have the same number
+ * @param resumable the stored tips whose files still have a note, because their sending was not seen to end
  * @param complete false if a host did not answer or had not caught up, so that there may be more
  * @param warnings what the source must be shown beside the replies
  */
@@ -46,16 +49,17 @@ public record SourceThread(
         int tipsStored,
         int nextNumber,
         List<ResumeNote> notes,
+        Map<Memo, Item> resumable,
         boolean complete,
         List<String> warnings) {
-    static final SourceThread NONE = new SourceThread(List.of(), 0, 0, 0, List.of(), true, List.of());
+    static final SourceThread NONE = new SourceThread(List.of(), 0, 0, 0, List.of(), Map.of(), true, List.of());
 
     /** With {@code afterGap}, the reply before this one has expired, been deleted or been withheld. */
     public record Reply(ItemId id, String from, Letter letter, Tombstone tombstone, boolean afterGap) {}
 
     /** While only stale hosts answer. */
     static SourceThread unread() {
-        return new SourceThread(List.of(), 0, 0, 0, List.of(), false, List.of(Text.of("source_incomplete")));
+        return new SourceThread(List.of(), 0, 0, 0, List.of(), Map.of(), false, List.of(Text.of("source_incomplete")));
     }
 
     static SourceThread fetch(HostGroup hosts, Roster roster, SourceKeys keys) throws Problem {
@@ -83,6 +87,15 @@ public record SourceThread(
                 Text.of("source_tips", tips) + (complete ? " " + Text.of("source_tips_stored", tipsStored) : ""));
     }
 
+    /** A stored tip with the same text and files, whatever its number. */
+    Optional<Item> storedCopyOf(Memo tip) {
+        return resumable.entrySet().stream()
+                .filter(stored -> stored.getKey().textTag() == tip.textTag()
+                        && Objects.equals(stored.getKey().files(), tip.files()))
+                .map(Map.Entry::getValue)
+                .findFirst();
+    }
+
     private boolean isEmpty() {
         return tips == 0 && notes.isEmpty() && replies.isEmpty();
     }
@@ -105,6 +118,7 @@ public record SourceThread(
         private final List<Reply> replies = new ArrayList<>();
         private final List<ResumeNote> notes = new ArrayList<>();
         private final List<Memo> tips = new ArrayList<>();
+        private final Map<Memo, Item> withFiles = new LinkedHashMap<>();
         private int nextNumber;
         private boolean unverified;
 
@@ -139,7 +153,7 @@ public record SourceThread(
                 if (header.kind() == Item.Kind.NOTE) {
                     notes.add(ResumeNote.open(item, keys));
                 } else if (header.box().equals(keys.box(header.day()))) {
-                    readTip(SealedLetter.memo(item, keys));
+                    readTip(item, SealedLetter.memo(item, keys));
                 } else {
                     readReply(item.id(), SealedLetter.open(item, keys.replyKey()));
                 }
@@ -148,7 +162,8 @@ public record SourceThread(
             }
         }
 
-        private void readTip(Memo tip) {
+        private void readTip(Item item, Memo tip) {
+            if (tip.files() != null) withFiles.put(tip, item);
             tips.add(tip);
             nextNumber = Math.max(nextNumber, Letter.after(tip.number()));
         }
@@ -197,12 +212,15 @@ public record SourceThread(
             if (!complete) warnings.add(Text.of("source_incomplete"));
             // If the network's clock is the wrong one, so were the boxes.
             if (!today.clocksAgree()) warnings.add(Text.of("source_clock"));
+            Set<ItemId> noted = notes.stream().map(note -> note.files().item(keys.newsroom())).collect(Collectors.toSet());
+            withFiles.keySet().removeIf(tip -> !noted.contains(tip.files()));
             return new SourceThread(
                     ordered,
                     nextNumber + repeatedNumbers,
                     tips.size() - withoutFiles,
                     nextNumber,
                     List.copyOf(notes),
+                    withFiles,
                     complete && today.clocksAgree(),
                     warnings);
         }
