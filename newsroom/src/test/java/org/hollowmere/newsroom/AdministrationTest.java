@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.newsroom.admin.Publication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +16,7 @@ class AdministrationTest {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             Administration behind = Administration.open(root.resolve("admin"), Days.of(newsroom.network.now()) - 35);
             behind.renew(35, 30);
-            assertThatThrownBy(() -> Administration.publish(behind.roster(), newsroom.dial()))
+            assertThatThrownBy(() -> Publication.give(behind.roster(), newsroom.dial()))
                     .hasMessageContaining("not published");
             assertThat(newsroom.dial().directory(0).roster().terms().number()).isOne();
         }

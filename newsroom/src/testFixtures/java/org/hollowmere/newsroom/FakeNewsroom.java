@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.newsroom.admin.Publication;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
@@ -179,7 +180,7 @@ final class FakeNewsroom implements AutoCloseable {
     }
 
     void publish() throws Problem {
-        Administration.publish(admin.roster(), dial());
+        Publication.give(admin.roster(), dial());
     }
 
     HostSync connect(JournalistStore desk) throws Problem {

@@ -1,5 +1,9 @@
 package org.hollowmere.daemon.cli;
 
+import org.hollowmere.newsroom.rpc.RpcTransport;
+import org.hollowmere.newsroom.admin.RosterHistory;
+import org.hollowmere.newsroom.admin.Publication;
+import java.io.IOException;
 import static java.util.Objects.requireNonNullElse;
 
 import java.nio.file.Path;
@@ -142,8 +146,9 @@ final class NewsroomCommand {
                     @Nullable
                     Path routers)
             throws Problem {
-        System.out.println(open().invite(routers == null ? List.of() : BootstrapOptions.cardsFrom(routers))
-                .link());
+        Invitation invitation = open().invite(routers == null ? List.of() : BootstrapOptions.cardsFrom(routers));
+        System.out.println(invitation.link());
+        System.err.println("It works once roster " + invitation.roster() + " has been published.");
     }
 
     @Command(
@@ -169,13 +174,19 @@ final class NewsroomCommand {
             @Parameters(paramLabel = "ROSTER", arity = "0..1", description = "The file (default: DIR/roster).")
                     @Nullable
                     Path file,
+            @Option(
+                            names = "--abandon",
+                            description = "Remove hosts at once, even if the others have not copied their mail.")
+                    boolean abandon,
             @Mixin JoinOptions join)
             throws Problem {
-        Roster roster = Administration.readRoster(requireNonNullElse(file, folder.resolve("roster")));
+        Path own = requireNonNullElse(file, folder.resolve("roster"));
+        RosterHistory history = RosterHistory.read(own);
+        Roster roster = history.newest();
         List<Address> hosts = roster.terms().hosts();
         try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
-            int told = Administration.publish(roster, router.reach(new Invitation(roster.newsroom(), hosts, List.of())))
-                    .size();
+            RpcTransport network = router.reach(new Invitation(roster.newsroom(), hosts, List.of())).network();
+            int told = new Publication(history, network, abandon, theirs -> offerToAdopt(theirs, own)).run().size();
             System.out.printf(
                     "%d of %d hosts have roster %d.%n",
                     told, hosts.size(), roster.terms().number());
@@ -183,6 +194,27 @@ final class NewsroomCommand {
                     + LocalDate.ofEpochDay(roster.terms().expires()) + ".");
             if (told < hosts.size()) System.out.println("The others will copy it when they are back.");
         }
+    }
+
+    @Command(name = "adopt", description = "Take over the hosts' roster, when another copy of this folder signed it.")
+    void adopt(@Parameters(paramLabel = "ROSTER", description = "The file that `publish` saved.") Path file)
+            throws Problem {
+        Administration admin = open();
+        admin.adopt(RosterHistory.read(file).newest());
+        signed(admin);
+        System.out.println("Check that list, and first make again any change of this folder's that you still want.");
+    }
+
+    private static String offerToAdopt(Roster theirs, Path own) throws Problem {
+        Path file = own.resolveSibling("roster-of-hosts");
+        try {
+            RosterHistory.of(theirs).write(file);
+        } catch (IOException e) {
+            throw Problem.cannot("save the hosts' roster, which this one does not follow from, as " + file, e,
+                    "Publish the newest copy of the roster, or this one from a folder that can be written to.");
+        }
+        return "Use the newest copy of the newsroom's folder. If that is lost, run `hollowmere newsroom adopt " + file
+                + "`, and make your changes again.";
     }
 
     private Administration open() throws Problem {

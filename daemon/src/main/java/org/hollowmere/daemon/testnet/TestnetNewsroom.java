@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.testnet;
 
+import org.hollowmere.newsroom.admin.Publication;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +85,7 @@ public record TestnetNewsroom(Testnet network) {
             HostGroup hosts = router.reach(desk.profile().invitation());
             List<String> notReady = List.of(Text.of("warning_incomplete"), Text.of("warning_catching_up"));
             long startedAt = System.nanoTime();
-            while (Administration.publish(roster, hosts).size() < HOSTS
+            while (Publication.give(roster, hosts).size() < HOSTS
                     || !Collections.disjoint(new HostSync(desk, hosts).sync(), notReady)) {
                 if (Futures.hasPassed(Timeouts.DEFAULT.response(), startedAt)) throw Text.problem("no_hosts");
             }

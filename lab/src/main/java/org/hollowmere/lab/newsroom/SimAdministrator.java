@@ -1,5 +1,6 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.newsroom.admin.Publication;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -135,7 +136,7 @@ final class SimAdministrator extends Person {
     }
 
     private void publish(SimProcess process) throws Problem, IOException {
-        Set<Address> informed = Administration.publish(roster(), dial(process));
+        Set<Address> informed = Publication.give(roster(), dial(process));
         List<Integer> numbers = world.hosts.stream()
                 .filter(host -> informed.contains(host.key.address()))
                 .map(host -> host.number)

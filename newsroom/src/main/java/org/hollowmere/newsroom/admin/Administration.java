@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.admin;
 
+import org.hollowmere.core.wire.Id;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -47,17 +48,18 @@ public final class Administration {
     public static final int DEFAULT_ROSTER_DAYS = 35;
 
     private static final String ROOT_KEY = "root.key";
-    private static final Pattern HOST_FILE = Pattern.compile("host-(\\d+)\\.key");
+    private static final String ADDRESS_ONLY = ".address";
+    private static final Pattern HOST_FILE = Pattern.compile("host-(\\d+)(\\.key|" + Pattern.quote(ADDRESS_ONLY) + ")");
 
     private final Path folder;
     private final Seed root;
     private final int today;
-    private Roster roster;
+    private RosterHistory history;
 
-    private Administration(Path folder, Seed root, Roster roster, int today) {
+    private Administration(Path folder, Seed root, RosterHistory history, int today) {
         this.folder = folder;
         this.root = root;
-        this.roster = roster;
+        this.history = history;
         this.today = today;
     }
 
@@ -77,10 +79,10 @@ public final class Administration {
                 .toList();
         var terms = new Roster.Terms(
                 1, today + DEFAULT_ROSTER_DAYS, retentionDays, Roster.FormerRetention.NONE, name, addresses, List.of());
-        var administration = new Administration(folder, root, sign(root, terms), today);
+        var administration = new Administration(folder, root, RosterHistory.of(sign(root, terms)), today);
         try {
-            for (int i = 0; i < seeds.size(); i++) administration.writeHostKey(i + 1, seeds.get(i));
-            administration.saveRoster();
+            for (int i = 0; i < seeds.size(); i++) administration.writeHostKey(i + 1, seeds.get(i), administration.roster());
+            administration.history.write(administration.rosterFile());
             administration.invite(List.of());
             PrivateFiles.createAnywhere(folder.resolve(ROOT_KEY), FileFormat.ROOT_KEY.wrap(root.reveal()));
         } catch (IOException e) {
@@ -93,9 +95,9 @@ public final class Administration {
         try {
             byte[] key = FileFormat.ROOT_KEY.unwrap(Files.readAllBytes(folder.resolve(ROOT_KEY)));
             Seed root = Encoding.whole(key, in -> new Seed(in.bytes(Seed.SIZE)));
-            Roster roster = readRoster(folder.resolve("roster"));
-            if (!roster.newsroom().equals(NewsroomId.of(root))) throw new Malformed("it did not sign the roster");
-            return new Administration(folder, root, roster, today);
+            RosterHistory history = RosterHistory.read(folder.resolve("roster"));
+            if (!history.newest().newsroom().equals(NewsroomId.of(root))) throw new Malformed("it did not sign the roster");
+            return new Administration(folder, root, history, today);
         } catch (IOException e) {
             throw cannotUse(folder, e);
         } catch (Malformed e) {
@@ -104,18 +106,12 @@ public final class Administration {
         }
     }
 
-    public static Roster readRoster(Path file) throws Problem {
-        try {
-            return Encoding.whole(Files.readAllBytes(file), Roster::read);
-        } catch (IOException e) {
-            throw Problem.cannot("read the roster " + file, e, "It is the file `roster` in the newsroom's folder.");
-        } catch (Malformed e) {
-            throw new Problem(file + " is not a roster: " + e.getMessage() + ".", "Copy it again.");
-        }
+    public Roster roster() {
+        return history.newest();
     }
 
-    public Roster roster() {
-        return roster;
+    public RosterHistory history() {
+        return history;
     }
 
     public Path rosterFile() {
@@ -140,7 +136,7 @@ public final class Administration {
         try {
             PrivateFiles.replace(
                     pageFile(),
-                    TipsPage.render(roster.terms().name(), invitation, download).getBytes(UTF_8));
+                    TipsPage.render(roster().terms().name(), invitation, download).getBytes(UTF_8));
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
@@ -153,58 +149,55 @@ public final class Administration {
     /** The addresses of the roster's hosts, by their numbers. */
     public Map<Integer, Address> hosts() throws Problem {
         var hosts = new TreeMap<>(allHosts());
-        hosts.values().retainAll(roster.terms().hosts());
+        hosts.values().retainAll(roster().terms().hosts());
         return hosts;
     }
 
     /** Returns the new host's number. A number is never used twice, so an old key is never mistaken for a new. */
     public int addHost() throws Problem {
-        int number = allHosts().keySet().stream().reduce(0, Math::max) + 1;
+        int number = nextHostNumber();
         Seed seed = Seed.generate(Platform.current().random());
-        var hosts = new ArrayList<>(roster.terms().hosts());
+        var hosts = new ArrayList<>(roster().terms().hosts());
         hosts.add(seed.address(Platform.current().crypto()));
-        roster = next(hosts, roster.terms().journalists());
+        Roster next = next(hosts, roster().terms().journalists());
         try {
-            writeHostKey(number, seed);
+            writeHostKey(number, seed, next);
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
-        saveRoster();
+        save(next);
         return number;
     }
 
     public void removeHost(int number) throws Problem {
-        var hosts = new ArrayList<>(roster.terms().hosts());
+        var hosts = new ArrayList<>(roster().terms().hosts());
         if (!hosts.remove(allHosts().get(number))) {
             throw new Problem("There is no host " + number + ".", "`hollowmere newsroom show` lists them.");
         }
-        roster = next(hosts, roster.terms().journalists());
-        saveRoster();
+        save(next(hosts, roster().terms().journalists()));
     }
 
     public void addJournalist(Journalist journalist) throws Problem {
-        var journalists = new ArrayList<>(roster.terms().journalists());
+        var journalists = new ArrayList<>(roster().terms().journalists());
         if (journalists.stream().anyMatch(other -> other.name().equals(journalist.name()))) {
             throw new Problem(
                     journalist.name() + " is in the roster already.", "To replace their key, remove them first.");
         }
         journalists.add(journalist);
-        roster = next(roster.terms().hosts(), journalists);
-        saveRoster();
+        save(next(roster().terms().hosts(), journalists));
     }
 
     public void removeJournalist(String name) throws Problem {
-        var journalists = new ArrayList<>(roster.terms().journalists());
+        var journalists = new ArrayList<>(roster().terms().journalists());
         if (!journalists.removeIf(journalist -> journalist.name().equals(name))) {
             throw new Problem("Nobody is called " + name + ".", "`hollowmere newsroom show` lists the journalists.");
         }
-        roster = next(roster.terms().hosts(), journalists);
-        saveRoster();
+        save(next(roster().terms().hosts(), journalists));
     }
 
     public void renew(int days, int retentionDays) throws Problem {
-        Roster.Terms old = roster.terms();
-        roster = sign(
+        Roster.Terms old = roster().terms();
+        save(sign(
                 root,
                 new Roster.Terms(
                         old.number() + 1,
@@ -213,8 +206,7 @@ public final class Administration {
                         old.formerFor(retentionDays, today),
                         old.name(),
                         old.hosts(),
-                        old.journalists()));
-        saveRoster();
+                        old.journalists())));
     }
 
     /** Writes the invitation for the present hosts, as a link and as a QR code. */
@@ -222,7 +214,7 @@ public final class Administration {
         if (routers.size() > Invitation.MAX_ROUTERS) {
             throw new Problem("An invitation names at most " + Invitation.MAX_ROUTERS + " routers.", "Name fewer.");
         }
-        var invitation = new Invitation(roster.newsroom(), roster.terms().number(), roster.terms().hosts(), routers);
+        var invitation = new Invitation(roster().newsroom(), roster().terms().number(), roster().terms().hosts(), routers);
         try {
             PrivateFiles.replace(invitationFile(), Bytes.ascii(invitation.link() + "\n"));
             PrivateFiles.replace(qrCodeFile(), Bytes.ascii(QrCodes.svg(invitation.link())));
@@ -232,38 +224,35 @@ public final class Administration {
         return invitation;
     }
 
-    /** Gives a roster to the hosts, and returns those that have it. It needs no key. */
-    public static Set<Address> publish(Roster roster, HostGroup hosts) throws Problem {
-        int today = Days.of(hosts.now());
-        if (roster.terms().expires() <= today) {
-            throw new Problem(
-                    "This roster has been out of date since "
-                            + LocalDate.ofEpochDay(roster.terms().expires())
-                            + ", so it was not published: nobody could have written.",
-                    "By the network's clock it is " + LocalDate.ofEpochDay(today)
-                            + ". Check the date on the computer that signs, and run `hollowmere newsroom renew` there.");
+    /** Takes over the hosts' roster, when another copy of the folder signed it. This one's own changes are dropped. */
+    public void adopt(Roster theirs) throws Problem {
+        if (!theirs.newsroom().equals(roster().newsroom())) {
+            throw new Problem("That is another newsroom's roster.", "Nothing was changed.");
         }
-        var request = new Request.PutDirectory(new KeyDirectory(roster, List.of()));
-        Set<Address> told =
-                hosts.askAll(host -> host.ask(request, Response.Done.class)).keySet();
-        Roster newest = hosts.directory(0).roster();
-        if (!Arrays.equals(newest.signature(), roster.signature())) {
-            throw new Problem(
-                    "The hosts have roster " + newest.terms().number() + ", which this one does not replace.",
-                    "Use the newest copy of the newsroom's folder, or run `hollowmere newsroom renew` until its number"
-                            + " is higher.");
+        Roster.Terms terms = theirs.terms();
+        try {
+            // Their keys are in the other folder, but they need numbers here in order to be removed.
+            for (Address host : terms.hosts()) {
+                if (allHosts().containsValue(host)) continue;
+                PrivateFiles.replace(folder.resolve("host-" + nextHostNumber() + ADDRESS_ONLY), host.reveal());
+            }
+        } catch (IOException e) {
+            throw cannotUse(folder, e);
         }
-        return told;
+        int number = Math.max(terms.number(), roster().terms().number()) + 1;
+        Roster adopted = next(terms, number, terms.hosts(), terms.journalists());
+        history = RosterHistory.of(theirs);
+        save(adopted);
     }
 
     /** Any change also renews the roster, but never shortens it. */
     private Roster next(List<Address> hosts, List<Journalist> journalists) throws Problem {
-        Roster.Terms old = roster.terms();
+        return next(roster().terms(), roster().terms().number() + 1, hosts, journalists);
+    }
+
+    private Roster next(Roster.Terms old, int number, List<Address> hosts, List<Journalist> journalists) throws Problem {
         int expires = Math.max(old.expires(), today + DEFAULT_ROSTER_DAYS);
-        return sign(
-                root,
-                new Roster.Terms(
-                        old.number() + 1, expires, old.retentionDays(), old.former(), old.name(), hosts, journalists));
+        return sign(root, new Roster.Terms(number, expires, old.retentionDays(), old.former(), old.name(), hosts, journalists));
     }
 
     private static Roster sign(Seed root, Roster.Terms terms) throws Problem {
@@ -274,16 +263,21 @@ public final class Administration {
         }
     }
 
-    private void saveRoster() throws Problem {
+    private void save(Roster next) throws Problem {
+        history = history.then(next);
         try {
-            PrivateFiles.replace(rosterFile(), Encoding.bytesOf(roster::write));
+            history.write(rosterFile());
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
     }
 
-    private void writeHostKey(int number, Seed seed) throws IOException {
+    private void writeHostKey(int number, Seed seed, Roster roster) throws IOException {
         PrivateFiles.replace(hostFile(number), Bytes.ascii(new HostKey(seed, roster).revealText() + "\n"));
+    }
+
+    private int nextHostNumber() throws Problem {
+        return allHosts().keySet().stream().reduce(0, Math::max) + 1;
     }
 
     private Map<Integer, Address> allHosts() throws Problem {
@@ -294,7 +288,9 @@ public final class Administration {
                 if (!name.matches()) continue;
                 hosts.put(
                         Integer.parseInt(name.group(1)),
-                        HostKey.parse(Files.readString(file, ISO_8859_1)).address());
+                        name.group(2).equals(ADDRESS_ONLY)
+                                ? Encoding.whole(Files.readAllBytes(file), in -> new Address(in.bytes(Id.SIZE)))
+                                : HostKey.parse(Files.readString(file, ISO_8859_1)).address());
             }
             return hosts;
         } catch (IOException e) {

@@ -34,7 +34,7 @@ public record DirectoryView(KeyDirectory directory, int week, Map<Address, Respo
     public boolean knowsReaders() {
         boolean allReady = directory.roster().terms().journalists().stream()
                 .allMatch(journalist -> directory.prekey(journalist.id(), week).isPresent());
-        return isConclusive() && (allReady || isFromAll() || hostsCaughtUp() > 0);
+        return isConclusive() && (allReady || isFromAll() || !hostsCaughtUp().isEmpty());
     }
 
     /**
@@ -42,18 +42,20 @@ public record DirectoryView(KeyDirectory directory, int week, Map<Address, Respo
      * since it may have copied all that it knows from the first.
      */
     public boolean isCrossChecked() {
-        return isFromAll() || hostsCaughtUp() > 1;
+        return isFromAll() || hostsCaughtUp().size() > 1;
+    }
+
+    /** Those that say they have caught up with every host of the newest roster. */
+    public List<Address> hostsCaughtUp() {
+        return answers.entrySet().stream()
+                .filter(host -> host.getValue().freshness() == Freshness.CAUGHT_UP)
+                .filter(host -> host.getValue().directory().roster().terms().hosts().containsAll(hosts()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private boolean isFromAll() {
         return answers.keySet().containsAll(hosts());
-    }
-
-    private long hostsCaughtUp() {
-        return answers.values().stream()
-                .filter(answer -> answer.freshness() == Freshness.CAUGHT_UP)
-                .filter(answer -> answer.directory().roster().terms().hosts().containsAll(hosts()))
-                .count();
     }
 
     private List<Address> hosts() {
