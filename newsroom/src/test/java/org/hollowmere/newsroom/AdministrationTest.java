@@ -1,11 +1,11 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.newsroom.admin.Publication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.format.Days;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -192,7 +192,7 @@ class DeskSafetyTest {
             HostGroup hosts = newsroom.dial();
             var second =
                     new Letter(source.thread(), null, 1, 0, first.day(), "second", first.attachments(), first.files());
-            Item item = SealedLetter.tip(second, source, hosts.directory(1), 0, false, new SecureRandom());
+            Item item = SealedLetter.tip(second, source, hosts.directory(1), false, new SecureRandom());
             Upload.store(hosts, item, Upload.ProgressListener.NONE);
 
             newsroom.network.tap = (_, _, request) -> {

@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.newsroom.protocol.Lineage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -27,6 +26,7 @@ import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.newsroom.protocol.Freshness;
+import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;
@@ -58,7 +58,8 @@ class JunkTest {
                 if (!(response instanceof Response.Listing) || request instanceof Request.ListBoxes) return response;
                 if (request instanceof Request.ListAll) offered.incrementAndGet();
                 LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
-                return new Response.Listing(Cursor.START, true, Freshness.CAUGHT_UP, Lineage.NONE, 0, 0, List.of(), junk);
+                return new Response.Listing(
+                        Cursor.START, true, Freshness.CAUGHT_UP, Lineage.NONE, 0, 0, List.of(), junk);
             });
             newsroom.send(newsroom.newSource(), "tip");
             Polling.await("host 2 to be offered the junk twice", () -> offered.get() >= 2);

@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.newsroom.admin.Publication;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
@@ -22,6 +21,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.HostKey;

@@ -1,23 +1,23 @@
 package org.hollowmere.daemon.cli;
 
-import org.hollowmere.newsroom.rpc.RpcTransport;
-import org.hollowmere.newsroom.admin.RosterHistory;
-import org.hollowmere.newsroom.admin.Publication;
-import java.io.IOException;
 import static java.util.Objects.requireNonNullElse;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.RosterHistory;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
+import org.hollowmere.newsroom.rpc.RpcTransport;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -185,8 +185,11 @@ final class NewsroomCommand {
         Roster roster = history.newest();
         List<Address> hosts = roster.terms().hosts();
         try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
-            RpcTransport network = router.reach(new Invitation(roster.newsroom(), hosts, List.of())).network();
-            int told = new Publication(history, network, abandon, theirs -> offerToAdopt(theirs, own)).run().size();
+            RpcTransport network = router.reach(new Invitation(roster.newsroom(), hosts, List.of()))
+                    .network();
+            int told = new Publication(history, network, abandon, theirs -> offerToAdopt(theirs, own))
+                    .run()
+                    .size();
             System.out.printf(
                     "%d of %d hosts have roster %d.%n",
                     told, hosts.size(), roster.terms().number());
@@ -210,7 +213,9 @@ final class NewsroomCommand {
         try {
             RosterHistory.of(theirs).write(file);
         } catch (IOException e) {
-            throw Problem.cannot("save the hosts' roster, which this one does not follow from, as " + file, e,
+            throw Problem.cannot(
+                    "save the hosts' roster, which this one does not follow from, as " + file,
+                    e,
                     "Publish the newest copy of the roster, or this one from a folder that can be written to.");
         }
         return "Use the newest copy of the newsroom's folder. If that is lost, run `hollowmere newsroom adopt " + file

@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.cli;
 
-import org.hollowmere.newsroom.format.ResumeNote;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.LocalDate;
@@ -16,6 +15,7 @@ import org.hollowmere.newsroom.attachment.JoinedFiles;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Phrase;
+import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.DirectoryView;
@@ -130,7 +130,8 @@ final class TipCommand implements Callable<Integer> {
 
         @Option(
                 names = "--send-unchecked",
-                description = "Send without asking, even if no server can check the newsroom's list of journalists just now.")
+                description =
+                        "Send without asking, even if no server can check the newsroom's list of journalists just now.")
         boolean sendUnchecked;
 
         @Mixin
@@ -157,7 +158,11 @@ final class TipCommand implements Callable<Integer> {
                 if (earlier.isEmpty() && !files.isEmpty())
                     System.err.println(Text.of("phrase_before_upload", phrase.revealText()));
                 try {
-                    SourceSession.Sent sent = visit.send(text, attachments, new ProgressLines(output), confirmed -> report(confirmed, phrase, earlier.isEmpty()));
+                    SourceSession.Sent sent = visit.send(
+                            text,
+                            attachments,
+                            new ProgressLines(output),
+                            confirmed -> report(confirmed, phrase, earlier.isEmpty()));
                     if (sent.noteLeft()) output.progress(Text.of("sent_note_left", ResumeNote.LIFETIME_DAYS));
                 } catch (Problem e) {
                     // It may have arrived all the same, and then be answered.

@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.testnet;
 
-import org.hollowmere.newsroom.admin.Publication;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.RosterHistory;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.journalist.HostSync;
@@ -78,7 +79,7 @@ public record TestnetNewsroom(Testnet network) {
      * stops them.
      */
     public void open() throws Problem {
-        Roster roster = Administration.readRoster(administration().resolve("roster"));
+        Roster roster = RosterHistory.read(administration().resolve("roster")).newest();
         try (ClientRouter router = ClientRouter.start(joining(), new byte[0]);
                 JournalistStore desk = JournalistStore.unlock(desk(), PASSPHRASE)) {
             desk.join(joining());

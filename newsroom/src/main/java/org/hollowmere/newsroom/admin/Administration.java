@@ -1,19 +1,15 @@
 package org.hollowmere.newsroom.admin;
 
-import org.hollowmere.core.wire.Id;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,19 +17,15 @@ import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
-import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.platform.Platform;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
-import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.FileFormat;
@@ -81,7 +73,8 @@ public final class Administration {
                 1, today + DEFAULT_ROSTER_DAYS, retentionDays, Roster.FormerRetention.NONE, name, addresses, List.of());
         var administration = new Administration(folder, root, RosterHistory.of(sign(root, terms)), today);
         try {
-            for (int i = 0; i < seeds.size(); i++) administration.writeHostKey(i + 1, seeds.get(i), administration.roster());
+            for (int i = 0; i < seeds.size(); i++)
+                administration.writeHostKey(i + 1, seeds.get(i), administration.roster());
             administration.history.write(administration.rosterFile());
             administration.invite(List.of());
             PrivateFiles.createAnywhere(folder.resolve(ROOT_KEY), FileFormat.ROOT_KEY.wrap(root.reveal()));
@@ -96,7 +89,8 @@ public final class Administration {
             byte[] key = FileFormat.ROOT_KEY.unwrap(Files.readAllBytes(folder.resolve(ROOT_KEY)));
             Seed root = Encoding.whole(key, in -> new Seed(in.bytes(Seed.SIZE)));
             RosterHistory history = RosterHistory.read(folder.resolve("roster"));
-            if (!history.newest().newsroom().equals(NewsroomId.of(root))) throw new Malformed("it did not sign the roster");
+            if (!history.newest().newsroom().equals(NewsroomId.of(root)))
+                throw new Malformed("it did not sign the roster");
             return new Administration(folder, root, history, today);
         } catch (IOException e) {
             throw cannotUse(folder, e);
@@ -136,7 +130,8 @@ public final class Administration {
         try {
             PrivateFiles.replace(
                     pageFile(),
-                    TipsPage.render(roster().terms().name(), invitation, download).getBytes(UTF_8));
+                    TipsPage.render(roster().terms().name(), invitation, download)
+                            .getBytes(UTF_8));
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
@@ -214,7 +209,8 @@ public final class Administration {
         if (routers.size() > Invitation.MAX_ROUTERS) {
             throw new Problem("An invitation names at most " + Invitation.MAX_ROUTERS + " routers.", "Name fewer.");
         }
-        var invitation = new Invitation(roster().newsroom(), roster().terms().number(), roster().terms().hosts(), routers);
+        var invitation = new Invitation(
+                roster().newsroom(), roster().terms().number(), roster().terms().hosts(), routers);
         try {
             PrivateFiles.replace(invitationFile(), Bytes.ascii(invitation.link() + "\n"));
             PrivateFiles.replace(qrCodeFile(), Bytes.ascii(QrCodes.svg(invitation.link())));
@@ -250,9 +246,12 @@ public final class Administration {
         return next(roster().terms(), roster().terms().number() + 1, hosts, journalists);
     }
 
-    private Roster next(Roster.Terms old, int number, List<Address> hosts, List<Journalist> journalists) throws Problem {
+    private Roster next(Roster.Terms old, int number, List<Address> hosts, List<Journalist> journalists)
+            throws Problem {
         int expires = Math.max(old.expires(), today + DEFAULT_ROSTER_DAYS);
-        return sign(root, new Roster.Terms(number, expires, old.retentionDays(), old.former(), old.name(), hosts, journalists));
+        return sign(
+                root,
+                new Roster.Terms(number, expires, old.retentionDays(), old.former(), old.name(), hosts, journalists));
     }
 
     private static Roster sign(Seed root, Roster.Terms terms) throws Problem {
@@ -290,7 +289,8 @@ public final class Administration {
                         Integer.parseInt(name.group(1)),
                         name.group(2).equals(ADDRESS_ONLY)
                                 ? Encoding.whole(Files.readAllBytes(file), in -> new Address(in.bytes(Id.SIZE)))
-                                : HostKey.parse(Files.readString(file, ISO_8859_1)).address());
+                                : HostKey.parse(Files.readString(file, ISO_8859_1))
+                                        .address());
             }
             return hosts;
         } catch (IOException e) {

@@ -62,7 +62,8 @@ public final class Publication {
         for (long movedAt = Platform.current().nanoTime(); ; ) {
             DirectoryView view = hosts.viewDirectory(0);
             checkOwn(view);
-            if (abandon || isSafe(newest, view)) return give(newest, groupOf(newest.terms().hosts()));
+            if (abandon || isSafe(newest, view))
+                return give(newest, groupOf(newest.terms().hosts()));
             Optional<Roster> step = nextStep(view, Days.of(hosts.now()));
             if (step.isPresent()) {
                 give(step.get(), groupOf(step.get().terms().hosts()));
@@ -76,8 +77,10 @@ public final class Publication {
 
     /** Without any check of what it replaces. Returns the hosts that have it. */
     public static Set<Address> give(Roster roster, HostGroup hosts) throws Problem {
+        checkInDate(roster, hosts);
         var request = new Request.PutDirectory(new KeyDirectory(roster, List.of()));
-        Set<Address> told = hosts.askAll(host -> host.ask(request, Response.Done.class)).keySet();
+        Set<Address> told =
+                hosts.askAll(host -> host.ask(request, Response.Done.class)).keySet();
         Roster theirs = hosts.directory(0).roster();
         if (!Arrays.equals(theirs.signature(), roster.signature())) {
             throw new Problem(
@@ -91,7 +94,8 @@ public final class Publication {
         int today = Days.of(hosts.now());
         if (roster.terms().expires() > today) return;
         throw new Problem(
-                "This roster has been out of date since " + LocalDate.ofEpochDay(roster.terms().expires())
+                "This roster has been out of date since "
+                        + LocalDate.ofEpochDay(roster.terms().expires())
                         + ", so it was not published: nobody could have written.",
                 "By the network's clock it is " + LocalDate.ofEpochDay(today)
                         + ". Check the date on the computer that signs, and run `hollowmere newsroom renew` there.");
@@ -104,7 +108,8 @@ public final class Publication {
             Roster theirs = answer.directory().roster();
             if (theirs.terms().number() < highest || history.includes(theirs)) continue;
             throw new Problem(
-                    "The hosts have roster " + highest + ", which this one does not follow from, so it was not published."
+                    "The hosts have roster " + highest
+                            + ", which this one does not follow from, so it was not published."
                             + changesFrom(theirs.terms()),
                     conflict.onForeign(theirs));
         }
@@ -125,8 +130,10 @@ public final class Publication {
         Roster.Terms theirs = view.directory().roster().terms();
         Roster.Terms ours = newest.terms();
         return history.newestFirst().stream()
-                .filter(step -> step.terms().number() > theirs.number() && step.terms().expires() > today)
-                .filter(step -> ours.journalists().containsAll(without(step.terms().journalists(), theirs.journalists())))
+                .filter(step ->
+                        step.terms().number() > theirs.number() && step.terms().expires() > today)
+                .filter(step ->
+                        ours.journalists().containsAll(without(step.terms().journalists(), theirs.journalists())))
                 .filter(step -> ours.hosts().containsAll(without(step.terms().hosts(), theirs.hosts())))
                 .filter(step -> isSafe(step, view))
                 .findFirst();
@@ -144,7 +151,9 @@ public final class Publication {
     private boolean answers(Address host) {
         return answering.computeIfAbsent(host, _ -> {
             try {
-                return !groupOf(List.of(host)).askAll(client -> client.ask(new Request.GetDirectory(0, 0))).isEmpty();
+                return !groupOf(List.of(host))
+                        .askAll(client -> client.ask(new Request.GetDirectory(0, 0)))
+                        .isEmpty();
             } catch (Problem _) {
                 return false;
             }
@@ -154,7 +163,8 @@ public final class Publication {
     private Problem notCopied(Roster theirs) {
         return new Problem(
                 "Roster " + newest.terms().number() + " was not published: it removes a host whose mail the others may"
-                        + " not all have copied. The hosts have roster " + theirs.terms().number() + ".",
+                        + " not all have copied. The hosts have roster "
+                        + theirs.terms().number() + ".",
                 "Keep every host running, old and new, and publish again once `hollowmere status` says that they have"
                         + " caught up. If that cannot wait, --abandon removes it now, and may lose mail.");
     }

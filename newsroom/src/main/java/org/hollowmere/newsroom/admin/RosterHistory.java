@@ -46,8 +46,9 @@ public record RosterHistory(List<Roster> newestFirst) {
     }
 
     RosterHistory then(Roster next) {
-        return new RosterHistory(
-                Stream.concat(Stream.of(next), newestFirst.stream()).limit(MAX_ROSTERS).toList());
+        return new RosterHistory(Stream.concat(Stream.of(next), newestFirst.stream())
+                .limit(MAX_ROSTERS)
+                .toList());
     }
 
     /** False if another copy of the folder signed it, or this one did after this file was copied. */

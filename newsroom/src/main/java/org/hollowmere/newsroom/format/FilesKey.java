@@ -1,11 +1,11 @@
 package org.hollowmere.newsroom.format;
 
-import org.hollowmere.core.wire.Bytes;
-import java.util.List;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;

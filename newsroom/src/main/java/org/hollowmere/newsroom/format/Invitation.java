@@ -27,7 +27,8 @@ public record Invitation(NewsroomId newsroom, int roster, List<Address> hosts, L
     public static Invitation parse(String link) throws Malformed {
         return Encoding.whole(Encoding.unarmour(PREFIX, link), in -> {
             int version = in.u8();
-            if (version < 1 || version > VERSION) throw new Malformed("it is of a version that this program does not know");
+            if (version < 1 || version > VERSION)
+                throw new Malformed("it is of a version that this program does not know");
             return new Invitation(
                     new NewsroomId(in.bytes(Id.SIZE)),
                     version == 1 ? 0 : Encoding.number(in),

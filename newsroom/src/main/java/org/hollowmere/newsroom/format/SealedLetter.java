@@ -53,11 +53,7 @@ public final class SealedLetter {
 
     /** The source cannot open it again, but can read its {@link #memo}. */
     public static Item tip(
-            Letter letter,
-            SourceKeys source,
-            KeyDirectory directory,
-            boolean provisional,
-            RandomGenerator random) {
+            Letter letter, SourceKeys source, KeyDirectory directory, boolean provisional, RandomGenerator random) {
         Memo memo = Memo.of(letter, source.newsroom());
         Function<Item.Header, byte[]> sealedMemo =
                 header -> Suite.seal(source.ownKey(header), 0, Encoding.bytesOf(memo::write));

@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom.host;
 
-import org.hollowmere.newsroom.protocol.Lineage;
-import java.util.concurrent.atomic.AtomicReference;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Credential;
@@ -31,6 +30,7 @@ import org.hollowmere.newsroom.platform.Task;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.newsroom.protocol.Freshness;
+import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.RpcTransport;
@@ -142,8 +142,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         boolean showsProvisional = freshness != Freshness.STALE;
         return switch (request) {
             case Request.GetDirectory(int firstWeek, int weeks) ->
-                new Response.Published(
-                        freshness, runId, storage.directory().weeks(firstWeek, weeks));
+                new Response.Published(freshness, runId, storage.directory().weeks(firstWeek, weeks));
             case Request.PutDirectory(KeyDirectory directory) -> {
                 storage.merge(directory, today);
                 yield new Response.Done();
@@ -257,7 +256,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         return cursor.run() == cursorRunId(freshness) ? cursor.position() : 0;
     }
 
-    private Response listing(Cursor after, Freshness freshness, Lineage lineage, List<HostStore.Change> changes, boolean forNewsroom)
+    private Response listing(
+            Cursor after, Freshness freshness, Lineage lineage, List<HostStore.Change> changes, boolean forNewsroom)
             throws IOException {
         var entries = new ArrayList<Response.Listing.Entry>();
         var deletions = new ArrayList<Deletion>();
@@ -305,7 +305,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             }
             for (Address peer : hosts) {
                 if (peer.equals(address) || peers.containsKey(peer)) continue;
-                var replicator = new Replicator(network, storage, peer, this::onProgress, theirs -> inherit(peer, theirs));
+                var replicator =
+                        new Replicator(network, storage, peer, this::onProgress, theirs -> inherit(peer, theirs));
                 peers.put(peer, replicator);
                 replicator.start();
             }

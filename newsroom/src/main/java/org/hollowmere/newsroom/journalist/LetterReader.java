@@ -20,7 +20,6 @@ import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.rpc.LogFetcher;
-import org.jspecify.annotations.Nullable;
 
 /** Takes letters from the hosts into an {@link Inbox}, for one check, and remembers how far each host's log was read. */
 final class LetterReader implements LogFetcher.Reader {

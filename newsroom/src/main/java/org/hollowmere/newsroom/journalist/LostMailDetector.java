@@ -36,7 +36,10 @@ final class LostMailDetector {
 
         void write(WireWriter out) {
             roster.write(out);
-            Encoding.writeList(out, runs.entrySet(), (host, _) -> out.bytes(host.getKey().reveal()).i64(host.getValue()));
+            Encoding.writeList(
+                    out,
+                    runs.entrySet(),
+                    (host, _) -> out.bytes(host.getKey().reveal()).i64(host.getValue()));
         }
 
         boolean names(Address host) {
@@ -47,7 +50,8 @@ final class LostMailDetector {
         boolean isKept(Address host, Address peer, Map<Address, Lineage> lineages) {
             Lineage lineage = lineages.get(host);
             if (lineage == null) return false;
-            boolean addedAfterPeerLeft = names(peer) && !names(host) && !lineage.firstHosts().contains(peer);
+            boolean addedAfterPeerLeft =
+                    names(peer) && !names(host) && !lineage.firstHosts().contains(peer);
             List<Long> since = lineage.runsWith(peer);
             return addedAfterPeerLeft || since.contains(runs.get(host)) || since.contains(runs.get(peer));
         }
@@ -67,7 +71,7 @@ final class LostMailDetector {
     /** The loss cannot be noticed from the new checkpoint, so the warning is stored first. */
     void afterFetch(DirectoryView before, LogFetcher.Outcome fetched) throws IOException {
         Checkpoint last = load().orElseThrow(() -> new IOException("a record is missing"));
-        if (mayHaveLost(last, before.directory().roster(), fetched.lineages())) 
+        if (mayHaveLost(last, before.directory().roster(), fetched.lineages()))
             desk.warnings().raise(StoredWarnings.Topic.MAY_HAVE_LOST);
         if (fetched.isComplete()) save(before, last.runs);
     }

@@ -49,7 +49,8 @@ public record DirectoryView(KeyDirectory directory, int week, Map<Address, Respo
     public List<Address> hostsCaughtUp() {
         return answers.entrySet().stream()
                 .filter(host -> host.getValue().freshness() == Freshness.CAUGHT_UP)
-                .filter(host -> host.getValue().directory().roster().terms().hosts().containsAll(hosts()))
+                .filter(host ->
+                        host.getValue().directory().roster().terms().hosts().containsAll(hosts()))
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -197,7 +197,8 @@ public final class HostGroup {
             tryAll(host -> {
                 host.askEach(items, Request.GetProgress::new, (i, response) -> {
                     if (response instanceof Response.Refused(var why) && why.meansAbsent()) return;
-                    if (HostClient.as(Response.Progress.class, response).receipt() != null) missing.remove(items.get(i));
+                    if (HostClient.as(Response.Progress.class, response).receipt() != null)
+                        missing.remove(items.get(i));
                 });
                 return answered.add(host.address());
             });

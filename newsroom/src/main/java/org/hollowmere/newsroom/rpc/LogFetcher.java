@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom.rpc;
 
-import org.hollowmere.newsroom.protocol.Lineage;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Freshness;
+import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.node.problem.Problem;

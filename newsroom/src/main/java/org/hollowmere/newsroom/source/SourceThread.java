@@ -1,10 +1,10 @@
 package org.hollowmere.newsroom.source;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -94,6 +94,11 @@ public record SourceThread(
                         && Objects.equals(stored.getKey().files(), tip.files()))
                 .map(Map.Entry::getValue)
                 .findFirst();
+    }
+
+    /** Whether there are replies by someone whom the roster does not name. */
+    boolean hidesReplies() {
+        return warnings.contains(Text.of("source_unverified"));
     }
 
     private boolean isEmpty() {
@@ -212,7 +217,9 @@ public record SourceThread(
             if (!complete) warnings.add(Text.of("source_incomplete"));
             // If the network's clock is the wrong one, so were the boxes.
             if (!today.clocksAgree()) warnings.add(Text.of("source_clock"));
-            Set<ItemId> noted = notes.stream().map(note -> note.files().item(keys.newsroom())).collect(Collectors.toSet());
+            Set<ItemId> noted = notes.stream()
+                    .map(note -> note.files().item(keys.newsroom()))
+                    .collect(Collectors.toSet());
             withFiles.keySet().removeIf(tip -> !noted.contains(tip.files()));
             return new SourceThread(
                     ordered,

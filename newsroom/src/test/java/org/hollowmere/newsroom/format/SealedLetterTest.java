@@ -20,7 +20,11 @@ class SealedLetterTest {
             assertThat(opened.tombstone().item(Example.NEWSROOM)).isEqualTo(tip.id());
         }
         assertThat(SealedLetter.memo(tip, Example.SOURCE))
-                .isEqualTo(new Memo(0, Example.FILES.tagOf(Example.tipLetter().text(), Example.tipLetter().attachments()), Example.files().id()));
+                .isEqualTo(new Memo(
+                        0,
+                        Example.FILES.tagOf(
+                                Example.tipLetter().text(), Example.tipLetter().attachments()),
+                        Example.files().id()));
         assertThatThrownBy(() -> SealedLetter.open(tip, Example.SOURCE.replyKey()))
                 .isInstanceOf(Malformed.class);
     }
@@ -84,8 +88,7 @@ class SealedLetterTest {
                 "",
                 List.of(new Letter.Attachment("a", 0, false)),
                 link);
-        assertDoesNotOpen(
-                SealedLetter.tip(letter, Example.SOURCE, Example.directory(), false, Example.random("tip")));
+        assertDoesNotOpen(SealedLetter.tip(letter, Example.SOURCE, Example.directory(), false, Example.random("tip")));
     }
 
     @Test

@@ -19,7 +19,14 @@ class VectorsTest {
         KeyDirectory directory = Example.directory();
         Roster roster = directory.roster();
         text("fingerprint", Example.NEWSROOM.fingerprint());
-        text("invitation", new Invitation(Example.NEWSROOM, roster.terms().number(), roster.terms().hosts(), List.of()).link());
+        text(
+                "invitation",
+                new Invitation(
+                                Example.NEWSROOM,
+                                roster.terms().number(),
+                                roster.terms().hosts(),
+                                List.of())
+                        .link());
         text("journalist card", Example.ada().card());
         hex("roster", Encoding.bytesOf(roster::write));
         hex("prekey of Ada", Encoding.bytesOf(directory.prekeys().getFirst()::write));

@@ -1,0 +1,123 @@
+package org.hollowmere.newsroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.Lineage;
+import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.testing.Disks;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A desk is warned whenever two hosts may have lost the same mail, and not otherwise. */
+@Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
+class LossWarningTest {
+    private static final String WARNING = Text.of("warning_may_have_lost");
+
+    @Test
+    void replacingOneDiskAtATimeRaisesNoneHoweverOften(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            for (int host : List.of(1, 2, 3, 1, 2, 3)) {
+                loseDisks(newsroom, host);
+                newsroom.awaitCaughtUp();
+            }
+            assertThat(newsroom.sync(ada)).isEmpty();
+        }
+    }
+
+    @Test
+    void oneHostCannotRaiseIt(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            claim(newsroom, 1, new Lineage(Long.MAX_VALUE, List.of(), Map.of()));
+            assertThat(newsroom.sync(ada)).isEmpty();
+        }
+    }
+
+    @Test
+    void oneHostCannotHideWhatTwoOthersHaveLost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            Lineage boast = newsroom.listingAt(1).lineage();
+            var runs = new ArrayList<Long>();
+            for (int host = 1; host <= 3; host++)
+                runs.add(newsroom.listingAt(host).lineage().run());
+            for (Address host : newsroom.invitation.hosts()) boast = boast.inheriting(host, runs);
+            claim(newsroom, 1, boast);
+            loseDisks(newsroom, 2, 3);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.sync(ada)).contains(WARNING);
+        }
+    }
+
+    @Test
+    void itIsRaisedWhileAThirdHostIsDown(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.stop(2);
+            newsroom.stop(3);
+            loseDisks(newsroom, 1);
+            Disks.wipe(newsroom.disk(2));
+            newsroom.start(2);
+            newsroom.start(3);
+            newsroom.awaitCaughtUp();
+            newsroom.stop(3);
+            assertThat(newsroom.sync(ada)).contains(WARNING);
+        }
+    }
+
+    @Test
+    void aHostThatCameAndWentBetweenTwoChecksCounts(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.publish();
+            Address second = newsroom.key(2).address();
+            newsroom.network.tap = (from, to, _) -> {
+                if (from.equals(second) || to.equals(second)) throw new IOException("host 2 is cut off");
+            };
+            assertThat(newsroom.send(newsroom.newSource(), "on hosts 1 and 3")).isEqualTo(2);
+            newsroom.stop(3);
+            newsroom.admin.removeHost(3);
+            loseDisks(newsroom, 1);
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.publish();
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.sync(ada)).contains(WARNING);
+        }
+    }
+
+    private static void loseDisks(FakeNewsroom newsroom, int... hosts) throws Exception {
+        for (int host : hosts) newsroom.stop(host);
+        for (int host : hosts) Disks.wipe(newsroom.disk(host));
+        for (int host : hosts) newsroom.start(host);
+    }
+
+    private static void claim(FakeNewsroom newsroom, int host, Lineage lineage) throws Exception {
+        newsroom.tamper(
+                host,
+                (_, honest) -> honest instanceof Response.Listing page
+                        ? new Response.Listing(
+                                page.next(),
+                                page.more(),
+                                page.freshness(),
+                                lineage,
+                                page.percentFull(),
+                                page.directoryDigest(),
+                                page.entries(),
+                                page.deletions())
+                        : honest);
+    }
+}

@@ -1,0 +1,100 @@
+package org.hollowmere.newsroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.FakeNewsroom.InMemory;
+import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.format.Days;
+import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.testing.Disks;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Publishing a roster undoes no other change, and loses no mail. */
+@Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
+class PublicationTest {
+    @Test
+    void aSpareFolderDoesNotBringBackAJournalistWhateverItsNumber(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben", "Cy")) newsroom.hire(name);
+            Disks.copy(root.resolve("admin"), root.resolve("spare"));
+            newsroom.admin.removeJournalist("Ben");
+            newsroom.start(newsroom.admin.addHost());
+            publish(newsroom, newsroom.admin);
+            Administration spare = Administration.open(root.resolve("spare"), Days.of(newsroom.network.now()));
+            spare.removeJournalist("Cy");
+
+            var theirs = new ArrayList<Roster>();
+            for (int renewals = 0; renewals < 3; renewals++) {
+                var publication = new Publication(
+                        spare.history(), newsroom.network.join(), false, roster -> "" + theirs.add(roster));
+                assertThatThrownBy(publication::run)
+                        .hasMessageContaining("It would add Ben, and remove Cy, and change the hosts.");
+                spare.renew(35, 30);
+            }
+            spare.adopt(theirs.getLast());
+            spare.removeJournalist("Cy");
+            assertThat(spare.hosts()).containsOnlyKeys(1, 2, 3);
+            assertThat(publish(newsroom, spare)).hasSize(3);
+            assertThat(newsroom.dial().directory(0).roster().terms().journalists())
+                    .extracting(Journalist::name)
+                    .containsExactly("Ada");
+        }
+    }
+
+    @Test
+    void everyHostIsReplacedOnlyOnceTheNewOnesHaveTheFiles(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip", InMemory.random("a", 600_000));
+            List<Response.Listing.Entry> items = newsroom.itemsAt(1);
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.GetChunk)
+                    throw new IOException("the old hosts are slow");
+            };
+            List<Integer> added = List.of(newsroom.admin.addHost(), newsroom.admin.addHost());
+            newsroom.admin.removeHost(1);
+            newsroom.admin.removeHost(2);
+            for (int host : added) newsroom.start(host);
+            assertThatThrownBy(() -> publish(newsroom, newsroom.admin)).hasMessageContaining("was not published");
+
+            newsroom.network.tap = (_, _, _) -> {};
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(2);
+            newsroom.stop(1);
+            newsroom.stop(2);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.itemsAt(3)).containsExactlyInAnyOrderElementsOf(items);
+        }
+    }
+
+    @Test
+    void aHostThatIsDownCanBeRemovedThoughTheOtherCannotCatchUp(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.stop(2);
+            newsroom.stop(1);
+            newsroom.start(1);
+            newsroom.admin.removeHost(2);
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(1);
+        }
+    }
+
+    private static Set<Address> publish(FakeNewsroom newsroom, Administration folder) throws Problem {
+        return new Publication(folder.history(), newsroom.network.join(), false, _ -> "").run();
+    }
+}

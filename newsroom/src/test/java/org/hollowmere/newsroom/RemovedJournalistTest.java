@@ -1,0 +1,190 @@
+package org.hollowmere.newsroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.hollowmere.newsroom.FakeNewsroom.InMemory;
+import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.Freshness;
+import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.source.SourceSession;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.node.problem.Problem;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Once a removal has been published, no tip is sealed or offered to that journalist. */
+@Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
+class RemovedJournalistTest {
+    private static final Upload.ProgressListener QUIET = Upload.ProgressListener.NONE;
+
+    @Test
+    void aVisitThatWasOpenBeforeLeavesThemOut(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ben = hireAdaAndBen(newsroom);
+            SourceKeys source = newsroom.newSource();
+            SourceSession visit = newsroom.visit(source);
+            visit.send("first", List.of(), QUIET);
+            newsroom.sync(ben);
+            newsroom.connect(ben).reply(source.thread().id(), "from Ben");
+            removeBen(newsroom);
+
+            assertThat(visit.send("second", List.of(), QUIET).readers()).containsExactly("Ada");
+            assertThat(visit.read().replies()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRemovalDuringTheUploadLeavesThemOut(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            hireAdaAndBen(newsroom);
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            var first = new AtomicBoolean(true);
+            newsroom.network.tap = (_, _, request) -> {
+                try {
+                    if (newsroom.parse(request) instanceof Request.PutChunk && first.getAndSet(false))
+                        removeBen(newsroom);
+                } catch (Problem e) {
+                    throw new IOException(e);
+                }
+            };
+            assertThat(visit.send("tip", List.of(InMemory.random("a", 100)), QUIET)
+                            .readers())
+                    .containsExactly("Ada");
+        }
+    }
+
+    @Test
+    void aTipThatWasRefusedIsSealedAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            hireAdaAndBen(newsroom);
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            var failing = new AtomicBoolean(true);
+            for (int number = 1; number <= 2; number++) {
+                var host = newsroom.host(number);
+                newsroom.network.services.put(
+                        newsroom.key(number).address(),
+                        (caller, request) -> failing.get() && newsroom.parse(request) instanceof Request.Put
+                                ? new Response.Refused(Response.Refusal.FULL).toBytes()
+                                : host.answer(caller, request));
+            }
+            assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
+                    .hasMessageStartingWith(Text.of("problem_full"));
+            failing.set(false);
+            removeBen(newsroom);
+
+            assertThat(visit.send("tip", List.of(), QUIET).readers()).containsExactly("Ada");
+        }
+    }
+
+    @Test
+    void aTipThatHadArrivedIsNeitherOfferedAgainNorDoubled(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            hireAdaAndBen(newsroom);
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            newsroom.stop(2);
+            visit.allowProvisional(true);
+            assertThat(visit.send("tip", List.of(), QUIET).copies()).isOne();
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+            removeBen(newsroom);
+
+            var offered = new AtomicBoolean();
+            newsroom.network.tap =
+                    (_, _, request) -> offered.compareAndSet(false, newsroom.parse(request) instanceof Request.Put);
+            assertThat(visit.send("tip", List.of(), QUIET).copies()).isEqualTo(2);
+            assertThat(offered).isFalse();
+            assertThat(newsroom.itemsAt(1)).hasSize(1);
+        }
+    }
+
+    @Test
+    void aWarningThatIsNewStopsOneTry(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            hireAdaAndBen(newsroom);
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            assertThat(visit.rosterWarning()).isEmpty();
+            newsroom.stop(2);
+
+            assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
+                    .hasMessageContaining(Text.of("source_one_roster"));
+            assertThat(newsroom.itemsAt(1)).isEmpty();
+            assertThat(visit.send("tip", List.of(), QUIET).copies()).isOne();
+        }
+    }
+
+    @Test
+    void aHostThatShowsTheRosterOfItsTimeAloneIsNotBelieved(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            hireAdaAndBen(newsroom);
+            newsroom.stop(2);
+            newsroom.admin.removeHost(2);
+            newsroom.publish();
+            KeyDirectory old = newsroom.dial().directory(9);
+            newsroom.start(newsroom.admin.addHost());
+            removeBen(newsroom);
+            newsroom.awaitCaughtUp();
+            newsroom.stop(3);
+            newsroom.tamper(
+                    1,
+                    (request, honest) -> request instanceof Request.GetDirectory
+                            ? new Response.Published(Freshness.CAUGHT_UP, 0, old)
+                            : honest);
+
+            Invitation newer = Invitation.parse(newsroom.admin.invite(List.of()).link());
+            assertThatThrownBy(() -> new HostGroup(newsroom.network.join(), newer).viewDirectory(1))
+                    .hasMessageStartingWith(Text.of("problem_old_roster"));
+            assertThat(newsroom.visit(newsroom.newSource()).rosterWarning()).hasValue(Text.of("source_only_host"));
+        }
+    }
+
+    @Test
+    void aReplyFromSomeoneWhoJoinedDuringTheVisitIsShown(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            KeyDirectory withoutBen = newsroom.dial().directory(9);
+            JournalistStore ben = newsroom.hire("Ben");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ben);
+            newsroom.connect(ben).reply(source.thread().id(), "hello");
+            var listed = new AtomicBoolean();
+            for (int host = 1; host <= 2; host++) {
+                newsroom.tamper(host, (request, honest) -> {
+                    if (request instanceof Request.ListBoxes) listed.set(true);
+                    return request instanceof Request.GetDirectory && !listed.get()
+                            ? new Response.Published(Freshness.CAUGHT_UP, 0, withoutBen)
+                            : honest;
+                });
+            }
+            HostGroup hosts = newsroom.dial();
+            var thread = new SourceSession(hosts, hosts.viewDirectory(1), source).read();
+            assertThat(thread.warnings()).isEmpty();
+            assertThat(thread.replies()).hasSize(1);
+        }
+    }
+
+    private static JournalistStore hireAdaAndBen(FakeNewsroom newsroom) throws Exception {
+        newsroom.hire("Ada");
+        return newsroom.hire("Ben");
+    }
+
+    private static void removeBen(FakeNewsroom newsroom) throws Problem {
+        newsroom.admin.removeJournalist("Ben");
+        newsroom.publish();
+    }
+}

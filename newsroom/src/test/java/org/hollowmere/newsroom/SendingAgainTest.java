@@ -1,0 +1,108 @@
+package org.hollowmere.newsroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.FakeNewsroom.InMemory;
+import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.source.SourceSession;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.testing.Disks;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A source who does as a failure advises has the tip arrive once, with its files. */
+@Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
+class SendingAgainTest {
+    private static final Upload.ProgressListener QUIET = Upload.ProgressListener.NONE;
+    private static final InMemory FILE = InMemory.random("a", 300_000);
+
+    @Test
+    void aTipThatWasStoredBeforeTheProgramWasKilledIsNotDoubled(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            sendAndDie(newsroom, source, "tip");
+
+            SourceSession.Sent sent = newsroom.visit(source).send("tip", List.of(FILE), QUIET);
+            assertThat(sent.copies()).isEqualTo(2);
+            assertThat(sent.describe()).contains("had already arrived");
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+            assertThat(newsroom.visit(source).unfinished()).isEmpty();
+        }
+    }
+
+    @Test
+    void anotherTextWithTheSameFilesIsAnotherTip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            sendAndDie(newsroom, source, "tip");
+
+            newsroom.send(source, "and one more thing", FILE);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "and one more thing");
+        }
+    }
+
+    @Test
+    void aLaterTipDoesNotShareTheFilesOfAConfirmedOne(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            assertThat(visit.send("first", List.of(FILE), QUIET).items())
+                    .doesNotContainAnyElementsOf(
+                            visit.send("second", List.of(FILE), QUIET).items());
+        }
+    }
+
+    @Test
+    void filesThatWereLostBeforeTheLetterWasStoredAreSentAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.stop(2);
+            var first = new AtomicBoolean(true);
+            newsroom.network.tap = (_, _, request) -> {
+                if (!(newsroom.parse(request) instanceof Request.Put put)
+                        || put.item().header().kind() != Item.Kind.LETTER
+                        || !first.getAndSet(false)) return;
+                try {
+                    newsroom.stop(1);
+                    Disks.wipe(newsroom.disk(1));
+                    newsroom.start(1);
+                } catch (Malformed e) {
+                    throw new IOException(e);
+                }
+            };
+            assertThat(newsroom.send(source, "tip", FILE)).isOne();
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+        }
+    }
+
+    private static void sendAndDie(FakeNewsroom newsroom, SourceKeys source, String text) throws Problem {
+        SourceSession killed = newsroom.visit(source);
+        assertThatThrownBy(() -> killed.send(text, List.of(FILE), QUIET, _ -> {
+                    throw Text.problem("stopped");
+                }))
+                .hasMessageStartingWith(Text.of("problem_stopped"));
+    }
+}
