@@ -252,12 +252,12 @@ def the_loss_of_every_copy_is_warned_of(history):
             after = [listing for listing in unwarned(history.listings_of(desk)) if listing["began"] > loss["ended"]]
             if after:
                 since = [it for it in history.listings_of(desk) if loss["began"] < it["ended"] <= after[0]["ended"]]
-                warned = any(said(listing, sentences.MAIL_LOST + sentences.MAY_HAVE_LOST) for listing in since)
+                warned = any(said(listing, sentences.MAY_HAVE_LOST) for listing in since)
                 yield warned, f"{describe(after[0])} does not warn of the loss"
         for visit in unwarned(history.kinds["replies"]):
             letters = history.about(visit, "send") + history.about(visit, "reply")
             if any(history.destroyed(letter, visit["began"]) for letter in letters):
-                warned = said(visit, sentences.MAY_HAVE_LOST + sentences.NOTHING_STORED)
+                warned = said(visit, sentences.REPLY_CAN_BE_LOST + sentences.NOTHING_STORED)
                 yield warned, f"{describe(visit)} does not warn of the loss"
 
 
@@ -298,12 +298,6 @@ def alarms_are_true(history):
         false = said(command, sentences.NEVER_TRUE) and not command["clock_days"]
         false |= said(command, sentences.NOT_A_READER) and command["who"] in history.staff
         false |= said(command, sentences.WRONG_DATE) and not command["clock_days"]
-        # While disks are lost one at a time, only a letter that had one copy can be.
-        false |= said(command, sentences.MAIL_LOST) and not any(
-            (not said(letter, sentences.TWO_COPIES) and history.disk_lost(letter["began"], command["ended"]))
-            or history.destroyed(letter, command["ended"])
-            for letter in history.letters.values()
-        )
         false |= said(command, sentences.MAY_HAVE_LOST) and not history.may_have_overlapped(command["ended"])
         if said(command, sentences.REPLIES_HIDDEN):
             false |= all(reply["who"] != history.visitor for reply in history.about(command, "reply"))

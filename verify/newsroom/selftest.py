@@ -119,7 +119,6 @@ FORGERIES = [
     ("an_upload_outlasts_its_host", both(fault("pause_in_upload"), change("tip", code=1))),
     ("alarms_are_true", both(fault("restart"), change("last list", err=sentences.MAY_HAVE_LOST[0]))),
     ("alarms_are_true", change("unsent", err=sentences.NEVER_TRUE[0])),
-    ("alarms_are_true", change("last list", err=sentences.MAIL_LOST[0])),
     ("alarms_are_true", change("first visit", err=sentences.REPLIES_HIDDEN[0])),
     ("nobody_sends_under_a_wrong_date", change("tip", clock_days=3)),
     ("warnings_clear", change("last list", err=sentences.MAY_BE_MORE[0])),

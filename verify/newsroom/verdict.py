@@ -8,7 +8,7 @@ from rules import RULES
 from sentences import said
 
 SHOWN_PER_RULE = 4
-COUNTED = ("TWO_COPIES", "ONE_COPY", "PROVISIONAL", "ERASED_ON_HOSTS", "MAY_BE_MORE", "MAIL_LOST", "MAY_HAVE_LOST")
+COUNTED = ("TWO_COPIES", "ONE_COPY", "PROVISIONAL", "ERASED_ON_HOSTS", "MAY_BE_MORE", "MAY_HAVE_LOST")
 
 
 def violations(history):

@@ -110,8 +110,16 @@ class TruthfulnessTest {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
             SourceSession visit = newsroom.visit(newsroom.newSource());
-            newsroom.tamper(1, (_, _) -> new Response.Refused(Response.Refusal.STORAGE_FAILED));
-            newsroom.tamper(2, (_, _) -> new Response.Refused(Response.Refusal.FULL));
+            newsroom.tamper(
+                    1,
+                    (request, honest) -> request instanceof Request.GetDirectory
+                            ? honest
+                            : new Response.Refused(Response.Refusal.STORAGE_FAILED));
+            newsroom.tamper(
+                    2,
+                    (request, honest) -> request instanceof Request.GetDirectory
+                            ? honest
+                            : new Response.Refused(Response.Refusal.FULL));
             assertThatThrownBy(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE))
                     .hasMessageStartingWith(Text.of("problem_interrupted"));
         }

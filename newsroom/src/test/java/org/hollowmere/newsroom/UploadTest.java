@@ -166,8 +166,8 @@ class UploadTest {
     void aReceiptFromOneHostBecomesTwoOnceTheOtherHasCopiedIt(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
-            SourceSession session = newsroom.visit(newsroom.newSource());
             newsroom.stop(2);
+            SourceSession session = newsroom.visit(newsroom.newSource());
             SourceSession.Sent sent = session.send("The ledger", List.of(), Upload.ProgressListener.NONE);
             assertThat(session.recount(sent).copies()).isOne();
             newsroom.start(2);

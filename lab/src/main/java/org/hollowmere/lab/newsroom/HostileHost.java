@@ -10,6 +10,8 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Receipt;
 import org.hollowmere.newsroom.platform.Platform;
+import org.hollowmere.newsroom.protocol.Freshness;
+import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.RpcTransport;
@@ -29,7 +31,11 @@ final class HostileHost implements RpcTransport.Service {
         DENIAL,
         FLIPPED_BIT,
         /** Answers just before the caller would give up. */
-        DELAY
+        DELAY,
+        /** Says that it has caught up, and has just restarted. */
+        FALSE_RESTART,
+        /** Says that it has caught up, has never restarted, and has all the mail of every run that it has heard of. */
+        FALSE_CONTINUITY
     }
 
     private final RpcTransport.Service honest;
@@ -59,7 +65,7 @@ final class HostileHost implements RpcTransport.Service {
         }
     }
 
-    private byte[] lie(Lie lie, Address caller, Request request) throws InterruptedException {
+    private byte[] lie(Lie lie, Address caller, Request request) throws InterruptedException, Malformed {
         byte[] last = lastAnswers.get(request.getClass());
         if (lie == Lie.FALSE_RECEIPT && request instanceof Request.Put put) {
             var receipt = Receipt.sign(key.seed(), put.item().id());
@@ -72,9 +78,33 @@ final class HostileHost implements RpcTransport.Service {
         }
         if (lie == Lie.DELAY) Platform.current().sleep(Duration.ofMillis(random.nextInt(50_000)));
         byte[] answer = truth(caller, request).clone();
+        if (lie == Lie.FALSE_RESTART) return boast(answer, random.nextLong());
+        if (lie == Lie.FALSE_CONTINUITY) return boast(answer, 1);
         if (lie == Lie.FLIPPED_BIT) answer[random.nextInt(answer.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
         if (lie == Lie.LAST_ANSWER && last != null) return last;
         return lie == Lie.FIRST_ANSWER ? firstAnswers.getOrDefault(request.getClass(), answer) : answer;
+    }
+
+    private byte[] boast(byte[] answer, long run) throws Malformed {
+        Response response = Response.parse(answer, key.roster().newsroom());
+        if (response instanceof Response.Published published)
+            return new Response.Published(Freshness.CAUGHT_UP, run, published.directory()).toBytes();
+        if (!(response instanceof Response.Listing page)) return answer;
+        var lineage = new Lineage(run, List.of(), Map.of());
+        List<Long> runs = page.lineage().inherited().values().stream()
+                .flatMap(List::stream)
+                .toList();
+        for (Address host : key.roster().terms().hosts()) lineage = lineage.inheriting(host, runs);
+        return new Response.Listing(
+                        page.next(),
+                        page.more(),
+                        Freshness.CAUGHT_UP,
+                        lineage,
+                        page.percentFull(),
+                        page.directoryDigest(),
+                        page.entries(),
+                        page.deletions())
+                .toBytes();
     }
 
     private byte[] truth(Address caller, Request request) {

@@ -19,12 +19,16 @@ final class Judge {
     private static final Pattern REFUSED = Pattern.compile("servers (have )?refused");
     private static final Pattern MAY_BE_MORE = Pattern.compile("may be more");
 
-    private static final Pattern LOSS =
-            Pattern.compile("have lost (mail|messages|a message)|Nothing is stored.*been lost");
+    private static final String MAY_HAVE_LOST = "they may have lost messages and replies";
+
+    /** A source is told this at every complete visit, since only they know what they sent and expect. */
+    private static final Pattern CAN_BE_LOST = Pattern.compile("been lost, and so may any reply");
+
+    /** Says that the statement before it may rest on one host's word. */
+    private static final String QUALIFIED = "not every server could confirm it";
 
     /** Warnings that stay true after the faults have ended. */
-    private static final Pattern LASTING =
-            Pattern.compile("could not open|have lost|not one of this newsroom’s journalists");
+    private static final Pattern LASTING = Pattern.compile("could not open|not one of this newsroom’s journalists");
 
     /** What no reader can know. These are counted, and do not fail a seed. */
     private static final String DESTROYED = "counted apart: faults had destroyed the only honest copy";
@@ -61,11 +65,8 @@ final class Judge {
     }
 
     void onSentence(Person person, String sentence) {
-        if (LOSS.matcher(sentence).find()) person.warnedOfLossAt = world.scheduler.now();
-        if (sentence.contains("been lost, and so may any reply") && person instanceof SimSource source) {
-            source.toldCountAt = world.scheduler.now();
-        }
-        if (sentence.contains("may have lost")) checkReason(person, sentence, world.restarts + truth.diskLosses() > 0);
+        if (sentence.contains(MAY_HAVE_LOST) || CAN_BE_LOST.matcher(sentence).find())
+            person.warnedOfLossAt = world.scheduler.now();
         if (sentence.contains("Nothing is stored under this phrase") && person instanceof SimSource source) {
             for (Mail mail : owedTo(source, truth.all(each -> each.thread == source.thread))) {
                 checkShown(person, mail, mail.reply, List.of());
@@ -86,9 +87,25 @@ final class Judge {
             boolean listed = truth.readers(person).ready().contains(person.name);
             checkReason(person, sentence, !listed);
         }
-        if (sentence.contains("The hosts have lost mail")) checkReason(person, sentence, truth.diskLosses() > 0);
         if (sentence.contains("Someone may be posing as it"))
             log.check(Rule.REASON, world.hasHostileHost(), person.name, sentence);
+    }
+
+    /** {@code before} is from just before a desk's check, which ended with these warnings. */
+    void onDeskChecked(SimJournalist journalist, HostRuns before, List<String> warnings) {
+        boolean warned = warnings.stream().anyMatch(warning -> warning.contains(MAY_HAVE_LOST));
+        HostRuns last = journalist.lastFullCheck;
+        if (warned && !journalist.seesLossWarning && last != null) {
+            String story = "is warned of a loss, though at most one host has had a break";
+            log.check(Rule.REASON, last.twoHaveHadABreak(world), journalist.name, story);
+        }
+        journalist.seesLossWarning = warned;
+        if (claimsAll(warnings) && warnings.stream().noneMatch(warning -> warning.contains("has not caught up")))
+            journalist.lastFullCheck = before;
+    }
+
+    void onWarning(Person person, String warning) {
+        checkWarnings(person, List.of(warning));
     }
 
     void onFailure(Person person) {
@@ -259,6 +276,7 @@ final class Judge {
         if (recovered) log.check(Rule.RECOVERY, receipts >= 2, mail.author, "has one receipt for " + mail);
         if (!truth.isOwed(mail)) return;
         int copies = truth.copies(mail);
+        mail.hadTwoCopies = copies >= 2 || mail.goodReceipts >= 2;
         log.check(
                 Rule.RECEIPT,
                 copies >= mail.goodReceipts,
@@ -293,27 +311,18 @@ final class Judge {
     }
 
     private void checkShown(Person reader, Mail mail, boolean shown, List<String> warnings) {
-        if (!shown && mail.destroyed) checkWarnedOfLoss(reader, mail, warnings);
+        if (!shown && mail.destroyed) checkWarnedOfLoss(reader, mail, claimsAll(warnings));
         else if (!shown && truth.isOnlyOnHostsUnknownTo(reader, mail.letters.getLast())) log.count(UNKNOWN_HOST);
         else log.check(Rule.COMPLETE, shown, reader.name, "is not shown " + mail);
     }
 
-    /** Of a letter with one good receipt, only its author can be told that it could be lost, and was. */
-    private void checkWarnedOfLoss(Person reader, Mail mail, List<String> warnings) {
-        boolean warned = reader.warnedOfLossAt >= mail.destroyedAt
-                || (reader instanceof SimSource source && canTellFromCount(source, mail))
-                || warnings.stream().anyMatch(warning -> warning.contains("has not caught up"));
-        if (!warned && (mail.goodReceipts < 2 || world.hasHostileHost())) log.count(DESTROYED);
+    /** Of a letter with one honest copy, only its author can be told that it could be lost, and was. */
+    private void checkWarnedOfLoss(Person reader, Mail mail, boolean claimsAll) {
+        boolean warned = reader instanceof SimSource
+                ? reader.warnedOfLossAt >= reader.startedAt || !claimsAll
+                : reader.warnedOfLossAt >= mail.destroyedAt;
+        if (!warned && !mail.hadTwoCopies) log.count(DESTROYED);
         else log.check(Rule.LOSS, warned, reader.name, "is not warned, though " + mail + " is lost");
-    }
-
-    /** With every earlier tip gone, nothing stored shows that the source wrote before the loss. Only they know it. */
-    private boolean canTellFromCount(SimSource source, Mail lost) {
-        List<Mail> earlier =
-                truth.all(mail -> !mail.reply && mail.thread == source.thread && mail.confirmedAt <= lost.destroyedAt);
-        return source.toldCountAt >= source.startedAt
-                && earlier.stream()
-                        .allMatch(tip -> truth.mayHaveExpired(tip) || truth.copies(tip.letters.getLast()) == 0);
     }
 
     /** A hostile host can keep what was deleted, and show it while the others are silent. */
@@ -329,9 +338,9 @@ final class Judge {
         log.check(Rule.RECOVERY, stale.isEmpty(), person.name, "is still told " + stale);
     }
 
-    /** A hostile host can serve an old directory while the others are silent. */
+    /** A hostile host can serve an old directory while the others are silent, but the reader must then say so. */
     private void checkReason(Person person, String sentence, boolean isTrue) {
-        if (world.untrustedHosts(person) > 0) return;
+        if (world.untrustedHosts(person) > 0 && sentence.contains(QUALIFIED)) return;
         if (!isTrue && hasMissedAHost(person)) log.count(UNKNOWN_HOST);
         else log.check(Rule.REASON, isTrue, person.name, "is wrongly told: " + sentence);
     }

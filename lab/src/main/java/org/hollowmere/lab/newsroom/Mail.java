@@ -35,6 +35,9 @@ final class Mail {
     /** Its receipts, less those that a hostile host or a disk that was lost meanwhile may have given. */
     int goodReceipts;
 
+    /** Whether two honest hosts had it when it was confirmed, whichever hosts signed. */
+    boolean hadTwoCopies;
+
     /** If it is provisional, the journalists whose removal every honest host had had. */
     List<String> removedReaders = List.of();
 

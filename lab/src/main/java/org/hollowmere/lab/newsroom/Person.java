@@ -4,13 +4,17 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
+import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.node.problem.Problem;
@@ -33,6 +37,9 @@ abstract class Person {
     long startedAt;
 
     int diskLossesAtStart;
+
+    /** What each honest host had then, unless it has lost its disk since. */
+    final Map<SimHost, Set<ItemId>> heldAtStart = new HashMap<>();
 
     /** When they were last told that mail has been lost, or may have been. */
     long warnedOfLossAt = -1;
@@ -109,9 +116,11 @@ abstract class Person {
         world.judge.onFailure(this);
     }
 
-    private void begin() {
+    /** From here on, what they do is judged as a command of its own. */
+    void begin() {
         startedAt = world.scheduler.now();
         diskLossesAtStart = world.truth.diskLosses();
         world.truth.audit();
+        world.hosts.forEach(host -> heldAtStart.put(host, Set.copyOf(host.held)));
     }
 }

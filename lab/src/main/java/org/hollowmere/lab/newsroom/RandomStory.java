@@ -2,6 +2,7 @@ package org.hollowmere.lab.newsroom;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -32,9 +33,20 @@ final class RandomStory {
 
     private Story story(long seed) {
         var line = new SimNetwork.Line(Duration.ofMillis(logUniform(20, 500)), logUniform(50_000, 2_000_000));
-        List<HostileHost.Lie> lies = oneIn(5) ? some(List.of(HostileHost.Lie.values())) : List.of();
+        List<HostileHost.Lie> lies = oneIn(5) ? lies(seed) : List.of();
         int hosts = random.nextInt(2, 4);
         return new Story(seed, hosts, random.nextInt(1, 4), random.nextInt(1, 4), retention(), line, lies, steps());
+    }
+
+    /** Those about losses have their own draws, so that seeds from before there were any keep their steps. */
+    private List<HostileHost.Lie> lies(long seed) {
+        var lies =
+                new ArrayList<>(some(List.copyOf(EnumSet.range(HostileHost.Lie.FIRST_ANSWER, HostileHost.Lie.DELAY))));
+        RandomGenerator own = new SeededRandom(seed).stream("lies about losses");
+        for (HostileHost.Lie lie : List.of(HostileHost.Lie.FALSE_RESTART, HostileHost.Lie.FALSE_CONTINUITY)) {
+            if (own.nextInt(3) == 0) lies.add(lie);
+        }
+        return lies;
     }
 
     private List<Step> steps() {

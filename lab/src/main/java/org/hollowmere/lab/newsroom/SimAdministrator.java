@@ -117,6 +117,7 @@ final class SimAdministrator extends Person {
     void remove(SimHost host) {
         change("removes host " + host.number, folder -> {
             folder.removeHost(host.number);
+            host.removedBy = folder.roster().terms().number();
             world.truth.onDiskLoss(host, () -> host.removed = true);
             // Sources find the newsroom through any one host of its invitation.
             if (hasRemovedHost) invitation = folder.invite(List.of());
@@ -156,6 +157,7 @@ final class SimAdministrator extends Person {
             HostKey key = HostKey.parse(Files.readString(folder.hostFile(number)));
             var host = new SimHost(world, number, key, number == 1 ? world.story.lies() : List.of());
             world.hosts.add(host);
+            world.everyHost.add(host);
             host.start();
         } catch (Malformed e) {
             throw new IOException(e);

@@ -9,6 +9,7 @@ import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.host.HostStore;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ final class SimHost {
     /** The roster no longer names it, though it may not know. */
     boolean removed;
 
+    /** The number of the first roster that does not name it. */
+    int removedBy = Integer.MAX_VALUE;
+
+    int starts;
     long startedAt;
     int diskLossesAtStart;
 
@@ -40,7 +45,6 @@ final class SimHost {
     private final HostDisk disk;
     private SimDisk.Image backup = SimDisk.Image.EMPTY;
     private @Nullable NewsroomHost running;
-    private boolean hasRun;
 
     SimHost(World world, int number, HostKey key, List<HostileHost.Lie> lies) {
         this.world = world;
@@ -59,11 +63,15 @@ final class SimHost {
         return disk.read();
     }
 
+    int rosterNumber() {
+        KeyDirectory directory = contents().directory();
+        return (directory == null ? key.roster() : directory.roster()).terms().number();
+    }
+
     /** Does nothing if it is running. */
     void start() {
         if (machine.isRunning()) return;
-        if (hasRun) world.restarts++;
-        hasRun = true;
+        starts++;
         running = null;
         startedAt = world.scheduler.now();
         diskLossesAtStart = world.truth.diskLosses();

@@ -49,6 +49,13 @@ final class SimJournalist extends Person {
     /** When the command began that last asked a host for each letter. */
     final Map<Mail, Long> fetchedAt = new HashMap<>();
 
+    /** The hosts as they were before the last check at which all had answered, and had caught up. */
+    @Nullable
+    HostRuns lastFullCheck;
+
+    /** Whether the last check warned of a loss, which then stays until the desk is locked. */
+    boolean seesLossWarning;
+
     @Nullable
     Journalist card;
 
@@ -68,7 +75,9 @@ final class SimJournalist extends Person {
         atDesk("fetches", (desk, hosts) -> {
             if (world.administrator.hasDismissed(name)) listRegardless(desk);
             for (int left = looks; left > 0; left--) {
+                HostRuns before = HostRuns.of(world);
                 List<String> warnings = hosts.sync();
+                world.judge.onDeskChecked(this, before, warnings);
                 warnings.forEach(this::told);
                 desk.warnings().onShown(warnings);
                 world.judge.onDeskShown(this, look(desk), warnings);

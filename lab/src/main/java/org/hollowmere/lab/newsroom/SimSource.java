@@ -16,8 +16,8 @@ final class SimSource extends Person {
     final int thread;
     final SourceKeys keys;
 
-    /** When they were last told how many tips are stored, and that any others and their replies may be lost. */
-    long toldCountAt = -1;
+    /** Whether they know, in this visit, that the roster may be out of date. */
+    private boolean warnedOfRoster;
 
     SimSource(World world, int thread, SourceKeys keys) {
         super(world, "source " + thread);
@@ -31,12 +31,12 @@ final class SimSource extends Person {
             SourceSession session = open(process);
             session.allowProvisional(takesRisks());
             if (sending != null && session.canRead()) show(session.read());
-            boolean warned = session.rosterWarning().isPresent();
+            warnedOfRoster = session.rosterWarning().isPresent() || takesRisks();
             session.rosterWarning().ifPresent(this::told);
-            // What they know is as old as the page that they write on.
             linger(step.writingSeconds());
+            begin();
             sending = tip;
-            for (int left = step.tries(); left > 0 && !tip.isConfirmed(); left--) send(session, tip, warned);
+            for (int left = step.tries(); left > 0 && !tip.isConfirmed(); left--) send(session, tip);
         });
     }
 
@@ -69,13 +69,20 @@ final class SimSource extends Person {
         return new SourceSession(hosts, hosts.viewDirectory(1), keys);
     }
 
-    private void send(SourceSession session, Mail tip, boolean warned) {
+    private void send(SourceSession session, Mail tip) {
         tip.toldNotSent = false;
         try {
             SourceSession.Sent sent = session.send(tip.text, InMemoryFile.of(tip), Upload.ProgressListener.NONE);
             told(tip + " " + sent.describe());
-            world.judge.onTipSent(this, tip, sent, warned);
+            world.judge.onTipSent(this, tip, sent, warnedOfRoster);
         } catch (Problem e) {
+            if (!warnedOfRoster && e.what().contains("there is a new warning")) {
+                told(e.what());
+                world.judge.onWarning(this, e.what());
+                warnedOfRoster = true;
+                send(session, tip);
+                return;
+            }
             onProblem(e);
             world.judge.onNotConfirmed(tip, e);
         }

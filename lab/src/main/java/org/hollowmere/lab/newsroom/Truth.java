@@ -86,12 +86,17 @@ final class Truth {
         return count(disk -> disk.whole().contains(item));
     }
 
-    /** Whether every honest host that has the item has been added by a roster that this person has not seen. */
+    /** Whether every honest host that has the item has been added by a roster that this person has not seen. A host
+     * that has only copied it since they began may have answered them before that. */
     boolean isOnlyOnHostsUnknownTo(Person person, ItemId item) {
         return copies(item) > 0
                 && world.honestHosts().stream()
                         .noneMatch(host -> shouldKnow(person, host)
-                                && host.contents().whole().contains(item));
+                                && person.heldAtStart
+                                        .getOrDefault(host, Set.of())
+                                        .contains(item)
+                                && host.contents().whole().contains(item))
+                && !world.honestHosts().stream().allMatch(host -> shouldKnow(person, host));
     }
 
     /** A program is not excused by its own ignorance of a host that every answer to it has named. */
@@ -142,6 +147,7 @@ final class Truth {
         List<Mail> stored = all(mail -> isOwed(mail) && !mail.destroyed && copies(mail) > 0);
         loss.cause();
         diskLosses++;
+        world.people().forEach(person -> person.heldAtStart.remove(victim));
         for (Mail mail : stored) {
             if (saidToBeSafe && mail.goodReceipts >= 2) {
                 String story = "was replaced while the others showed no warning, and " + mail + " was lost";

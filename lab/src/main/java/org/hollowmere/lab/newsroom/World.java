@@ -25,15 +25,15 @@ final class World {
     /** Those that have been started, and not switched off for good. */
     final List<SimHost> hosts = new ArrayList<>();
 
+    /** With those that have. */
+    final List<SimHost> everyHost = new ArrayList<>();
+
     final List<SimJournalist> journalists = new ArrayList<>();
     final List<SimSource> sources = new ArrayList<>();
     final List<SimMachine> machines = new ArrayList<>();
 
     /** When a removed host was switched off. */
     long switchedOffAt = -1;
-
-    /** How often a host has been started again. */
-    int restarts;
 
     private final SeededRandom random;
     private final Path folder;

@@ -118,8 +118,8 @@ class RegressionStoriesTest {
                 DONE,
                 new Begin(0, new Fault.OldDisk(0)),
                 new Begin(1, new Fault.OldDisk(1)));
-        assertThat(log.lines())
-                .filteredOn(line -> line.contains("The hosts have lost mail"))
+        assertThat(told(log, "Ada"))
+                .filteredOn(line -> line.contains("may have lost"))
                 .hasSize(1);
     }
 
@@ -245,10 +245,11 @@ class RegressionStoriesTest {
                 DONE,
                 new Begin(0, new Fault.OldDisk(0)),
                 new Begin(1, new Fault.OldDisk(1)));
-        for (String person : List.of("source 0", "Ada", "Ben")) {
+        for (String person : List.of("Ada", "Ben")) {
             assertThat(told(log, person)).anyMatch(line -> line.contains("may have lost"));
         }
-        assertThat(told(log, "source 0")).anyMatch(line -> line.contains("with any files: 1."));
+        assertThat(told(log, "source 0"))
+                .anyMatch(line -> line.matches(".*with any files: 1\\..*A reply can be lost.*"));
     }
 
     @Test
@@ -328,6 +329,9 @@ class RegressionStoriesTest {
                 new Wait(90_000),
                 new Begin(0, new Fault.EmptyDisk(2)),
                 new Wait(90_000),
+                new Fetch(0, 1),
+                new Fetch(1, 1),
+                DONE,
                 new Step.ChangeHosts(0),
                 DONE,
                 new Wait(90_000),

@@ -103,7 +103,7 @@ public final class Publication {
 
     /** Two copies of a folder can each have signed a roster of the highest number. */
     private void checkOwn(DirectoryView view) throws Problem {
-        int highest = view.directory().roster().terms().number();
+        int highest = view.rosterNumber();
         for (Response.Published answer : view.answers().values()) {
             Roster theirs = answer.directory().roster();
             if (theirs.terms().number() < highest || history.includes(theirs)) continue;

@@ -45,6 +45,20 @@ public record DirectoryView(KeyDirectory directory, int week, Map<Address, Respo
         return isFromAll() || hostsCaughtUp().size() > 1;
     }
 
+    public int rosterNumber() {
+        return directory.roster().terms().number();
+    }
+
+    /** For a statement that rests on this directory, which one hostile host may have chosen. */
+    public String qualify(String statement) {
+        return isCrossChecked() ? statement : statement + " " + Text.of("unchecked_statement");
+    }
+
+    public Problem problem(String key, Object... values) {
+        Problem problem = Text.problem(key, values);
+        return new Problem(qualify(problem.what()), problem.hint());
+    }
+
     /** Those that say they have caught up with every host of the newest roster. */
     public List<Address> hostsCaughtUp() {
         return answers.entrySet().stream()

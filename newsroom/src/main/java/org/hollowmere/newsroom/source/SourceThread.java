@@ -27,6 +27,7 @@ import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.LogFetcher;
 import org.hollowmere.newsroom.text.Text;
@@ -62,7 +63,8 @@ public record SourceThread(
         return new SourceThread(List.of(), 0, 0, 0, List.of(), Map.of(), false, List.of(Text.of("source_incomplete")));
     }
 
-    static SourceThread fetch(HostGroup hosts, Roster roster, SourceKeys keys) throws Problem {
+    static SourceThread fetch(HostGroup hosts, DirectoryView view, SourceKeys keys) throws Problem {
+        Roster roster = view.directory().roster();
         ThreadKeys thread = keys.thread();
         Today today = hosts.today();
         var boxes = new ArrayList<MailboxTag>();
@@ -72,7 +74,7 @@ public record SourceThread(
         }
         var reader = new Reader(roster, keys, boxes, today);
         LogFetcher.Outcome fetched = LogFetcher.fetch(hosts, reader);
-        return reader.history(fetched, hosts.missingAmong(reader.filesOfTips()));
+        return reader.history(view, fetched, hosts.missingAmong(reader.filesOfTips()));
     }
 
     /** It says that there are none only if every host has said so. */
@@ -98,7 +100,7 @@ public record SourceThread(
 
     /** Whether there are replies by someone whom the roster does not name. */
     boolean hidesReplies() {
-        return warnings.contains(Text.of("source_unverified"));
+        return warnings.stream().anyMatch(warning -> warning.startsWith(Text.of("source_unverified")));
     }
 
     private boolean isEmpty() {
@@ -189,7 +191,7 @@ public record SourceThread(
             return tips.stream().map(Memo::files).filter(Objects::nonNull).toList();
         }
 
-        SourceThread history(LogFetcher.Outcome fetched, Optional<Set<ItemId>> missingFiles) {
+        SourceThread history(DirectoryView view, LogFetcher.Outcome fetched, Optional<Set<ItemId>> missingFiles) {
             boolean complete = fetched.isComplete() && missingFiles.isPresent();
             int withoutFiles = (int) filesOfTips().stream()
                     .filter(missingFiles.orElse(Set.of())::contains)
@@ -211,9 +213,9 @@ public record SourceThread(
                 String key = expires <= today.earliest() || today.clocksAgree()
                         ? "source_roster_expired"
                         : "source_roster_may_have_expired";
-                warnings.add(Text.of(key, Text.day(expires)));
+                warnings.add(view.qualify(Text.of(key, Text.day(expires))));
             }
-            if (unverified) warnings.add(Text.of("source_unverified"));
+            if (unverified) warnings.add(view.qualify(Text.of("source_unverified")));
             if (!complete) warnings.add(Text.of("source_incomplete"));
             // If the network's clock is the wrong one, so were the boxes.
             if (!today.clocksAgree()) warnings.add(Text.of("source_clock"));
