@@ -3,7 +3,7 @@
 2027-01-05
 
 [The rule that people are told only what is known](newsroom-what-is-known.md) left five things open. The options were weighed by reasoning, and only the chosen ones were built.
-[The protocol](../docs/protocol/newsroom.md#the-epoch) has the details.
+It has since been [replaced](bug-epoch.md).
 
 ## Nobody was warned when every copy was lost
 

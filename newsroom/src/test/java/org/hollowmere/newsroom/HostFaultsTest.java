@@ -41,6 +41,17 @@ class HostFaultsTest {
     private static final FakeNewsroom.InMemory FILE = FakeNewsroom.InMemory.random("a", 600_000);
 
     @Test
+    void aHostThatCannotEraseWhatHasExpiredStillUpdatesItsWarnings(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Files.createDirectories(newsroom.disk(1).resolve("files/cannot/be/erased"));
+            newsroom.network.daysAhead = 30;
+            Polling.await(
+                    "a warning", () -> newsroom.host(1).warnings().toString().contains("roster is out of date"));
+            assertThat(newsroom.host(1).warnings()).anyMatch(warning -> warning.contains("cannot erase"));
+        }
+    }
+
+    @Test
     void anEmptyHostIsNotTrustedUntilItHasCaughtUpAndThenServesAlone(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");

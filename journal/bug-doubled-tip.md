@@ -1,0 +1,18 @@
+# Sending again, as the program advised, doubled a tip
+
+    Findings: B12
+    Status: fixed
+    Test: SendingAgainTest
+
+**How it showed.** `tip send` was killed after its letter was stored. The source ran it again with the same message and files, and the desk got two tips.
+
+**Cause.** A later visit took up the files, by their note, but always sealed a new letter.
+
+**Fix.** A tip's memo has a tag of its text, keyed by the secret of its files, where the epoch was. A visit that finds a stored tip with the same files and tag offers that one again, and says that it had already arrived. `tip send`
+prints its receipt before it deletes the note. Another text makes another tip: comparing only the files would have dropped it. The files' receipts are asked for again after the letter's, and a confirmed tip's files are not reused.
+
+**What remains.** A tip without files has no note, and is not recognised; nothing advises sending it again without first looking at the count. Nor is one whose only host is silent, and the source is then told that the listing is incomplete.
+
+**Cost.** While the note lasts, whoever has the phrase can test a guess at the text, besides reading the files. One more round trip for a tip with files.
+
+**Rerun.** The unit tests. Not yet on real processes.

@@ -1,0 +1,26 @@
+# The epoch missed losses, invented others, and obeyed one host
+
+    Findings: G8, K8, K10
+    Status: fixed
+    Test: LossWarningTest, HiddenTipsTest, RegressionStoriesTest
+
+**How it showed.** With honest hosts, removing one holder of a tip while the other lost its disk gave no warning. Sources were told that the servers had "restarted together" when none had
+(seeds 1101281 and 1107106, where a listed item had merely expired). One hostile host could raise the warning, suppress it, or have a desk say that mail was certainly lost.
+
+**Cause.** Hosts inferred an event, merged their guesses into one number, and readers stated it as a fact.
+
+**Fix.** The epoch, `settled`, the canary and the source's conditional warning are gone. Each host reports its [lineage](../docs/protocol/newsroom.md#lineage): its own run, and for each peer the
+earlier runs of the two whose mail it has copied. A desk checks for each pair of hosts that one of them reaches back to its last complete fetch, and otherwise says that it cannot confirm it. It does so after
+incomplete fetches too. A host now counts as caught up only when a further listing shows that its peer did not restart meanwhile.
+
+**Options that lost.** Comparing runs alone is shorter, but warns after every rolling restart, which the guide promises not to do. One list of runs for all peers would let a hostile host vouch for two honest ones.
+
+**Cost.** The listing changed, and grew by 60 to 400 bytes for desks and hosts. Catching up takes one more round trip. A desk also warns, with nothing lost, if between two checks a dead host was replaced by
+`add-host` and then `remove-host`, or a host was added and another restarted, or a host restarted and the roster was renewed twice. Nothing can be called certainly lost any more. A source whose reply was lost has only a standing sentence,
+that a reply can be lost; the desks are warned.
+
+**Checkers.** The search's judge no longer excuses a missing warning because a host is hostile, takes "has not caught up" for one, or accepts one after any single restart, and it requires that the warning clears. Its hostile host
+now lies about its runs. Its rule for sources, and that of `verify/newsroom`, accept the standing sentence, since the other is gone. `nobodyIsWarnedWhenDisksAreReplacedOneAfterTheOther` has the desks check once between the
+restarts and the change of hosts.
+
+**Rerun.** The unit tests. Not yet on real processes.

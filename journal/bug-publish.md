@@ -1,0 +1,22 @@
+# `publish` brought back a removed journalist, and dropped hosts whose files nobody had copied
+
+    Findings: B14, B9
+    Status: fixed
+    Test: PublicationTest
+
+**How it showed.** `publish` refused a spare stick's roster, and advised renewing it until its number was higher, which brought Ben back. And after `add-host` twice and `remove-host` twice, the new hosts said that they had caught up, with
+0 bytes of a confirmed file.
+
+**Cause.** `publish` gave the roster to the hosts first, and looked at theirs afterwards, and only at its number.
+
+**Fix.** The file `roster` keeps the rosters that it replaced. `Publication` first asks for the hosts' roster, and stops if the folder did not sign it, whatever the numbers are. It says how they differ, and `newsroom adopt` takes
+theirs over. A host that answers is removed only by itself, and only when all that stay have caught up; the rosters in between are published to get there. `--abandon` overrides that.
+
+**Options that lost.** Hosts could go on copying from a removed host. But removing a hostile host is how one ends its hold on the others, and a restart would forget the debt.
+
+**What remains.** A host's key carries a roster, which that host gives to the others when it starts. So starting a host that was added from an old copy of the folder bypasses these checks; the guide says to publish first. A host that does not answer for 30 s
+is taken to be dead, and is removed. Desks are then warned if it may have had the only copy of something.
+
+**Cost.** One more round trip for `publish`, up to 30 s more to remove a dead host, and up to 60 s of waiting for each host that is removed. The file `roster` grows by a roster with each change, up to 256.
+
+**Rerun.** The unit tests. Not yet on real processes.
