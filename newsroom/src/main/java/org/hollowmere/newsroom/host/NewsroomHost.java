@@ -52,7 +52,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     /** Drawn at each start. A cursor from another run reads the log from its beginning, since the disk may be older. */
     private final long runId = Platform.current().random().nextLong();
 
-    private final AtomicReference<Lineage> lineage;
+    private volatile Lineage lineage;
     private final Map<Address, Replicator> peers = new ConcurrentHashMap<>();
     private final SequencedMap<Address, JournalistId> desks = new LinkedHashMap<>();
     private final OperatorWarnings warnings;
@@ -72,7 +72,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         this.store = store;
         address = key.address();
         newsroom = key.roster().newsroom();
-        lineage = new AtomicReference<>(new Lineage(runId, key.roster().terms().hosts(), Map.of()));
+        lineage = new Lineage(runId, key.roster().terms().hosts(), Map.of());
         storage = new StoragePolicy(store, key, quotaBytes, this::onChange);
         warnings = new OperatorWarnings(address, storage);
     }
@@ -131,7 +131,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         Today today = network.today();
         // Before anything is read, so that the answer is at least as fresh as it says.
         Freshness freshness = freshness();
-        Lineage lineage = this.lineage.get();
+        Lineage lineage = this.lineage;
         Replicator peer = peers.get(caller);
         boolean reads = request instanceof Request.GetDirectory
                 || request instanceof Request.GetTombstones
@@ -313,8 +313,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         }
     }
 
-    private void inherit(Address peer, Lineage theirs) {
-        lineage.updateAndGet(own -> own.inheriting(peer, theirs.runsWith(address)));
+    private synchronized void inherit(Address peer, Lineage theirs) {
+        lineage = lineage.inheriting(peer, theirs.runsWith(address));
     }
 
     private void runUpkeep(RpcTransport network) {
