@@ -2,7 +2,7 @@
 
 from .rules import rule
 
-WAITING_FOR = {"peers", "relays", "floodfills", "time", "relay_lists"}
+WAITING_FOR = {"peers", "relays", "floodfills", "second_opinion", "time", "relay_lists"}
 # Those of docs/application-socket.md that a well-formed request can get from a router with a working disk.
 CODES = {"not_found", "not_ready", "no_capacity", "timeout", "peer_restarted", "peer_full", "stream_closed"}
 

@@ -1,5 +1,6 @@
 package org.hollowmere.core.backup;
 
+import org.hollowmere.core.time.NetworkTime;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -29,10 +30,13 @@ final class BackupDepositor {
      */
     private static final int FIRST_HOLDERS = 3;
 
+    /** A signer's clock and ours may each be wrong, in opposite directions. */
+    private static final long MAX_AHEAD_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS;
+
     private static final long FIRST_REVIEW_MILLIS = 500;
     private static final long MAX_REVIEW_MILLIS = 30_000;
 
-    private record Deposit(long renewAt, boolean namesHolder) {}
+    private record Deposit(long renewAt, boolean namesHolder, RouterId signer) {}
 
     private final Environment env;
     private final Links links;
@@ -60,16 +64,22 @@ final class BackupDepositor {
 
     void onSignedList(Link link, PeerList list) {
         boolean first = lists.isEmpty();
-        if (!list.signer().equals(link.dialled()) || !lists.add(list)) return;
+        if (!list.signer().equals(link.dialled()) || list.signedAt() > latestDate() || !lists.add(list)) return;
         fetchAt = env.now() + RENEW_MILLIS;
         if (!first) return;
         if (!established) addExtraHolders(FIRST_HOLDERS, list.peers());
         deposit();
     }
 
+    /** A later date would outrank every honest list. Without the network's time, the next review checks it. */
+    private long latestDate() {
+        return env.time().isSynchronised() ? env.time().now() + MAX_AHEAD_MILLIS : Long.MAX_VALUE;
+    }
+
     private void review() {
+        lists.dropSignedAfter(latestDate());
         // A small network has so few relays that one can be the only survivor, so its list is kept current.
-        if (env.now() >= fetchAt || source.isNetworkSmall()) fetch();
+        if (env.now() >= fetchAt || lists.isEmpty() || source.isNetworkSmall()) fetch();
         established |= source.isRelay() || !source.guardLinks().isEmpty();
         boolean wantsExtra = !established || source.isNetworkSmall();
         for (Link extra : List.copyOf(extraHolders)) {
@@ -120,12 +130,19 @@ final class BackupDepositor {
             Deposit last = deposits.get(holder);
             boolean due = last == null || env.now() >= last.renewAt;
             if (!due && requireNonNull(last).namesHolder) continue;
-            PeerList list = lists.bestFor(idOf(holder));
+            PeerList list = lists.bestFor(idOf(holder), signersAtOthersThan(holder));
             boolean namesHolder = list.names(idOf(holder));
             if (!due && !namesHolder) continue;
             holder.send(BackupFormat.withList(BackupFormat.DEPOSIT, list));
-            deposits.put(holder, new Deposit(env.now() + RENEW_MILLIS, namesHolder));
+            deposits.put(holder, new Deposit(env.now() + RENEW_MILLIS, namesHolder, list.signer()));
         }
+    }
+
+    private List<RouterId> signersAtOthersThan(Link holder) {
+        return deposits.entrySet().stream()
+                .filter(deposit -> deposit.getKey() != holder)
+                .map(deposit -> deposit.getValue().signer)
+                .toList();
     }
 
     private List<Link> holders() {

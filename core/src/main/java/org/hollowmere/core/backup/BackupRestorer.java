@@ -21,7 +21,7 @@ import org.hollowmere.core.wire.Malformed;
 final class BackupRestorer {
     /**
      * Limits how long a hostile relay can wait for the honest peers in a list to leave. It allows for a wall clock that
-     * is a day wrong.
+     * is a day wrong. A list may be no further ahead either, or it would never expire.
      */
     static final long MAX_AGE_MILLIS = 2 * 86_400_000;
 
@@ -124,7 +124,7 @@ final class BackupRestorer {
     private void onBackup(byte[] bytes) {
         try {
             PeerList list = PeerList.read(bytes);
-            if (list.signedAt() >= env.time().now() - MAX_AGE_MILLIS && lists.add(list)) {
+            if (Math.abs((double) list.signedAt() - env.time().now()) <= MAX_AGE_MILLIS && lists.add(list)) {
                 introduction.at(Math.max(env.now(), asksFrom + RestartTimers.BACKUP_OFFER_INTERVAL));
             }
         } catch (Malformed _) {

@@ -1,5 +1,6 @@
 package org.hollowmere.core.backup;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,8 +48,18 @@ final class PeerLists {
         return lists.isEmpty();
     }
 
-    /** The newest list that names a router, or else the newest. There must be one. */
-    PeerList bestFor(RouterId router) {
-        return lists.stream().filter(list -> list.names(router)).findFirst().orElse(lists.getFirst());
+    void dropSignedAfter(long time) {
+        lists.removeIf(list -> list.signedAt() > time);
+    }
+
+    /**
+     * A list for a holder: one that names it if possible, and then from the signer that the other holders have least
+     * often, so that one signer does not supply them all. There must be one.
+     */
+    PeerList bestFor(RouterId holder, List<RouterId> signersAtOthers) {
+        return lists.stream()
+                .min(Comparator.comparing((PeerList list) -> !list.names(holder))
+                        .thenComparing(list -> Collections.frequency(signersAtOthers, list.signer())))
+                .orElseThrow();
     }
 }

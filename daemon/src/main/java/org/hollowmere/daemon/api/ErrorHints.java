@@ -58,6 +58,9 @@ public final class ErrorHints {
                 "No router from the bootstrap file or the saved peers has answered yet; still trying. Check that they are"
                         + " running and that UDP is not blocked, or get newer contact cards.";
             case RELAYS, FLOODFILLS -> onSize(status.size()).orElseThrow();
+            case SECOND_OPINION ->
+                "Too few routers have answered to check what they say: two in different subnets must agree. Still trying;"
+                        + " more contact cards, from other people, would help.";
             case TIME ->
                 "The clock is not synchronised yet: routers in at least three subnets must answer, and most must agree.";
             case RELAY_LISTS -> "The router is waiting for floodfills to send their lists of relays.";

@@ -8,6 +8,8 @@ public enum Awaited {
     RELAYS,
     /** Floodfills in {@code NetworkSize#MIN_FLOODFILLS} subnets. */
     FLOODFILLS,
+    /** A second subnet that gives the same table of floodfills, or a third to decide between two. */
+    SECOND_OPINION,
     /** Agreement on the time among a majority of the subnets that it has asked. */
     TIME,
     /** Lists of relays from enough floodfills to draw guards from. */

@@ -1,5 +1,7 @@
 package org.hollowmere.core.netdb.membership;
 
+import java.util.function.Supplier;
+import java.util.LinkedHashSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -89,9 +91,26 @@ final class GossipVerifier {
             learn(routerInfo, true);
     }
 
-    /** For the initial sync, when there is no table from which to draw a quorum. */
-    void acceptUnverified(MembershipSync.Question question, MembershipSync.Answer answer) {
-        apply(compare(question, answer), true);
+    /** For the initial sync, which counts votes itself. */
+    void accept(RouterInfo floodfill) {
+        if (isWanted(floodfill) && !floodfill.equals(table.at(table.position(floodfill)))) learn(floodfill, true);
+    }
+
+    /** The floodfills in one bucket of an answer that belong there, and that this router can use. */
+    List<RouterInfo> wantedIn(MembershipSync.Answer answer, int bucket) {
+        return answer.buckets().getOrDefault(bucket, List.of()).stream()
+                .filter(named -> FloodfillTable.bucket(table.position(named)) == bucket && isWanted(named))
+                .toList();
+    }
+
+    /**
+     * Verifies what a router outside the table says with these witnesses. Liars who have become the whole table would
+     * deny every floodfill that it lacks.
+     */
+    void verifyAgainst(
+            List<Contact> witnesses, Contact informant, MembershipSync.Question question, MembershipSync.Answer answer) {
+        var additions = new Difference(compare(question, answer).added, List.of());
+        if (additions.size() > 0) new Verification(informant, question, additions, () -> witnesses, _ -> {}).askVerifiers();
     }
 
     /** {@code whenDone} receives, possibly later, the number of router infos by which the table was behind. */
@@ -103,11 +122,15 @@ final class GossipVerifier {
             apply(difference, isStarting());
             Difference contested = contestedPart(difference);
             // Floodfills that learnt of two competitors in different orders converge on the majority's choice.
-            if (contested.size() > 0) new Verification(informant, question, contested, _ -> {}).askVerifiers();
+            if (contested.size() > 0) new Verification(informant, question, contested, this::anyFloodfills, _ -> {}).askVerifiers();
             whenDone.accept(news - contested.added.size());
         } else {
-            new Verification(informant, question, difference, whenDone).askVerifiers();
+            new Verification(informant, question, difference, this::anyFloodfills, whenDone).askVerifiers();
         }
+    }
+
+    private List<Contact> anyFloodfills() {
+        return table.any(2 + VERIFIERS + MAX_ABSENT, env).stream().map(RouterInfo::contact).toList();
     }
 
     /** Excludes updates from known floodfills, which do not indicate that others are missing. */
@@ -124,13 +147,8 @@ final class GossipVerifier {
         var difference = new Difference(new ArrayList<>(), new ArrayList<>());
         answer.buckets().forEach((bucket, routerInfos) -> {
             if (!question.covers(bucket)) return;
-            for (RouterInfo routerInfo : routerInfos) {
-                long position = table.position(routerInfo);
-                if (FloodfillTable.bucket(position) == bucket
-                        && !routerInfo.equals(table.at(position))
-                        && isWanted(routerInfo)) {
-                    difference.added.add(routerInfo);
-                }
+            for (RouterInfo routerInfo : wantedIn(answer, bucket)) {
+                if (!routerInfo.equals(table.at(table.position(routerInfo)))) difference.added.add(routerInfo);
             }
             for (RouterInfo known : table.inBucket(bucket)) {
                 if (answer.caughtUp()
@@ -202,31 +220,38 @@ final class GossipVerifier {
         return env.now() - startedAt < STARTING_MILLIS;
     }
 
-    /** Repeats a question to random floodfills in other subnets, and applies only what all of them report. */
+    /** Repeats a question to routers in other subnets, and applies only what all of them report. */
     private final class Verification implements PeerRpc.Caller {
         private final MembershipSync.Question question;
         private final IntConsumer whenDone;
         private final Set<Long> asked = new HashSet<>();
+        private final Supplier<List<Contact>> verifiers;
+        private final Difference claimed;
+        /** The additions that at least one verifier reports too. */
+        private final Set<RouterInfo> seconded = new LinkedHashSet<>();
+
         private Difference agreed;
         private int behindBy;
         private int awaited;
         private int heard;
         private int absent;
 
-        Verification(Contact informant, MembershipSync.Question question, Difference claimed, IntConsumer whenDone) {
+        Verification(Contact informant, MembershipSync.Question question, Difference claimed, Supplier<List<Contact>> verifiers, IntConsumer whenDone) {
             this.question = question.forVerifier();
             this.whenDone = whenDone;
+            this.verifiers = verifiers;
+            this.claimed = claimed;
             this.agreed = claimed;
             this.behindBy = unknownRoutersIn(claimed) + claimed.missing.size();
             asked.add(table.subnet(informant.endpoint()));
         }
 
         void askVerifiers() {
-            for (RouterInfo verifier : table.any(2 + VERIFIERS + MAX_ABSENT, env)) {
-                if (heard + awaited == VERIFIERS || absent >= MAX_ABSENT || !asked.add(table.subnet(verifier)))
+            for (Contact verifier : verifiers.get()) {
+                if (heard + awaited == VERIFIERS || absent >= MAX_ABSENT || !asked.add(table.subnet(verifier.endpoint())))
                     continue;
                 awaited++;
-                peerRpc.call(verifier.contact().withoutZeroRttKey(), NetDbFrame.SYNC, question.toBytes(), this);
+                peerRpc.call(verifier.withoutZeroRttKey(), NetDbFrame.SYNC, question.toBytes(), this);
             }
             if (awaited == 0) conclude();
         }
@@ -235,6 +260,7 @@ final class GossipVerifier {
         public void onAnswer(WireReader in) throws Malformed {
             Difference seen = compare(question, MembershipSync.Answer.read(in, routerInfoReader));
             agreed = agreed.sharedWith(seen);
+            seconded.addAll(claimed.sharedWith(seen).added);
             behindBy = Math.min(behindBy, seen.size());
             heard++;
             if (--awaited == 0) conclude();
@@ -257,6 +283,8 @@ final class GossipVerifier {
                     if (held != null && (held.id().equals(routerInfo.id()) || isStarting())) table.put(routerInfo);
                 }
             }
+            // So small a table always supplies the same verifiers, and one of them must not have a veto.
+            if (table.subnetCount() <= 1 + VERIFIERS) agreed = new Difference(List.copyOf(seconded.isEmpty() ? agreed.added : seconded), agreed.missing);
             // In a table full of invented entries few verifiers answer, so a timeout must not count as agreement.
             apply(agreed, heard == VERIFIERS || absent == 0);
             whenDone.accept(behindBy);

@@ -78,8 +78,8 @@ public final class MembershipGossip {
         failureDetector = new FailureDetector(env.timers(), peerRpc, table);
         verifier = new GossipVerifier(env, peerRpc, table, failureDetector, localInfo, reader);
         client = new SyncClient(peerRpc, table, localInfo, reader);
-        initialSync = new InitialSync(env, peers, client, localInfo, new Exchange(false));
-        monitor = new TableMonitor(env, table, peers, failureDetector, localInfo, peer -> sync(peer, false));
+        initialSync = new InitialSync(env, table, peers, client, verifier, localInfo, new Exchange(false, this::onSlice));
+        monitor = new TableMonitor(env, table, peers, failureDetector, localInfo, peer -> sync(peer, false), this::crossCheck);
         startedAt = env.now();
         next = env.timers().timer(this::round);
         afterChange = env.timers().timer(onProgress);
@@ -89,16 +89,26 @@ public final class MembershipGossip {
         table.onChanged(this::onTableChanged);
     }
 
-    /** Whether the initial sync is complete. */
+    /** Whether the initial sync has given a table, if only a {@linkplain InitialSync provisional} one. */
     public boolean isCaughtUp() {
-        return initialSync.isDone();
+        return initialSync.hasTable();
+    }
+
+    /** Whether two subnets have agreed on every part of the table. */
+    public boolean isTableAgreed() {
+        return initialSync.isAgreed();
+    }
+
+    /** Whether any peer that has joined has answered. */
+    public boolean hasAnswers() {
+        return initialSync.hasVoters();
     }
 
     /** Adds peers from a backup, and asks them soon. */
     public void restore(List<Contact> restored) {
         if (!peers.restore(restored)) return;
         if (isCaughtUp()) next.noLaterThan(env.now() + MIN_INTERVAL_MILLIS / 4);
-        else initialSync.askSoon();
+        initialSync.askSoon();
     }
 
     public void onNeighbourLost(Endpoint neighbour) {
@@ -108,8 +118,8 @@ public final class MembershipGossip {
 
     /** Called when a peer's question includes its own router info. */
     void onAnnounced(RouterInfo asker) {
-        peers.onHeardFrom(asker.contact());
-        verifier.onAnnounced(asker);
+        peers.onDialledBy(asker.contact());
+        if (isCaughtUp() || peers.isFounder()) verifier.onAnnounced(asker);
         // A floodfill asks a relay only when it finds too few other floodfills.
         if (asker.isFloodfill() && !localInfo.isFloodfill() && !table.holds(asker.contact())) suspectTable();
     }
@@ -163,7 +173,29 @@ public final class MembershipGossip {
         // In a large table one list alone would overlap no other.
         if (wantsRelays && ofRound && !table.isSmall()) fetchLists(1);
         boolean itsList = wantsRelays && (table.isSmall() || !table.holds(peer));
-        client.ask(peer, anyBucket(), FloodfillTable.BUCKETS, itsList, ofRound, new Exchange(ofRound));
+        client.ask(peer, anyBucket(), FloodfillTable.BUCKETS, itsList, ofRound, new Exchange(ofRound, this::verify));
+    }
+
+    private void crossCheck(Contact outsider, List<Contact> witnesses) {
+        TableHandler handler = (peer, question, answer) -> verifier.verifyAgainst(witnesses, peer, question, answer);
+        client.ask(outsider, anyBucket(), FloodfillTable.BUCKETS, false, false, new Exchange(false, handler));
+    }
+
+    private void verify(Contact peer, MembershipSync.Question question, MembershipSync.Answer answer) {
+        verifier.verify(peer, question, answer, this::onVerified);
+    }
+
+    private void onSlice(Contact peer, MembershipSync.Question question, MembershipSync.Answer answer) {
+        boolean wasCaughtUp = isCaughtUp();
+        boolean wasAgreed = isTableAgreed();
+        int size = table.size();
+        initialSync.onAnswer(peer, question, answer);
+        if (wasAgreed) return;
+        relays.onTableChanged();
+        // The vote may have dropped floodfills that are only newer than it.
+        if (wasCaughtUp && isTableAgreed() && table.size() < size) hurry(MIN_INTERVAL_MILLIS, MIN_INTERVAL_MILLIS / 4);
+        if (!wasCaughtUp && isCaughtUp()) onCaughtUp();
+        onProgress.run();
     }
 
     /** In a small network any change of floodfills changes the relays' registrars, so all lists are fetched again. */
@@ -196,7 +228,7 @@ public final class MembershipGossip {
                 .map(RouterInfo::contact)
                 .distinct()
                 .filter(localInfo::canUse)
-                .forEach(peer -> client.ask(peer, anyBucket(), 1, true, false, new Exchange(false)));
+                .forEach(peer -> client.ask(peer, anyBucket(), 1, true, false, new Exchange(false, this::verify)));
     }
 
     /**
@@ -229,12 +261,20 @@ public final class MembershipGossip {
         return env.random().nextInt(FloodfillTable.BUCKETS);
     }
 
+    /** Decides what an answer changes in the table. */
+    @FunctionalInterface
+    private interface TableHandler {
+        void onAnswer(Contact peer, MembershipSync.Question question, MembershipSync.Answer answer);
+    }
+
     /** Handles the outcome of one question. */
     private final class Exchange implements SyncClient.Listener {
         private final boolean ofRound;
+        private final TableHandler handler;
 
-        Exchange(boolean ofRound) {
+        Exchange(boolean ofRound, TableHandler handler) {
             this.ofRound = ofRound;
+            this.handler = handler;
         }
 
         @Override
@@ -244,17 +284,9 @@ public final class MembershipGossip {
             boolean compares = !answer.relays().isEmpty() && relays.isThin();
             long listed = compares ? relays.listedSubnets() : 0;
             relays.onAnswer(peer, question, answer);
-            if (isCaughtUp()) {
-                // New relays count only once the other lists name them too, so those must be fetched again.
-                if (compares && relays.listedSubnets() > listed + listed / 10) refreshListsForGrowth();
-                verifier.verify(peer, question, answer, MembershipGossip.this::onVerified);
-                return;
-            }
-            verifier.acceptUnverified(question, answer);
-            relays.onTableChanged();
-            initialSync.onApplied(peer, question, answer);
-            if (isCaughtUp()) onCaughtUp();
-            onProgress.run();
+            // New relays count only once the other lists name them too, so those must be fetched again.
+            if (isCaughtUp() && compares && relays.listedSubnets() > listed + listed / 10) refreshListsForGrowth();
+            handler.onAnswer(peer, question, answer);
         }
 
         @Override

@@ -33,6 +33,17 @@ final class SyncClient {
     void ask(Contact peer, int firstBucket, int buckets, boolean wantsRelays, boolean mayProbe, Listener listener) {
         int[] digests = new int[buckets];
         for (int i = 0; i < buckets; i++) digests[i] = table.digest((firstBucket + i) % FloodfillTable.BUCKETS);
+        send(peer, firstBucket, digests, wantsRelays, mayProbe, listener);
+    }
+
+    /** Asks as if our table were empty. A digest is too short to show that a peer holds what a liar has given us. */
+    void askInFull(
+            Contact peer, int firstBucket, int buckets, boolean wantsRelays, boolean mayProbe, Listener listener) {
+        send(peer, firstBucket, new int[buckets], wantsRelays, mayProbe, listener);
+    }
+
+    private void send(
+            Contact peer, int firstBucket, int[] digests, boolean wantsRelays, boolean mayProbe, Listener listener) {
         boolean probe = mayProbe && localInfo.wantsProbe();
         var question = new MembershipSync.Question(
                 firstBucket, digests, wantsRelays, probe, localInfo.routerInfoToShow(probe));

@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.membership;
 
+import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -25,13 +26,20 @@ final class TableMonitor {
 
     private static final int ROUNDS_PER_OUTSIDER_WHEN_OLD = 8;
 
+    /** How often any other router checks that its table is not a few liars' whole story. */
+    private static final long CROSS_CHECK_MILLIS = 900_000;
+
+    private static final long CROSS_CHECK_IF_FEW_MILLIS = 60_000;
+
     private final Environment env;
     private final FloodfillTable table;
     private final KnownPeers peers;
     private final FailureDetector failureDetector;
     private final LocalRouterInfo localInfo;
     private final Consumer<Contact> syncWith;
+    private final BiConsumer<Contact, List<Contact>> crossCheck;
     private final long startedAt;
+    private long crossCheckedAt;
     private long nextAuditAt = Long.MIN_VALUE;
 
     TableMonitor(
@@ -40,19 +48,23 @@ final class TableMonitor {
             KnownPeers peers,
             FailureDetector failureDetector,
             LocalRouterInfo localInfo,
-            Consumer<Contact> syncWith) {
+            Consumer<Contact> syncWith,
+ BiConsumer<Contact, List<Contact>> crossCheck) {
         this.env = env;
         this.table = table;
         this.peers = peers;
         this.failureDetector = failureDetector;
         this.localInfo = localInfo;
         this.syncWith = syncWith;
+        this.crossCheck = crossCheck;
         startedAt = env.now();
+        crossCheckedAt = startedAt;
     }
 
     void onRound(boolean lacksFloodfills) {
         RouterInfo own = localInfo.routerInfo();
         if (own != null && localInfo.isFloodfill()) watchOthers(own, lacksFloodfills);
+        else crossCheckIfDue();
         // A router behind NAT cannot be dialled by newly promoted floodfills, so it has to ask.
         if (table.size() == 0) askOutsiders();
     }
@@ -66,6 +78,23 @@ final class TableMonitor {
         nextAuditAt = env.now() + AUDIT_INTERVAL_MILLIS;
         failureDetector.check(withoutUs(env.sample(table.all(), MAX_AUDITED)), FailureDetector.Cause.AUDIT);
         askOutsiders();
+    }
+
+    /**
+     * Asks a router outside the table, and has others that we knew independently of the table confirm what it adds.
+     * Floodfills that always answer would otherwise keep us from ever asking anyone else.
+     */
+    private void crossCheckIfDue() {
+        long interval = table.subnetCount() < FloodfillTable.SMALL ? CROSS_CHECK_IF_FEW_MILLIS : CROSS_CHECK_MILLIS;
+        if (env.now() - crossCheckedAt < interval) return;
+        crossCheckedAt = env.now();
+        List<Contact> known = Stream.concat(
+                        peers.introducers().stream(),
+                        failureDetector.longDead().stream().map(dead -> dead.contact().withoutZeroRttKey()))
+                .filter(peer -> localInfo.canUse(peer) && !table.holds(peer))
+                .toList();
+        List<Contact> outsiders = peers.oneOfEachSubnet(env.sample(known, known.size()).stream(), known.size());
+        if (outsiders.size() > 1) crossCheck.accept(outsiders.getFirst(), outsiders);
     }
 
     /** As in Chord, each floodfill pings its successors. Gossip then spreads any removal. */
