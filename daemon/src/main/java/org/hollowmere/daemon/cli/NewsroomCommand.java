@@ -142,7 +142,7 @@ final class NewsroomCommand {
                             names = "--routers",
                             paramLabel = "FILE",
                             description =
-                                    "Contact cards of routers to join through, as a last resort: they see sources' IP addresses.")
+                                    "Contact cards of three or more routers to join through, as a last resort: they see sources' IP addresses.")
                     @Nullable
                     Path routers)
             throws Problem {

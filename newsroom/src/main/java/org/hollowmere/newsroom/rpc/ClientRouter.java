@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.rpc;
 
+import java.util.List;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,6 +32,9 @@ public final class ClientRouter implements AutoCloseable {
     /** With fewer relays than this, a handful of machines would often hold both ends of a tunnel. */
     private static final int RELAYS_TO_HIDE_AMONG = 50;
 
+    /** One contact card could lead a router to its accomplices, and it takes a third to decide between two. */
+    private static final int MIN_CARD_SUBNETS = 3;
+
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(45);
     private static final Duration LOOP_TIMEOUT = Duration.ofSeconds(10);
 
@@ -60,6 +64,7 @@ public final class ClientRouter implements AutoCloseable {
             if (cards.stream().noneMatch(card -> internet.mayDial(card.contact().endpoint()))) {
                 throw Text.problem("private_bootstrap");
             }
+            if (subnetsOf(cards, internet) < MIN_CARD_SUBNETS) throw Text.problem("short_bootstrap");
         }
         boolean ipv4 = cards.stream().allMatch(card -> card.contact().endpoint().isIpv4());
         try {
@@ -130,6 +135,15 @@ public final class ClientRouter implements AutoCloseable {
         } catch (IOException _) {
             loop.stop();
         }
+    }
+
+    private static long subnetsOf(List<RouterInfo> cards, Internet internet) {
+        return cards.stream()
+                .map(card -> card.contact().endpoint())
+                .filter(internet::mayDial)
+                .map(internet::subnet)
+                .distinct()
+                .count();
     }
 
     private Optional<StreamNetwork> openDestination() {

@@ -108,18 +108,39 @@ class InventedRelaysTest {
     }
 
     @Test
-    void norDoFloodfillsThatOneBootstrapPeerInvents() {
-        var liar = new LyingFloodfill(network, network.newSubnet());
-        List<RouterInfo> invented =
-                lowSubnets().limit(120).map(at -> liar.invent(at, true, 1)).toList();
-        liar.floodfills = _ -> invented;
-        Machine source = network.join(Stream.concat(network.bootstrap().stream(), Stream.of(liar.routerInfo))
-                .toList());
+    void floodfillsThatOneBootstrapPeerInventsNeverEnterTheTable() {
+        Machine source = joinByLiars(1, 4);
+        for (int step = 0; step < 100; step++) {
+            assertThat(source.router().status().knownFloodfills()).isLessThanOrEqualTo(HONEST + 1);
+            assertThat(source.router().status().knownRelays()).isLessThanOrEqualTo(HONEST + 1);
+            network.run(100);
+        }
+        assertThat(source.router().status().ready()).isTrue();
+    }
+
+    @Test
+    void thoseThatTwoAgreeOnDoNotMoveTheSizeOfTheNetwork() {
+        Machine source = joinByLiars(2, 1);
         network.runUntil(() -> source.router().status().knownFloodfills() > HONEST + 4);
         for (int step = 0; step < 50; step++) {
             assertThat(source.router().status().knownRelays()).isLessThanOrEqualTo(HONEST + 1);
             network.run(100);
         }
+    }
+
+    private Machine joinByLiars(int liarCount, int honestCards) {
+        List<LyingFloodfill> liars = Stream.generate(() -> new LyingFloodfill(network, network.newSubnet()))
+                .limit(liarCount)
+                .toList();
+        List<RouterInfo> invented = lowSubnets()
+                .limit(120)
+                .map(at -> liars.getFirst().invent(at, true, 1))
+                .toList();
+        liars.forEach(liar -> liar.floodfills = _ -> invented);
+        return network.join(Stream.concat(
+                        network.bootstrap().stream().limit(honestCards),
+                        liars.stream().map(liar -> liar.routerInfo))
+                .toList());
     }
 
     private Stream<Endpoint> lowSubnets() {

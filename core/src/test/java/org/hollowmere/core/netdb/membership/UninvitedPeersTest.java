@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Finding 17 of docs/review.md: floodfills that are on nobody's bootstrap list dial a router that is starting. */
-class KnownUninvitedPeersTest {
+class UninvitedPeersTest {
     private static final long HOUR = 3_600_000;
 
     private final VirtualNetwork network = new VirtualNetwork(4, 10);
