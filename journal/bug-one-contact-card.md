@@ -33,4 +33,4 @@ but a digest has 16 bits, and a liar can make its mark fit. A router with one li
 
 ## What was run
 
-The review's tests failed before and pass now. `sim --explore` and `small` are in [the entry on V2](bug-source-dials-floodfills.md#what-was-run). The attacks were not run on real processes.
+The review's tests failed before and pass now. `sim --explore`, 200 seeds from 77000000: none failed. The attacks were not run on real processes.

@@ -13,4 +13,4 @@ Three floodfills that were on no list dialled a starting router. After 4 s it wa
 **The cost.** A router whose introducers are all dead no longer rejoins because somebody happens to dial it. It needs a peer backup or a new card, as a wiped one does.
 A founder can still be captured while the other founders are silent, which the threat model says.
 
-**What was run.** The test failed before and passes now. The searches are in [the entry on V2](bug-source-dials-floodfills.md#what-was-run). The attack was not run on real processes.
+**What was run.** The test failed before and passes now. `sim --explore`, 200 seeds from 77000000: none failed. The attack was not run on real processes.
