@@ -1,6 +1,5 @@
 package org.hollowmere.core.backup;
 
-import org.hollowmere.core.time.NetworkTime;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timer;
 
 /**

@@ -1,22 +1,21 @@
 package org.hollowmere.core.backup;
 
-import org.hollowmere.core.router.Intruder;
-import org.hollowmere.core.wire.WireReader;
-import org.hollowmere.core.link.RouterId;
-import org.hollowmere.core.link.Link;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.router.Intruder;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.WireReader;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** S25 of docs/review.md. */
 class FutureListTest {

@@ -1,12 +1,12 @@
 package org.hollowmere.newsroom.rpc;
 
-import java.util.List;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Crypto;

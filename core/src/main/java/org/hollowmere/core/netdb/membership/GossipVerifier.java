@@ -1,12 +1,12 @@
 package org.hollowmere.core.netdb.membership;
 
-import java.util.function.Supplier;
-import java.util.LinkedHashSet;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
@@ -108,9 +108,13 @@ final class GossipVerifier {
      * deny every floodfill that it lacks.
      */
     void verifyAgainst(
-            List<Contact> witnesses, Contact informant, MembershipSync.Question question, MembershipSync.Answer answer) {
+            List<Contact> witnesses,
+            Contact informant,
+            MembershipSync.Question question,
+            MembershipSync.Answer answer) {
         var additions = new Difference(compare(question, answer).added, List.of());
-        if (additions.size() > 0) new Verification(informant, question, additions, () -> witnesses, _ -> {}).askVerifiers();
+        if (additions.size() > 0)
+            new Verification(informant, question, additions, () -> witnesses, _ -> {}).askVerifiers();
     }
 
     /** {@code whenDone} receives, possibly later, the number of router infos by which the table was behind. */
@@ -122,7 +126,8 @@ final class GossipVerifier {
             apply(difference, isStarting());
             Difference contested = contestedPart(difference);
             // Floodfills that learnt of two competitors in different orders converge on the majority's choice.
-            if (contested.size() > 0) new Verification(informant, question, contested, this::anyFloodfills, _ -> {}).askVerifiers();
+            if (contested.size() > 0)
+                new Verification(informant, question, contested, this::anyFloodfills, _ -> {}).askVerifiers();
             whenDone.accept(news - contested.added.size());
         } else {
             new Verification(informant, question, difference, this::anyFloodfills, whenDone).askVerifiers();
@@ -130,7 +135,9 @@ final class GossipVerifier {
     }
 
     private List<Contact> anyFloodfills() {
-        return table.any(2 + VERIFIERS + MAX_ABSENT, env).stream().map(RouterInfo::contact).toList();
+        return table.any(2 + VERIFIERS + MAX_ABSENT, env).stream()
+                .map(RouterInfo::contact)
+                .toList();
     }
 
     /** Excludes updates from known floodfills, which do not indicate that others are missing. */
@@ -236,7 +243,12 @@ final class GossipVerifier {
         private int heard;
         private int absent;
 
-        Verification(Contact informant, MembershipSync.Question question, Difference claimed, Supplier<List<Contact>> verifiers, IntConsumer whenDone) {
+        Verification(
+                Contact informant,
+                MembershipSync.Question question,
+                Difference claimed,
+                Supplier<List<Contact>> verifiers,
+                IntConsumer whenDone) {
             this.question = question.forVerifier();
             this.whenDone = whenDone;
             this.verifiers = verifiers;
@@ -248,8 +260,9 @@ final class GossipVerifier {
 
         void askVerifiers() {
             for (Contact verifier : verifiers.get()) {
-                if (heard + awaited == VERIFIERS || absent >= MAX_ABSENT || !asked.add(table.subnet(verifier.endpoint())))
-                    continue;
+                if (heard + awaited == VERIFIERS
+                        || absent >= MAX_ABSENT
+                        || !asked.add(table.subnet(verifier.endpoint()))) continue;
                 awaited++;
                 peerRpc.call(verifier.withoutZeroRttKey(), NetDbFrame.SYNC, question.toBytes(), this);
             }
@@ -284,7 +297,8 @@ final class GossipVerifier {
                 }
             }
             // So small a table always supplies the same verifiers, and one of them must not have a veto.
-            if (table.subnetCount() <= 1 + VERIFIERS) agreed = new Difference(List.copyOf(seconded.isEmpty() ? agreed.added : seconded), agreed.missing);
+            if (table.subnetCount() <= 1 + VERIFIERS)
+                agreed = new Difference(List.copyOf(seconded.isEmpty() ? agreed.added : seconded), agreed.missing);
             // In a table full of invented entries few verifiers answer, so a timeout must not count as agreement.
             apply(agreed, heard == VERIFIERS || absent == 0);
             whenDone.accept(behindBy);

@@ -10,10 +10,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
-import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
@@ -148,8 +148,7 @@ final class InitialSync {
         next.after(env.jitter(Math.clamp(age() / 10, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS)));
         var round = new Round(open);
         List<Contact> introducers = someOf(peers.shuffledIntroducers().stream());
-        if (introducers.isEmpty())
-            introducers = peers.oneOfEachSubnet(peers.shuffledIntroducers().stream(), SLICES);
+        if (introducers.isEmpty()) introducers = peers.oneOfEachSubnet(peers.shuffledIntroducers().stream(), SLICES);
         List<Contact> named = someOf(namedPeers(open));
         List<Contact> alive = someOf(voters.stream());
         boolean first = pending.isEmpty() && !hasVoters();

@@ -78,8 +78,10 @@ public final class MembershipGossip {
         failureDetector = new FailureDetector(env.timers(), peerRpc, table);
         verifier = new GossipVerifier(env, peerRpc, table, failureDetector, localInfo, reader);
         client = new SyncClient(peerRpc, table, localInfo, reader);
-        initialSync = new InitialSync(env, table, peers, client, verifier, localInfo, new Exchange(false, this::onSlice));
-        monitor = new TableMonitor(env, table, peers, failureDetector, localInfo, peer -> sync(peer, false), this::crossCheck);
+        initialSync =
+                new InitialSync(env, table, peers, client, verifier, localInfo, new Exchange(false, this::onSlice));
+        monitor = new TableMonitor(
+                env, table, peers, failureDetector, localInfo, peer -> sync(peer, false), this::crossCheck);
         startedAt = env.now();
         next = env.timers().timer(this::round);
         afterChange = env.timers().timer(onProgress);

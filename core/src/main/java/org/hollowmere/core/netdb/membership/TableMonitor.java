@@ -1,7 +1,7 @@
 package org.hollowmere.core.netdb.membership;
 
-import java.util.function.BiConsumer;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
@@ -49,7 +49,7 @@ final class TableMonitor {
             FailureDetector failureDetector,
             LocalRouterInfo localInfo,
             Consumer<Contact> syncWith,
- BiConsumer<Contact, List<Contact>> crossCheck) {
+            BiConsumer<Contact, List<Contact>> crossCheck) {
         this.env = env;
         this.table = table;
         this.peers = peers;
@@ -90,7 +90,8 @@ final class TableMonitor {
         crossCheckedAt = env.now();
         List<Contact> known = Stream.concat(
                         peers.introducers().stream(),
-                        failureDetector.longDead().stream().map(dead -> dead.contact().withoutZeroRttKey()))
+                        failureDetector.longDead().stream()
+                                .map(dead -> dead.contact().withoutZeroRttKey()))
                 .filter(peer -> localInfo.canUse(peer) && !table.holds(peer))
                 .toList();
         List<Contact> outsiders = peers.oneOfEachSubnet(env.sample(known, known.size()).stream(), known.size());

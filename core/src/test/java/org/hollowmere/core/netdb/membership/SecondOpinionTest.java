@@ -39,7 +39,8 @@ class SecondOpinionTest {
         var mark = new LyingFloodfill(network, new Endpoint(card.endpoint.high(), card.endpoint.low() + 256, 1));
         var named = new ArrayList<>(List.of(mark.routerInfo));
         card.floodfills = _ -> named;
-        mark.floodfills = _ -> Stream.concat(named.stream().skip(1), Stream.of(card.routerInfo)).toList();
+        mark.floodfills = _ -> Stream.concat(named.stream().skip(1), Stream.of(card.routerInfo))
+                .toList();
         Machine newcomer = network.join(List.of(card.routerInfo));
         network.run(10_000);
         assertThat(newcomer.netDb().floodfills().all()).contains(mark.routerInfo);

@@ -11,7 +11,6 @@ import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Finding 17 of docs/review.md: floodfills that are on nobody's bootstrap list dial a router that is starting. */
 class UninvitedPeersTest {
