@@ -59,7 +59,7 @@ final class PeerLists {
     PeerList bestFor(RouterId holder, List<RouterId> signersAtOthers) {
         return lists.stream()
                 .min(Comparator.comparing((PeerList list) -> !list.names(holder))
-                        .thenComparing(list -> Collections.frequency(signersAtOthers, list.signer())))
+                        .thenComparingInt(list -> Collections.frequency(signersAtOthers, list.signer())))
                 .orElseThrow();
     }
 }
