@@ -6,6 +6,12 @@ import org.hollowmere.core.garlic.LeaseSet;
 /** Finds lease sets. */
 public interface Resolver {
     /**
+     * As {@code newerThan}: the caller has no version, and floodfills must be asked. After a pause that no clock of
+     * this machine shows, a cached lease set only seems fresh, and nobody else can tell.
+     */
+    long UNCACHED = Long.MIN_VALUE;
+
+    /**
      * Answers exactly once, within about ten seconds, and never from inside this call. The lease set is fresh at the
      * moment of the answer and no longer, and has at least one lease. A cached one is used only if its version is above
      * {@code newerThan}; otherwise floodfills are asked, and their answer may be the same version again.

@@ -43,7 +43,7 @@ final class LookupAndPing implements Destination.Listener {
     }
 
     void lookup(Address address, @Nullable Destination own, ApiReply reply) throws Rejection {
-        Consumer<Destination> action = from -> from.resolve(address, Long.MIN_VALUE, new LookupAnswer(reply));
+        Consumer<Destination> action = from -> from.resolve(address, Resolver.UNCACHED, new LookupAnswer(reply));
         if (own != null) action.accept(own);
         else whenReady(new PendingRequest(action, reply));
     }

@@ -49,7 +49,7 @@ public final class DuplicateKeyDetector {
     public void onSuperseded(long ownVersion) {
         if (timers.now() < nextCheckAt) return;
         nextCheckAt = timers.now() + CHECK_INTERVAL_MILLIS;
-        lookups.lookUp(address, ownVersion, new LookupClient.Listener() {
+        lookups.lookUp(address, ownVersion, true, new LookupClient.Listener() {
             @Override
             public void onFound(LeaseSet found) {
                 if (found.incarnation() == incarnation) return;

@@ -54,7 +54,7 @@ public final class LookupClient {
 
     private record Known(FreshnessSignature freshness, LeaseSet leaseSet, long heardAt) {}
 
-    private record Waiter(long newerThan, long requestedAt, Listener listener) {}
+    private record Waiter(long newerThan, boolean mayUseCache, long requestedAt, Listener listener) {}
 
     private final Environment env;
     private final FloodfillTable table;
@@ -80,8 +80,8 @@ public final class LookupClient {
      * negative if the caller has none. When the caller is refreshing a known lease set, a miss at two cache nodes
      * returns LAPSED without asking the replicas.
      */
-    public void lookUp(Address address, long newerThan, Listener listener) {
-        var waiter = new Waiter(newerThan, env.now(), listener);
+    public void lookUp(Address address, long newerThan, boolean mayUseCache, Listener listener) {
+        var waiter = new Waiter(newerThan, mayUseCache, env.now(), listener);
         env.timers().defer(() -> begin(address, waiter));
     }
 
@@ -98,7 +98,7 @@ public final class LookupClient {
     private void begin(Address address, Waiter waiter) {
         LeaseSet cached = reusable(cache.get(address));
         Pending lookup = pending.get(address);
-        if (cached != null && cached.version() > waiter.newerThan) {
+        if (cached != null && waiter.mayUseCache && cached.version() > waiter.newerThan) {
             observer.onResolved(address, cached, waiter.requestedAt, true);
             waiter.listener.onFound(cached);
         } else if (lookup != null) {

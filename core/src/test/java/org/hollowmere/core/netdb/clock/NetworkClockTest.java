@@ -66,6 +66,35 @@ class NetworkClockTest {
         assertThat(clock.isSynchronised()).isFalse();
     }
 
+    @Test
+    void twoPeersConfirmATimeThatIsInDoubt() {
+        hear(15, 0);
+        timers.advance(100);
+        clock.doubt();
+        hearNow(1, 0);
+        assertThat(clock.isSynchronised()).isFalse();
+        hearNow(1, 0);
+        assertThat(clock.isSynchronised()).isTrue();
+    }
+
+    @Test
+    void aTimeInDoubtIsReplacedByAQuorumOfNewSamplesButNotByTheQuickest() {
+        hear(15, 0);
+        timers.advance(100);
+        clock.doubt();
+        hearNow(9, HOUR);
+        assertThat(clock.isSynchronised()).isFalse();
+        timers.advance(2_100);
+        clock.settle(NetworkClock.QUORUM);
+        assertThat(clock.isSynchronised()).isTrue();
+        assertThat(clock.now()).isEqualTo(TRUE_TIME + HOUR + 2_100);
+    }
+
+    private void hearNow(int peers, long error) {
+        for (int i = 0; i < peers; i++) clock.addSample(subnets++, timers.now(), TRUE_TIME + timers.now() + error);
+        clock.settle(NetworkClock.QUORUM);
+    }
+
     /** Answers to pings that were sent at time 0. */
     private void hear(int peers, long error) {
         for (int i = 0; i < peers; i++) clock.addSample(subnets++, 0, TRUE_TIME + error);
