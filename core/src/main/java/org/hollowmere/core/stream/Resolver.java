@@ -24,9 +24,9 @@ public interface Resolver {
         /** NOT_FOUND means that a quorum of replicas said so. TIMEOUT and NOT_READY are inconclusive. */
         void onFailed(Reason reason);
 
-        /** Not found, but floodfills or the caller had it recently, so its owner may only be replacing tunnels. */
+        /** No record, but floodfills or the caller had it recently, so its owner may only be replacing tunnels. */
         default void onLapsed() {
-            onFailed(Reason.NOT_FOUND);
+            onFailed(Reason.TIMEOUT);
         }
     }
 }

@@ -46,8 +46,8 @@ public record HostName(Id id) {
             public void onFailed(LookupClient.Failure failure) {
                 failed.accept(
                         switch (failure) {
-                            case NOT_FOUND, LAPSED -> Reason.NOT_FOUND;
-                            case TIMEOUT -> Reason.TIMEOUT;
+                            case NOT_FOUND -> Reason.NOT_FOUND;
+                            case LAPSED, TIMEOUT -> Reason.TIMEOUT;
                             case NOT_READY -> Reason.NOT_READY;
                         });
             }

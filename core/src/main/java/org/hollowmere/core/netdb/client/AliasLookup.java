@@ -110,6 +110,6 @@ final class AliasLookup {
                 return;
             }
         }
-        saidNo.add(replica.id());
+        if (table.isSettledAround(AliasSlot.of(env.crypto(), alias, day).revealPrefix())) saidNo.add(replica.id());
     }
 }

@@ -63,8 +63,8 @@ final class Lookup {
         boolean completeWithKnownRecord();
 
         /**
-         * Fails the lookup on negative replies from cache nodes alone. False if a caller needs the replicas' own
-         * answer.
+         * Fails the lookup as lapsed, on negative replies from cache nodes alone. False if a caller needs the replicas'
+         * own answer.
          */
         boolean failWithoutReplicas();
 
@@ -111,7 +111,7 @@ final class Lookup {
         if (listener.completeWithKnownRecord()) stop();
         else if (env.now() >= deniedAt()
                 || (age >= WAIT_FOR_THE_SILENT_MILLIS && candidates.isDeniedByAllWhoAnswer(this::isReachable)))
-            fail(candidates.denial());
+            deny();
         else if (age >= RestartTimers.LOOKUP_TIMEOUT) giveUp();
         else askAgain();
     }
@@ -218,7 +218,7 @@ final class Lookup {
             countSignedDenials();
         }
         if (replica != null || unanswered.isEmpty() || candidates.isDeniedByEnough()) askOthersAtOnce();
-        if (env.now() >= deniedAt()) fail(candidates.denial());
+        if (env.now() >= deniedAt()) deny();
         else timer.noLaterThan(deniedAt());
     }
 
@@ -271,6 +271,11 @@ final class Lookup {
     private int cacheNodeBits() {
         if (table.subnetCount() < CACHE_NODES_FROM) return 0;
         return table.subnetCount() < FEWER_CACHE_NODES_FROM ? 1 : 2;
+    }
+
+    /** If the replicas have just changed, the owner may still be storing its record at the former ones. */
+    private void deny() {
+        fail(table.isSettledAround(key.revealPrefix()) ? candidates.denial() : LookupClient.Failure.TIMEOUT);
     }
 
     private void giveUp() {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class LookupClient {
     public enum Failure {
         NOT_FOUND,
-        /** Not found, but it was published recently. */
+        /** No record, but there was one recently, so a renewal may only be late. */
         LAPSED,
         TIMEOUT,
         /** No tunnels, an unsynchronised clock, or too many lookups at once. */
@@ -188,14 +188,15 @@ public final class LookupClient {
          */
         @Override
         public boolean failWithoutReplicas() {
-            Failure failure = failureWithoutReplicas();
-            if (failure != null) fail(failure);
-            return failure != null;
+            // Any floodfill can be a cache node, so "not found" always takes the replicas' word.
+            boolean lapsed = isRefresh() || negativeCache.get(address) == Failure.LAPSED;
+            if (lapsed) fail(Failure.LAPSED);
+            return lapsed;
         }
 
         @Override
         public boolean isFirstContact() {
-            return failureWithoutReplicas() == null;
+            return !isRefresh() && !negativeCache.has(address);
         }
 
         @Override
@@ -204,11 +205,8 @@ public final class LookupClient {
             fail(failure);
         }
 
-        /** The failure to report if cache nodes have no record, or null if the replicas must be asked. */
-        private @Nullable Failure failureWithoutReplicas() {
-            return waiters.stream().allMatch(waiter -> waiter.newerThan >= 0)
-                    ? Failure.LAPSED
-                    : negativeCache.get(address);
+        private boolean isRefresh() {
+            return waiters.stream().allMatch(waiter -> waiter.newerThan >= 0);
         }
 
         private void fail(Failure failure) {

@@ -5,7 +5,7 @@ import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timers;
 
 /**
- * Tells whether a floodfill is on the small side of a partition, or has just returned from one. Most owners have then
+ * Tells whether a floodfill is not on the larger side of a partition, or has just returned from one. Most owners have then
  * dropped it from their tables and stored their records elsewhere, so it must not deny any. It is the majority rule of a
  * quorum system, with the largest recent table as the membership.
  */
@@ -29,7 +29,7 @@ final class MinorityDetector {
     void onTableSize(int subnets) {
         longTermSizes.put(subnets, true);
         recentSizes.put(subnets, true);
-        inMinority = 2 * Collections.min(recentSizes.keys()) < Collections.max(longTermSizes.keys());
+        inMinority = 2 * Collections.min(recentSizes.keys()) <= Collections.max(longTermSizes.keys());
     }
 
     boolean wasRecentlyInMinority() {

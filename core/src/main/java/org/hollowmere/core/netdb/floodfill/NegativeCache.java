@@ -83,6 +83,7 @@ final class NegativeCache {
 
     private void watch(BlindedKey key) {
         List<RouterInfo> replicas = replicas(key);
+        if (replicas.isEmpty()) return;
         RouterInfo replica = replicas.get(env.random().nextInt(replicas.size()));
         Link link = replica.id().equals(links.id()) ? null : links.dialPrompted(replica.contact());
         if (link == null) return;

@@ -9,7 +9,10 @@ import java.util.stream.IntStream;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.time.ExpiringMap;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
@@ -37,6 +40,8 @@ public final class FloodfillTable {
     static final int MAX_PER_BUCKET = MAX_SUBNETS_PER_BUCKET + MAX_FURTHER_MEMBERS_PER_BUCKET;
     static final int SMALL = 2 * FloodfillPromotion.WANTED;
 
+    private static final int MAX_RECENT_CHANGES = 1_024;
+
     private final Internet internet;
     private final short[] digests = new short[BUCKETS];
     private long[] positions = new long[16];
@@ -47,6 +52,9 @@ public final class FloodfillTable {
     private int @Nullable [] subnetStarts;
 
     private Runnable onChanged = () -> {};
+
+    /** The subnets in which a floodfill has lately come or gone. Null while the table is first filled. */
+    private @Nullable ExpiringMap<Long, Boolean> recentChanges;
 
     public FloodfillTable(Internet internet) {
         this.internet = internet;
@@ -93,6 +101,27 @@ public final class FloodfillTable {
     /** The listener is called in the middle of a change, so it must not use the table. */
     void onChanged(Runnable listener) {
         onChanged = listener;
+    }
+
+    /** Called once the initial sync is complete. Later calls do nothing. */
+    public void trackChanges(Timers timers) {
+        if (recentChanges != null) return;
+        recentChanges = new ExpiringMap<>(timers, Replication.SETTLING_MILLIS, MAX_RECENT_CHANGES);
+    }
+
+    /**
+     * False if over a quarter of a key's replicas have lately come or gone. Its owner may not know that yet, so those
+     * that are nearest now may lack a record that exists.
+     */
+    public boolean isSettledAround(long key) {
+        if (size == 0) return false;
+        if (recentChanges == null || recentChanges.size() == 0) return true;
+        List<Integer> nearest = nearestSubnets(key, Replication.REPLICAS);
+        long radius = nearest.size() < Replication.REPLICAS ? -1L : subnet(positions[nearest.getLast()]) ^ key;
+        long changed = recentChanges.keys().stream()
+                .filter(subnet -> Long.compareUnsigned(subnet ^ key, radius) <= 0)
+                .count();
+        return !recentChanges.isFull() && 4 * changed <= nearest.size();
     }
 
     List<RouterInfo> all() {
@@ -147,7 +176,7 @@ public final class FloodfillTable {
             }
             System.arraycopy(routerInfos, index, routerInfos, index + 1, size - index);
             System.arraycopy(positions, index, positions, index + 1, size++ - index);
-            subnetStarts = null;
+            onCameOrWent(position);
         }
         positions[index] = position;
         routerInfos[index] = routerInfo;
@@ -161,7 +190,7 @@ public final class FloodfillTable {
         if (index == size || !routerInfos[index].equals(routerInfo)) return;
         System.arraycopy(routerInfos, index + 1, routerInfos, index, --size - index);
         System.arraycopy(positions, index + 1, positions, index, size - index);
-        subnetStarts = null;
+        onCameOrWent(position);
         toggle(position, routerInfo);
     }
 
@@ -322,6 +351,11 @@ public final class FloodfillTable {
 
     private List<RouterInfo> slice(int from, int to) {
         return List.of(Arrays.copyOfRange(routerInfos, from, to));
+    }
+
+    private void onCameOrWent(long position) {
+        subnetStarts = null;
+        if (recentChanges != null) recentChanges.put(subnet(position), true);
     }
 
     private void toggle(long position, RouterInfo routerInfo) {

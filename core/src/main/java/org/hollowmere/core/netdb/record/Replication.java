@@ -15,5 +15,8 @@ public final class Replication {
     /** A lookup considers only this many floodfills, nearest the key first. */
     public static final int FARTHEST = 24;
 
+    /** The time that owners need to learn that a floodfill has come or gone, and to store their records accordingly. */
+    public static final long SETTLING_MILLIS = 45_000;
+
     private Replication() {}
 }
