@@ -36,4 +36,4 @@ two answers before it builds tunnels again. `lookup` always takes a round trip t
 
 **A test was replaced.** `ClockQuorumTest.aRouterThatWasPaused…` allowed 120 s. `PausedMachineTest` allows 3 s, and 12 s on an idle router.
 
-**Rerun.** RERUN
+**Rerun.** `record pause-vm`, once on real processes: no stale lookup and no false `not_found`. 14 messages were handed over late on waking.

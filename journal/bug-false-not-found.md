@@ -1,0 +1,33 @@
+# `not_found` for an address that was online
+
+    Findings: A4, K14
+    Status: fixed
+    Test: ReturningFloodfillsTest
+
+**How it showed.** For a few seconds after floodfills came back from a pause or were cut off, lookups said `not_found`, and waiting streams
+failed with it. Some such answers came without anyone having been asked.
+
+**Causes, and their fixes.**
+
+| cause | fix |
+| --- | --- |
+| A floodfill warmed up only after a start | `WarmUp` begins again after 12 s without hearing a peer, counted in network time. A floodfill without the time is unsure |
+| *Lapsed* skipped the warm-up | It no longer does. Nor does an empty answer for an alias |
+| `lookup` reported *lapsed* as `not_found` | It reports `timeout` |
+| With no replica to ask, no denial was a quorum | It takes at least one |
+| Floodfills that were cut off together heard each other, and denied on their return. So did those that had just become the nearest | Neither a reader nor a floodfill denies a key while over a quarter of its replicas have entered or left the table in the last 45 s. This holds however long the partition lasted |
+| Neither half of an even split counted as a minority | Both do |
+| Two cache nodes could renew a reader's earlier `not_found` for 30 s (finding 38) | That now takes the replicas' word each time |
+
+`NegativeCache.watch` also threw on an empty table.
+
+netdb-false-denials.md rejected a rule about changes of the table, for its cost and because a floodfill may learn of a change last. A wrong
+answer outranks the cost, and the reader applies the rule too, so whichever of the two has learnt of the change is enough.
+
+**What remains by nature.** `not_found` means that the reader's part of the network has no record. That is also so for the first seconds
+after a publication, and during a partition of over ten minutes, until either side has heard that it has healed.
+
+**Cost.** For 45 s after a network forms or many floodfills change, a message to an absent address is retried instead of failing at once.
+`lookup` says `timeout` for a minute after an owner has left.
+
+**Rerun.** RERUN2
