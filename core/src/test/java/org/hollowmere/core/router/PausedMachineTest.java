@@ -80,7 +80,10 @@ class PausedMachineTest {
     @Test
     @ExpectedToFail("A1: nothing on the machine shows that the packets in its socket are old")
     void aMessageThatWasInItsSocketIsNotHandedOverLate() throws Refused {
-        var stream = other.connect(paused);
+        machine.becomeClient(); // So that it is no hop of the sender's.
+        App receiver = machine.host();
+        network.run(30_000);
+        var stream = other.connect(receiver);
         stream.send(new Message(new byte[1]));
         network.runUntil(() -> other.deliveredAt.size() == 1);
         List<VirtualNetwork.Packet> socket = new ArrayList<>();
@@ -94,11 +97,11 @@ class PausedMachineTest {
             public void turn() {}
         });
         stream.send(new Message(new byte[1]));
-        network.run(500);
+        network.run(1_000);
         machine.pause(64_000);
         socket.forEach(machine::hear);
         network.run(1_000);
-        assertThat(paused.received).hasSize(1);
+        assertThat(receiver.received).hasSize(1);
     }
 
     private boolean trustsAWrongTime(long pause) {
