@@ -110,8 +110,7 @@ final class Lookup {
         long age = env.now() - startedAt;
         if (listener.completeWithKnownRecord()) stop();
         else if (env.now() >= deniedAt()
-                || (age >= WAIT_FOR_THE_SILENT_MILLIS && candidates.isDeniedByAllWhoAnswer(this::isReachable)))
-            deny();
+                || (age >= WAIT_FOR_THE_SILENT_MILLIS && candidates.isDeniedByAllWhoAnswer(this::isReachable))) deny();
         else if (age >= RestartTimers.LOOKUP_TIMEOUT) giveUp();
         else askAgain();
     }
