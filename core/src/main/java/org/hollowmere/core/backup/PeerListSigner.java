@@ -31,7 +31,7 @@ final class PeerListSigner {
     }
 
     void onAsked(Link link) {
-        if (!link.isProven() || link.queued() > MAX_QUEUED) return;
+        if (!link.isProven() || !link.hasRoomBelow(MAX_QUEUED)) return;
         if (!source.hasJoined() || !env.time().isSynchronised() || !answers.take()) return;
         if (env.now() >= staleAt) sign();
         for (byte[] frame : frames) link.send(frame);

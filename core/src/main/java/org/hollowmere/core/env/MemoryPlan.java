@@ -14,11 +14,11 @@ public record MemoryPlan(long heapBytes, boolean client) {
     /** What memory is for, with its percentage of the heap in an ordinary router and in a client-only one. */
     public enum Use {
         /** The state of links. */
-        LINKS(10, 6),
+        LINKS(9, 6),
         /** The frames that links have not yet had acknowledged. */
         FRAMES(5, 8),
         /** The tunnels that it relays, and the cells that they have credit for. */
-        TUNNELS(18, 0),
+        TUNNELS(21, 0),
         /** What a floodfill stores. */
         RECORDS(9, 0),
         /** The router at rest, and its tables of a fixed size, such as replay filters. */

@@ -1,44 +1,43 @@
 package org.hollowmere.core.flow;
 
-import java.util.HashMap;
-import java.util.Map;
-
 /**
- * Accounts for memory that many holders share, with Choudhury and Hahne's dynamic thresholds: a holder may take more
- * only while it holds less than is still free. One holder alone gets half, and each of n greedy ones a part in n + 1, so
- * a newcomer always finds room.
+ * Accounts for memory that many holders share and that cannot be taken back, with Choudhury and Hahne's dynamic
+ * thresholds: a holder may take more only while it holds less than is still free. One holder alone gets half, and each
+ * of n greedy ones a part in n + 1, so a newcomer always finds room.
  */
-public final class SharedBuffer<K> {
+public final class SharedBuffer {
     private final long capacity;
-    private final Map<K, Holding> holdings = new HashMap<>(0);
     private long used;
 
-    private static final class Holding {
-        long bytes;
+    /** One holder's part. It needs no closing. */
+    public final class Account {
+        private long held;
+
+        private Account() {}
+
+        /** How much more it may take. */
+        public long room() {
+            return Math.max(0, (capacity - used - held) / 2);
+        }
+
+        /** Records that it has taken so much more, whether or not it had room, or has given it back if negative. */
+        public void add(long bytes) {
+            held += bytes;
+            used += bytes;
+            assert held >= 0;
+        }
+
+        public long held() {
+            return held;
+        }
     }
 
     public SharedBuffer(long capacity) {
         this.capacity = capacity;
     }
 
-    /** How much more this holder may take. */
-    public long room(K holder) {
-        return Math.max(0, (capacity - used - held(holder)) / 2);
-    }
-
-    /** Records that the holder has taken so much more, whether or not it had room, or has given it back if negative. */
-    public void add(K holder, long bytes) {
-        if (bytes == 0) return;
-        Holding holding = holdings.computeIfAbsent(holder, _ -> new Holding());
-        holding.bytes += bytes;
-        used += bytes;
-        assert holding.bytes >= 0;
-        if (holding.bytes == 0) holdings.remove(holder);
-    }
-
-    public long held(K holder) {
-        Holding holding = holdings.get(holder);
-        return holding == null ? 0 : holding.bytes;
+    public Account open() {
+        return new Account();
     }
 
     public long used() {

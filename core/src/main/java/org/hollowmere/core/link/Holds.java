@@ -6,9 +6,15 @@ final class Holds {
 
     int ordinary;
     int quiet;
+    int pins;
 
     /** The {@link #FLAGS} that the dialler last sent. Always 0 at the dialler's own end. */
     int ofDialler;
+
+    /** Whether something at this end relies on the link. */
+    boolean isReliedOn() {
+        return ordinary > 0 || quiet > 0 || pins > 0;
+    }
 
     boolean any() {
         return ordinary > 0 || quiet > 0 || (ofDialler & Packets.HELD) != 0;

@@ -13,7 +13,7 @@ record LinkContext(
         DelayedAcks delayedAcks,
         CapacityEstimator capacity,
         LinkRtt.Ensemble ensemble,
-        FramePool pool,
+        FrameMemory memory,
         LinkTable table,
         LinkListener listener,
         LinkCounters counters) {}

@@ -6,6 +6,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Endpoint;
@@ -31,6 +33,7 @@ public final class Links {
     private final SubnetDialBudget subnetBudget;
     private long heardAt = Long.MIN_VALUE;
 
+    /** For a router with the shipped heap. */
     public Links(
             Crypto crypto,
             RandomGenerator random,
@@ -41,11 +44,25 @@ public final class Links {
             int limitKbit,
             PacketSink network,
             LinkListener listener) {
-        this.random = random;
-        this.time = time;
+        this(new Environment(crypto, random, timers, time), internet, identity, limitKbit, network, listener);
+    }
+
+    public Links(
+            Environment env,
+            Internet internet,
+            Seed identity,
+            int limitKbit,
+            PacketSink network,
+            LinkListener listener) {
+        Crypto crypto = env.crypto();
+        Timers timers = env.timers();
+        random = env.random();
+        time = env.time();
         this.internet = internet;
         id = new RouterId(crypto.signer(identity.reveal()).publicKey());
-        table = new LinkTable(internet, random);
+        var memory = new FrameMemory(env.memory().bytes(MemoryPlan.Use.FRAMES));
+        table = new LinkTable(
+                internet, random, env.memory().count(MemoryPlan.Use.LINKS, LinkTable.BYTES_PER_LINK), memory);
         var capacity = new CapacityEstimator(timers, internet, limitKbit);
         var delayedAcks = new DelayedAcks(timers);
         var uplink = new Uplink(timers, capacity, delayedAcks, network, counters);
@@ -57,7 +74,7 @@ public final class Links {
                 delayedAcks,
                 capacity,
                 new LinkRtt.Ensemble(),
-                new FramePool(),
+                memory,
                 table,
                 listener,
                 counters);
@@ -114,6 +131,12 @@ public final class Links {
         return link;
     }
 
+    /** Whether {@link #dialFor} would need no handshake. */
+    public boolean isDialled(Contact to) {
+        LinkEnd link = table.sharedWith(new Neighbour(to.id(), to.endpoint()));
+        return link != null && !link.isExpired();
+    }
+
     /**
      * Always opens a new link, which {@link #dial} never returns. It is for our own tunnels, and has its own share of
      * the uplink.
@@ -158,7 +181,7 @@ public final class Links {
         }
         if (accepted) heardAt = context.timers().now();
         else counters.packetsRejected++;
-        table.shed(context.pool());
+        table.shed(context.timers().now());
         context.uplink().releaseAcks();
         return accepted;
     }
@@ -211,14 +234,13 @@ public final class Links {
     }
 
     private @Nullable LinkEnd open(Contact to, @Nullable AmplificationBudget budget) {
-        if (!internet.mayDial(to.endpoint())) return null;
+        if (!internet.mayDial(to.endpoint()) || !table.makeRoom()) return null;
         InitiatorHandshake dialling;
         try {
             dialling = new InitiatorHandshake(context.crypto(), random, time, to);
         } catch (Malformed _) {
             return null;
         }
-        if (!table.makeRoom()) return null;
         var link = new LinkEnd(context, dialling.id(), to.endpoint(), to.id(), new HandshakeState(dialling, budget));
         table.add(link);
         counters.dials++;
@@ -228,6 +250,8 @@ public final class Links {
 
     private boolean dispatch(Endpoint from, byte[] packet, int length) throws Malformed {
         if (length < Packets.COOKIE_PACKET_SIZE || length > Packets.MAX_SIZE) return false;
+        // Every link answers its packets, so a forged source must not be one that we may not send to.
+        if (!internet.mayDial(from)) return false;
         int type = packet[0];
         boolean transport = Packets.isTransport(type);
         boolean fromDialler = transport ? (type & Packets.FROM_DIALLER) != 0 : type == Packets.INITIATION;

@@ -9,7 +9,10 @@ final class OutgoingFrame {
     /** Roughly what a frame's share of headers and tags adds. */
     private static final int OVERHEAD = 40;
 
-    final byte[] bytes = new byte[Link.MAX_FRAME];
+    /** What the heap needs for a frame and its departure, beyond its buffer. */
+    static final int STATE_BYTES = 128;
+
+    final byte[] bytes;
     int length;
     Priority priority = Priority.EXPEDITED;
     long number;
@@ -22,11 +25,25 @@ final class OutgoingFrame {
     /** An ack has named a later packet, and not this one. */
     boolean overtaken;
 
+    /** It is charged to the memory for signals. */
+    boolean forced;
+
+    /** It had a {@link #departure}, and so was sent under a tunnel's credit. */
+    boolean credited;
+
     @Nullable
     Departure departure;
 
     @Nullable
     OutgoingFrame next;
+
+    OutgoingFrame(int capacity) {
+        bytes = new byte[capacity];
+    }
+
+    int heapBytes() {
+        return bytes.length + STATE_BYTES;
+    }
 
     int cost() {
         return length + OVERHEAD;

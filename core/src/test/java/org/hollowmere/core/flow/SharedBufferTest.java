@@ -2,26 +2,31 @@ package org.hollowmere.core.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SharedBufferTest {
-    private final SharedBuffer<Integer> buffer = new SharedBuffer<>(1_000_000);
+    private final SharedBuffer buffer = new SharedBuffer(1_000_000);
 
     @Test
     void oneHolderGetsHalf() {
-        while (buffer.room(1) > 0) buffer.add(1, buffer.room(1));
+        SharedBuffer.Account greedy = buffer.open();
+        while (greedy.room() > 0) greedy.add(greedy.room());
 
-        assertThat(buffer.held(1)).isEqualTo(500_000);
-        assertThat(buffer.room(2)).isEqualTo(250_000);
+        assertThat(greedy.held()).isEqualTo(500_000);
+        assertThat(buffer.open().room()).isEqualTo(250_000);
     }
 
     @Test
     void greedyHoldersLeaveRoomForANewcomer() {
+        List<SharedBuffer.Account> greedy =
+                Stream.generate(buffer::open).limit(99).toList();
         for (int round = 0; round < 1_000; round++) {
-            for (int holder = 0; holder < 99; holder++) buffer.add(holder, Math.min(100, buffer.room(holder)));
+            for (SharedBuffer.Account holder : greedy) holder.add(Math.min(100, holder.room()));
         }
 
         assertThat(buffer.used()).isLessThan(buffer.capacity());
-        assertThat(buffer.room(100)).isGreaterThan(4_000);
+        assertThat(buffer.open().room()).isGreaterThan(4_000);
     }
 }

@@ -7,6 +7,7 @@ import static org.hollowmere.core.link.Link.Priority.EXPEDITED;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.link.Network.Packet;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
@@ -16,6 +17,12 @@ import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class AttackTest {
+    private static final int CAPACITY = MemoryPlan.SHIPPED.count(MemoryPlan.Use.LINKS, LinkTable.BYTES_PER_LINK);
+
+    /** Of the shortest. */
+    private static final int MAX_FRAMES =
+            MemoryPlan.SHIPPED.count(MemoryPlan.Use.FRAMES, 64 + OutgoingFrame.STATE_BYTES);
+
     private static final Endpoint VICTIM = Endpoint.ipv4(0x0b000001, 53);
 
     private final Network network = new Network();
@@ -61,7 +68,7 @@ class AttackTest {
         honest.send(Node.frame(1, 4));
         toHonest.send(Node.frame(2, 4));
         network.run(100);
-        assertThat(toDeaf.stream().mapToInt(Link::queued).sum()).isBetween(1, LinkTable.MAX_FRAMES);
+        assertThat(toDeaf.stream().mapToInt(Link::queued).sum()).isBetween(1, MAX_FRAMES);
         assertThat(toHonest.isAlive()).isTrue();
     }
 
@@ -76,7 +83,7 @@ class AttackTest {
         }
         Link busy = b.connect(reader);
         a.frozen = true;
-        for (Link link : toDeaf) Node.send(link, 0, LinkTable.MAX_FRAMES / toDeaf.size(), EXPEDITED);
+        for (Link link : toDeaf) Node.send(link, 0, MAX_FRAMES / toDeaf.size(), EXPEDITED);
         network.run(1_100);
         Node.send(busy, 0, 1_000, EXPEDITED);
         network.run(300);
@@ -204,12 +211,12 @@ class AttackTest {
     void aSubnetThatHoldsTheWholeTableCannotKeepOthersOutOrPushThemOut() {
         Link honest = network.add().connect(b);
         honest.hold();
-        for (int i = 1; i < LinkTable.CAPACITY; i++) {
+        for (int i = 1; i < CAPACITY; i++) {
             requireNonNull(a.links.dialApart(b.contact().withoutZeroRttKey())).hold();
             network.run(1);
         }
         network.run(1_000);
-        assertThat(b.links.count()).isEqualTo(LinkTable.CAPACITY);
+        assertThat(b.links.count()).isEqualTo(CAPACITY);
         var newcomers = new ArrayList<Link>();
         for (int i = 0; i < 20; i++) {
             newcomers.add(network.add().dial(b));
@@ -219,7 +226,7 @@ class AttackTest {
             network.run(200);
         }
         assertThat(b.received).hasSize(20);
-        assertThat(b.links.count()).isEqualTo(LinkTable.CAPACITY);
+        assertThat(b.links.count()).isEqualTo(CAPACITY);
         assertThat(honest.isAlive()).isTrue();
         assertThat(newcomers).allMatch(Link::isAlive);
         assertThat(a.closings).as("told at once").hasSize(20);

@@ -61,7 +61,7 @@ final class CacheSubscriptions {
     }
 
     void send(Link floodfill, byte[] frame) {
-        if (floodfill.queued() <= MAX_QUEUED) floodfill.send(frame);
+        if (floodfill.hasRoomBelow(MAX_QUEUED)) floodfill.send(frame);
     }
 
     void sendToSubscribers(BlindedKey key, byte[] frame) {
@@ -78,7 +78,7 @@ final class CacheSubscriptions {
     }
 
     private void push(Link cacheNode, byte[] request) {
-        if (cacheNode.queued() > MAX_QUEUED) return;
+        if (!cacheNode.hasRoomBelow(MAX_QUEUED)) return;
         for (byte[] part : Parts.split(env.random().nextLong(), request)) {
             cacheNode.send(NetDbFrame.of(NetDbFrame.PUSH, part));
         }

@@ -77,7 +77,7 @@ final class DialBackServer {
     }
 
     static void askToDial(Link dialler, Contact subject) {
-        if (dialler.queued() < MAX_QUEUED) {
+        if (dialler.hasRoomBelow(MAX_QUEUED)) {
             dialler.send(subject.write(new WireWriter().u8(NetDbFrame.PROBE)).toBytes());
         }
     }

@@ -49,7 +49,7 @@ public final class MembershipServer {
     }
 
     public void onSync(Link link, long callId, MembershipSync.Question question) throws Malformed {
-        if (!link.isProven() || link.queued() > MAX_QUEUED || !routerInfosServed.has()) return;
+        if (!link.isProven() || !link.hasRoomBelow(MAX_QUEUED) || !routerInfosServed.has()) return;
         RouterInfo asker = question.routerInfo().length == 0 ? null : readOwnRouterInfo(link, question.routerInfo());
         if (asker != null) {
             gossip.onAnnounced(asker);

@@ -13,6 +13,10 @@ import org.hollowmere.core.time.Timers;
  * cells. The items' sources share a {@link FairQueue}, so that one which floods the tunnel delays only itself.
  */
 public final class CellPacker {
+    // What the heap needs beyond the items' bytes.
+    private static final int ITEM_OVERHEAD = 56;
+    private static final int SOURCE_OVERHEAD = 200;
+
     private record Item(byte[] bytes, long since) {}
 
     private static final class Source {
@@ -56,6 +60,10 @@ public final class CellPacker {
 
     public int cellsWaiting() {
         return Math.ceilDiv(bytes, format.maxPayload());
+    }
+
+    public long heapBytes() {
+        return bytes + (long) items * ITEM_OVERHEAD + (long) sources.size() * SOURCE_OVERHEAD;
     }
 
     public int itemsWaiting() {

@@ -6,7 +6,7 @@ import org.hollowmere.core.time.Timers;
 /**
  * The receiving half of {@link CellSender}: it grants credit. The window grows while cells leave at once. When they
  * queue, it shrinks to 1.5 times the cells that left in half a second, so that overload queues at the sender and not
- * along the path.
+ * along the path. It never grants more than there is memory for.
  */
 public final class CreditWindow {
     private static final long STANDING_MILLIS = 500;
@@ -15,7 +15,28 @@ public final class CreditWindow {
     /** Credit that is held back cannot be in flight, which on a long link would halve a large window's rate. */
     private static final int MAX_CELLS_PER_CREDIT = 64;
 
+    /** The memory that a window's credit is granted against. */
+    public interface Memory {
+        /** For the owner of a tunnel, who holds no cell. */
+        Memory UNLIMITED = new Memory() {
+            @Override
+            public int cellsAffordable() {
+                return Integer.MAX_VALUE;
+            }
+
+            @Override
+            public void onPromised(int cells) {}
+        };
+
+        /** The most cells that may be held or on their way. */
+        int cellsAffordable();
+
+        /** So many cells are now held, or may still come. */
+        void onPromised(int cells);
+    }
+
     private final Timers timers;
+    private final Memory memory;
     private final Link link;
     private final long hopId;
     private final int maxWindow;
@@ -29,6 +50,11 @@ public final class CreditWindow {
     private long departedBefore;
 
     public CreditWindow(Timers timers, Link link, long hopId, RateClass rateClass) {
+        this(timers, link, hopId, rateClass, Memory.UNLIMITED);
+    }
+
+    public CreditWindow(Timers timers, Link link, long hopId, RateClass rateClass, Memory memory) {
+        this.memory = memory;
         this.timers = timers;
         this.link = link;
         this.hopId = hopId;
@@ -36,6 +62,7 @@ public final class CreditWindow {
         this.window = rateClass.burst;
         this.limit = window;
         this.highestLimit = window;
+        memory.onPromised(window);
     }
 
     /** False if the neighbour never had credit for this cell. Otherwise {@link #onDeparted} must follow. */
@@ -52,7 +79,19 @@ public final class CreditWindow {
         adjust();
     }
 
-    private void adjust() {
+    /** Whether the neighbour has used all of its credit. */
+    public boolean isSpent() {
+        return received >= limit;
+    }
+
+    /** Gives credit for one more cell though none has left, if there is memory for it. */
+    public void grantOne() {
+        if (received - departed < memory.cellsAffordable()) grant(received + 1);
+        memory.onPromised((int) (highestLimit - departed));
+    }
+
+    /** Grants whatever credit is due. Only a change in the memory needs a call from outside. */
+    public void adjust() {
         assert departed <= received && received <= highestLimit;
         long queuedMillis = timers.now() - standingSince;
         if (departed < received && queuedMillis >= STANDING_MILLIS) {
@@ -60,11 +99,13 @@ public final class CreditWindow {
                     (departed - departedBefore) * STANDING_MILLIS / queuedMillis * 3 / 2 + 2, MIN_WINDOW, maxWindow);
             startPeriod();
         }
-        long due = departed + window;
+        int covered = Math.min(window, memory.cellsAffordable());
+        long due = departed + covered;
         boolean runningOut =
-                due > limit && limit - received < Math.max((window + 1) / 2, window - MAX_CELLS_PER_CREDIT);
-        boolean hasExcessCredit = limit > received && limit - due > window;
-        if ((runningOut && (due - limit >= window / 8 || departed == received)) || hasExcessCredit) grant(due);
+                due > limit && limit - received < Math.max((covered + 1) / 2, covered - MAX_CELLS_PER_CREDIT);
+        boolean hasExcessCredit = limit > received && limit - due > covered;
+        if ((runningOut && (due - limit >= covered / 8 || departed == received)) || hasExcessCredit) grant(due);
+        memory.onPromised((int) (highestLimit - departed));
     }
 
     private void grant(long newLimit) {

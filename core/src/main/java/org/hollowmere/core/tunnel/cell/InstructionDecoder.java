@@ -11,11 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one outbound tunnel's delivery instructions at its endpoint, and keeps the table of leases that {@link
  * InstructionEncoder} fills. Links reorder cells, so a datagram that arrives before its lease waits for it, like a
- * blocked stream in QPACK (RFC 9204).
+ * blocked stream in QPACK (RFC 9204). The caller bounds how many, by the credit that it gives.
  */
 public final class InstructionDecoder {
-    /** A stream sends at most about 16 ACKs a second, so this many wait only for a cell that is many seconds late. */
-    static final int MAX_BLOCKED = 256;
+    private static final int BYTES_PER_ENTRY = 128;
 
     /**
      * What one cell held.
@@ -39,7 +38,11 @@ public final class InstructionDecoder {
         entries = entriesFor(rateClass);
     }
 
-    /** An entry takes up to 130 bytes, so a relay's tables take at most 26 MB for each pool of reservations. */
+    /** The heap that a full table takes. */
+    public static int tableBytes(RateClass rateClass) {
+        return entriesFor(rateClass) * BYTES_PER_ENTRY;
+    }
+
     static int entriesFor(RateClass rateClass) {
         return rateClass == RateClass.CHAT ? 256 : 1024;
     }
@@ -89,7 +92,7 @@ public final class InstructionDecoder {
         if (entry != null && entry.index == index) {
             var lease = new WireReader(entry.lease);
             deliveries.add(new DeliveryInstruction(Contact.read(lease), lease.i64(), datagram));
-        } else if ((entry == null || entry.index < index) && blocked.size() < MAX_BLOCKED) {
+        } else if (entry == null || entry.index < index) {
             blocked.add(new Blocked(index, datagram));
         } else {
             throw new Malformed("no such lease");

@@ -17,7 +17,13 @@ public final class InstructionEncoder {
 
     private static final int NONE = -1;
 
-    private record Entry(int index, long usedAt) {}
+    /**
+     * A lease is stored again at every so many uses. Otherwise the datagrams that overtake its cell could use up all of
+     * the endpoint's credit, and the cell that they wait for could not follow.
+     */
+    static final int USES_PER_STORE = 64;
+
+    private record Entry(int index, long usedAt, int uses) {}
 
     private final int capacity;
     /** By target, least recently used first. */
@@ -41,12 +47,13 @@ public final class InstructionEncoder {
         Entry stored = entries.get(target);
         int index = stored != null ? stored.index : mayStore ? takeIndex(now) : NONE;
         if (index == NONE) return delivery.toBytes();
-        entries.putLast(target, new Entry(index, now));
+        int uses = stored == null ? 0 : (stored.uses + 1) % USES_PER_STORE;
+        entries.putLast(target, new Entry(index, now, uses));
 
         var out = new WireWriter(DeliveryInstruction.MAX_HEADER + datagram.length);
-        out.u8(stored == null ? DeliveryInstruction.STORE : DeliveryInstruction.INDEXED)
+        out.u8(uses == 0 ? DeliveryInstruction.STORE : DeliveryInstruction.INDEXED)
                 .u16(index);
-        if (stored == null) delivery.to().write(out).i64(delivery.leaseId());
+        if (uses == 0) delivery.to().write(out).i64(delivery.leaseId());
         return out.bytes(datagram).toBytes();
     }
 

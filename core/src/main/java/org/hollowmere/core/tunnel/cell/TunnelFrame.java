@@ -4,7 +4,7 @@ import org.hollowmere.core.wire.WireWriter;
 
 /** The first byte of the link frames that tunnels use. Eight bytes follow in each, which name a hop or a datagram. */
 public final class TunnelFrame {
-    /** Inward and empty, a request; outward, a padded reply. With hop id 0, it only tests that a link works. */
+    /** With hop id 0 and nothing more. It only tests that a link works. */
     public static final int KEEPALIVE = 0;
 
     public static final int BUILD = 1;
@@ -49,10 +49,6 @@ public final class TunnelFrame {
 
     public static byte[] bare(int type, long id) {
         return start(type, id).toBytes();
-    }
-
-    public static byte[] keepalive(long hopId) {
-        return start(KEEPALIVE, hopId).zeros(CellFormat.MAX_SIZE).toBytes();
     }
 
     /** A NACK for the datagram or post that began with {@code reference}. */

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.env.Environment;
-import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.RouterId;
@@ -21,7 +20,6 @@ import org.hollowmere.core.tunnel.cell.Notice;
 import org.hollowmere.core.tunnel.cell.Onion;
 import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
-import org.hollowmere.core.tunnel.cell.TunnelLifetime;
 import org.hollowmere.core.tunnel.path.Guard;
 import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.wire.Malformed;
@@ -78,7 +76,6 @@ public final class Circuit {
     private final Crypto crypto;
     private final Builder builder;
     private final Timer timeout;
-    private final TokenBucket keepaliveRequests;
     private final List<byte[]> secrets = new ArrayList<>();
     private final List<byte[]> buildKeys = new ArrayList<>();
     private BuildReply.@Nullable Accepted farEnd;
@@ -105,7 +102,6 @@ public final class Circuit {
         this.rateClass = rateClass;
         this.builder = builder;
         this.startedAt = env.now();
-        keepaliveRequests = TunnelLifetime.keepaliveRequestLimit(env.timers());
         this.timeout = env.timers().timer(this::onSilence);
     }
 
@@ -164,9 +160,7 @@ public final class Circuit {
     }
 
     void onFrame(int type, byte[] buffer, int at, int length) throws Malformed {
-        if (type == TunnelFrame.KEEPALIVE) {
-            if (keepaliveRequests.take()) link.signal(TunnelFrame.keepalive(id));
-        } else if (timeout.isSet()) {
+        if (timeout.isSet()) {
             if (type == TunnelFrame.ANSWER) onAnswer(new WireReader(buffer, at, length).bytes(BuildReply.SIZE));
             else if (type == TunnelFrame.DECLINE) onRefused(0, BAN_DECLINED_MILLIS);
         } else if (user != null) {

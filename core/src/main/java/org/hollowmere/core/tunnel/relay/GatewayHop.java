@@ -40,7 +40,7 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     private long stalledUntil = Long.MIN_VALUE;
 
     GatewayHop(Relay relay, Terms terms, long leaseId) {
-        super(relay, terms);
+        super(relay, terms, HopMemory.STATE_BYTES, 2 * terms.rateClass().window + terms.rateClass().burst);
         this.leaseId = leaseId;
         sender = new CellSender(
                 relay.timers(),
@@ -61,7 +61,7 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     @Nullable
     Nack offer(long source, byte[] datagram, int at, int length) {
         watchQueue(source);
-        onArrived();
+        ledger.onArrived();
         boolean reserved = reservation.take();
         boolean taken = reserved || mayBorrow(source);
         if (taken) relay.forward((bytes, from, count) -> enqueue(source, bytes, from, count), datagram, at, length);
@@ -91,7 +91,13 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
         int window = terms.rateClass().window;
         int free = window + window / 2 - packer.cellsWaiting();
         boolean fits = packer.cellsWaiting() < window || free > freeCellsNeeded(packer.itemsWaiting(source));
-        return fits && packer.waitMillis(source) < MAX_WAIT_MILLIS;
+        long needed = packer.heapBytes() + HopMemory.CELL_BYTES + headroom();
+        return fits && packer.waitMillis(source) < MAX_WAIT_MILLIS && needed <= memory.affordable();
+    }
+
+    /** The memory that datagrams beyond the reservation must leave for a whole burst within it. */
+    private long headroom() {
+        return (long) terms.rateClass().burst * HopMemory.CELL_BYTES;
     }
 
     /**
@@ -112,12 +118,18 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
                         .u16(length)
                         .bytes(datagram, at, length)
                         .toBytes());
+        memory.keep(Math.min(memory.affordable(), packer.heapBytes() + headroom()));
         // A tunnel that drains slower than its reserved rate is reported as broken. Queued datagrams are still sent.
-        if (!withdrawn && packer.cellsWaiting() > 2 * terms.rateClass().window) {
+        if (!withdrawn && isFull()) {
             withdrawn = true;
             relay.withdrawLease(this);
             tell(new Notice(Notice.Kind.BROKEN));
         }
+    }
+
+    private boolean isFull() {
+        return packer.cellsWaiting() > 2 * terms.rateClass().window
+                || packer.heapBytes() + HopMemory.CELL_BYTES > memory.secured();
     }
 
     private void emit(byte[] payload) {
@@ -129,7 +141,7 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
         Arrays.fill(frame, TunnelFrame.HEADER, TunnelFrame.HEADER + HopCipher.INWARD_PAYLOAD_AT, (byte) 0);
         terms.cipher().startInward(frame, TunnelFrame.HEADER, size);
         sender.send(frame, 0, TunnelFrame.HEADER + size);
-        onCarried(size);
+        memory.keep(Math.min(memory.secured(), packer.heapBytes() + headroom()));
     }
 
     private static int countDatagrams(byte[] payload) {
@@ -178,11 +190,6 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     }
 
     @Override
-    long arrivalId() {
-        return leaseId;
-    }
-
-    @Override
     long sent() {
         return sender.sent();
     }
@@ -190,12 +197,6 @@ public final class GatewayHop extends Hop implements CellSender.Listener {
     @Override
     int queued() {
         return packer.itemsWaiting() + sender.queued();
-    }
-
-    @Override
-    long queuedBytes() {
-        long cells = (long) packer.cellsWaiting() + sender.queued();
-        return cells * CellFormat.MAX_SIZE + (long) queued() * QueueMemoryLimit.ITEM_OVERHEAD;
     }
 
     @Override

@@ -16,9 +16,6 @@ import org.hollowmere.core.wire.WireReader;
 
 /** A relay's state for one tunnel that it carries. "Near" is toward the tunnel's owner, and "far" is away from it. */
 public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
-    /** Notices are only hints, so they are dropped while the near link has this many frames queued. */
-    private static final int MAX_QUEUED_FOR_NOTICES = 2048;
-
     private static final int ECHOES_PER_SECOND = 1;
     private static final int ECHO_BURST = 4;
 
@@ -28,15 +25,15 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     final Relay relay;
     public final Terms terms;
     final CellLedger ledger;
-    final IdleTimeout idleTimeout = new IdleTimeout();
+    final HopMemory memory;
     private final Timer expiry;
     private final TokenBucket echoes;
-    private long queuedSince;
     private boolean closed;
 
-    Hop(Relay relay, Terms terms) {
+    Hop(Relay relay, Terms terms, int stateBytes, int maxCells) {
         this.relay = relay;
         this.terms = terms;
+        this.memory = new HopMemory(relay.lenderFor(terms.near), terms.rateClass, stateBytes, maxCells);
         this.ledger = new CellLedger(relay);
         this.echoes = new TokenBucket(relay.timers(), ECHOES_PER_SECOND, ECHO_BURST);
         this.expiry = relay.timers().after(TunnelLifetime.HOP_MILLIS, this::close);
@@ -55,11 +52,6 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
             case TunnelFrame.ECHO -> {
                 if (terms.inbound && echoes.take()) onEcho();
             }
-            case TunnelFrame.KEEPALIVE -> {
-                if (length != CellFormat.MAX_SIZE) throw new Malformed("not a keepalive");
-                idleTimeout.onKeepalive(relay.timers().now());
-                onKeepalive();
-            }
             case TunnelFrame.NOTICE -> onStalledInward();
             case TunnelFrame.CLOSE -> close();
             default -> throw new Malformed("not an outward frame");
@@ -67,15 +59,9 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
     }
 
     final void receiveCell(byte[] buffer, int at, int length) throws Malformed {
-        onArrived();
+        ledger.onArrived();
         onCell(buffer, at, length);
         checkLedger();
-    }
-
-    /** Called for each cell or datagram, before it is queued. */
-    final void onArrived() {
-        if (queued() == 0) queuedSince = relay.timers().now();
-        ledger.onArrived();
     }
 
     /** A cell, in the tunnel's own direction. */
@@ -93,27 +79,11 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
      */
     void onStalledInward() {}
 
-    /** The id that the cells or datagrams which come to this hop carry. */
-    abstract long arrivalId();
-
     /** How many cells or datagrams it has given to a link. */
     abstract long sent();
 
     /** How many cells and datagrams are in its queues. */
     abstract int queued();
-
-    /** The memory that they take. */
-    abstract long queuedBytes();
-
-    /** How long its queues have not been empty. */
-    final long queuedForMillis() {
-        return queued() == 0 ? 0 : relay.timers().now() - queuedSince;
-    }
-
-    /** Whether it holds cells that only its next hop keeps from leaving. */
-    boolean awaitsNextHop() {
-        return queued() > 0;
-    }
 
     /** Releases the resources of this kind of hop. */
     abstract void release();
@@ -129,18 +99,8 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
         return record;
     }
 
-    void onKeepalive() {}
-
-    final void onCarried(int cellSize) {
-        idleTimeout.onTraffic(relay.timers().now(), cellSize);
-    }
-
-    final void requestKeepalive() {
-        terms.near.signal(TunnelFrame.bare(TunnelFrame.KEEPALIVE, terms.nearId));
-    }
-
     final boolean maySendNotice() {
-        return !closed && terms.near.queued() < MAX_QUEUED_FOR_NOTICES;
+        return !closed && terms.near.hasRoomForHint();
     }
 
     public final void tell(Notice notice) {
@@ -158,8 +118,13 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
 
     /** Ends the tunnel by our own choice, and tells its owner. What is queued counts as discarded. */
     final void abort() {
-        if (!closed) ledger.balance(sent());
+        countQueueAsDropped();
         onNextLinkFailed();
+    }
+
+    /** For a hop that is about to close. */
+    final void countQueueAsDropped() {
+        if (!closed) ledger.balance(sent());
     }
 
     /** Ends a tunnel whose next hop is gone or gives no credit, and tells its owner. */
@@ -182,6 +147,7 @@ public abstract sealed class Hop permits MiddleHop, EndpointHop, GatewayHop {
         closed = true;
         expiry.cancel();
         release();
+        memory.close();
         terms.cipher.erase();
         relay.forget(this);
     }

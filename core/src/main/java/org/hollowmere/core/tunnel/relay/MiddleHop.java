@@ -15,7 +15,6 @@ import org.hollowmere.core.tunnel.cell.CreditWindow;
 import org.hollowmere.core.tunnel.cell.Notice;
 import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
-import org.hollowmere.core.tunnel.cell.TunnelLifetime;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -39,18 +38,15 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     final Link far;
     final long farId;
     private final CellSender sender;
-    private final CreditWindow window;
-    private final TokenBucket keepaliveRequests;
+    private final HopCredit window;
     private final TokenBucket notices;
     private @Nullable Awaiting awaiting;
-    private boolean farWantsKeepalive;
 
     MiddleHop(Relay relay, Terms terms, Link far, long farId) {
-        super(relay, terms);
+        super(relay, terms, HopMemory.STATE_BYTES, terms.rateClass().window);
         this.far = far;
         this.farId = farId;
         Timers timers = relay.timers();
-        keepaliveRequests = TunnelLifetime.keepaliveRequestLimit(timers);
         RateClass rateClass = terms.rateClass();
         notices = new TokenBucket(
                 timers, NOTICES_PER_CELL * rateClass.cellsPerSecond, NOTICES_PER_CELL * rateClass.burst);
@@ -62,7 +58,10 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
                 rateClass,
                 relay.prioritiesFor(rateClass),
                 this);
-        window = new CreditWindow(timers, inbound ? far : terms.near(), inbound ? farId : terms.nearId(), rateClass);
+        window = new HopCredit(
+                timers,
+                new CreditWindow(
+                        timers, inbound ? far : terms.near(), inbound ? farId : terms.nearId(), rateClass, memory));
     }
 
     void extend(byte[] build, BuildReply accepted, Answerer answerer) {
@@ -82,11 +81,6 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
             }
             case TunnelFrame.CREDIT -> {
                 if (!terms.inbound()) onCredit(new WireReader(buffer, at, length));
-            }
-            case TunnelFrame.KEEPALIVE -> {
-                if (!keepaliveRequests.take()) return;
-                farWantsKeepalive = true;
-                requestKeepalive();
             }
             case TunnelFrame.NOTICE -> passNotice(buffer, at, length);
             case TunnelFrame.ANSWER -> {
@@ -110,7 +104,8 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     /** Reports a stalled link to the end that sends into the tunnel: the owner, or the gateway of an inbound tunnel. */
     void onSuspected(Link link) {
         if (link == far && awaiting == null) tell(new Notice(Notice.Kind.STALLED));
-        else if (link == terms.near() && terms.inbound()) far.signal(TunnelFrame.bare(TunnelFrame.NOTICE, farId));
+        else if (link == terms.near() && terms.inbound() && far.hasRoomForHint())
+            far.signal(TunnelFrame.bare(TunnelFrame.NOTICE, farId));
     }
 
     @Override
@@ -136,7 +131,6 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     /** The rest of {@link #onCell}, called by {@link Relay#forward}. */
     @Override
     public void send(byte[] frame, int at, int length) {
-        onCarried(length - TunnelFrame.HEADER);
         if (!isClosed()) sender.send(frame, at, length);
     }
 
@@ -150,7 +144,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
 
     @Override
     public void onDeparted() {
-        if (!isClosed()) window.onDeparted();
+        window.onDeparted();
     }
 
     @Override
@@ -170,12 +164,7 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
 
     @Override
     void onEcho() {
-        far.signal(TunnelFrame.bare(TunnelFrame.ECHO, farId));
-    }
-
-    @Override
-    long arrivalId() {
-        return terms.inbound() ? farId : terms.nearId();
+        if (far.hasRoomForHint()) far.signal(TunnelFrame.bare(TunnelFrame.ECHO, farId));
     }
 
     @Override
@@ -189,24 +178,10 @@ final class MiddleHop extends Hop implements CellSender.Listener, RelayInstrumen
     }
 
     @Override
-    long queuedBytes() {
-        return (long) queued() * (CellSender.MAX_FRAME + QueueMemoryLimit.ITEM_OVERHEAD);
-    }
-
-    /**
-     * Forwards a keepalive only if the next hop asked for one. Otherwise a hostile far end could identify the guard by
-     * having another router fill it.
-     */
-    @Override
-    void onKeepalive() {
-        if (farWantsKeepalive) far.signal(TunnelFrame.keepalive(farId));
-        farWantsKeepalive = false;
-    }
-
-    @Override
     void release() {
         answer(new BuildReply.NextUnreachable(), new byte[BuildReply.SIZE]);
         sender.close();
+        window.close();
         far.signal(TunnelFrame.bare(TunnelFrame.CLOSE, farId));
         if (terms.inbound()) far.release();
         else far.releaseQuietHold();

@@ -2,7 +2,6 @@ package org.hollowmere.core.tunnel.relay;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,10 +10,11 @@ import java.util.Set;
 import java.util.function.IntSupplier;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.flow.CoDel;
+import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
-import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.CellBufferPool;
 import org.hollowmere.core.tunnel.cell.CellPriority;
@@ -24,7 +24,6 @@ import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.cell.Notice;
 import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
-import org.hollowmere.core.tunnel.cell.TunnelLifetime;
 import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
@@ -37,12 +36,8 @@ public final class Relay {
     /** Well above CoDel's target: a queue that senders can drain is no reason to refuse the replacement of a tunnel. */
     private static final long MAX_BACKLOG_MILLIS = 500;
 
-    private static final long TAKE_BACK_GAP_MILLIS = 250;
-
-    /** More than the tunnels that can be ended as abandoned in one tunnel's lifetime. */
-    private static final int MAX_ABANDONED = 8_192;
-
     final CellBufferPool bufferPool;
+    final DialLimiter dials;
 
     private final Environment env;
     private final Links links;
@@ -52,21 +47,12 @@ public final class Relay {
     private final TunnelAdmission admission;
     private final LoadShedder shedder;
     private final BuildRequestHandler buildHandler;
-    private final QueueMemoryLimit memoryLimit = new QueueMemoryLimit();
     private final Set<Hop> hops = new LinkedHashSet<>();
-    /** The hops whose reservations are in the pool for overdue tunnels. */
-    private final Set<Hop> overdue = new HashSet<>();
-    /** The ids by which traffic came to hops that were ended as abandoned. Any that still comes breaks promise 5. */
-    private final ExpiringMap<Long, Boolean> abandonedIds;
-
     private final Map<Link, Integer> hopsByNearLink = new HashMap<>();
     private final LongObjectHashMap<Hop> byNearId = new LongObjectHashMap<>();
     private final LongObjectHashMap<MiddleHop> byFarId = new LongObjectHashMap<>();
     private final LongObjectHashMap<GatewayHop> byLeaseId = new LongObjectHashMap<>();
     private final byte[] scratchFrame = new byte[CellSender.MAX_FRAME];
-    private long nextTakeBackAt = Long.MIN_VALUE;
-    private long takenBack;
-    private long abandoned;
     private long forwarded;
     private long droppedInReservation;
     private long droppedOverReservation;
@@ -86,9 +72,14 @@ public final class Relay {
         this.forwarder = forwarder;
         this.instruments = instruments;
         bufferPool = new CellBufferPool(env.timers());
-        abandonedIds = new ExpiringMap<>(env.timers(), TunnelLifetime.HOP_MILLIS, MAX_ABANDONED);
+        dials = new DialLimiter(env.timers());
         shedder = new LoadShedder(env.timers(), this::hasStandingQueue, links::capacityKbit, others);
-        admission = new TunnelAdmission(env.timers(), links::capacityKbit, relaySubnets, this::isUplinkFull);
+        admission = new TunnelAdmission(
+                env.timers(),
+                links::capacityKbit,
+                relaySubnets,
+                this::isUplinkFull,
+                env.memory().bytes(MemoryPlan.Use.TUNNELS));
         buildHandler = new BuildRequestHandler(env, identity, links, forwarder, admission, instruments, this);
     }
 
@@ -98,7 +89,6 @@ public final class Relay {
      */
     public void onFrame(Link link, byte[] buffer, int offset, int length) throws Malformed {
         if (length < TunnelFrame.HEADER) throw new Malformed("truncated");
-        memoryLimit.onFrame(hops);
         int type = buffer[offset];
         long id = Bytes.i64(buffer, offset + 1);
         int at = offset + TunnelFrame.HEADER;
@@ -112,22 +102,31 @@ public final class Relay {
             // Tunnels are built outward, so a link that we dialled is the far link of its hops.
             MiddleHop hop = byFarId.get(id);
             if (hop != null && hop.far == link) hop.onFarFrame(type, buffer, at, rest);
-            else if (type == TunnelFrame.CELL) countIfAbandoned(id);
         } else if (type == TunnelFrame.BUILD) {
             buildHandler.onBuild(link, neighbour(link), id, byNearId.containsKey(id), new WireReader(buffer, at, rest));
         } else {
             Hop hop = byNearId.get(id);
             if (hop != null && hop.terms.near() == link) hop.onNearFrame(type, buffer, at, rest);
-            else if (type == TunnelFrame.CELL) countIfAbandoned(id);
         }
     }
 
     public void onClosed(Link link, boolean failed) {
+        if (link.wasEvicted()) countLossesOn(link);
         if (failed) forwarder.nackAll(link, Nack.UNREACHABLE);
         else if (!hopsByNearLink.containsKey(link)) return; // We hold every far link, so none goes unused.
         for (Hop hop : List.copyOf(hops)) {
             if (hop.terms.near() == link) hop.close();
             else if (hop instanceof MiddleHop middle && middle.far == link) middle.onFarGone();
+        }
+    }
+
+    /** We closed a link that may have worked, so what it held breaks promise 5, and so does what waited for it. */
+    private void countLossesOn(Link evicted) {
+        for (int i = 0; i < evicted.framesLost(); i++) onDropped(true);
+        if (!hopsByNearLink.containsKey(evicted) && evicted.dialled() == null) return;
+        for (Hop hop : List.copyOf(hops)) {
+            boolean sendsOnIt = hop instanceof MiddleHop middle && middle.far == evicted && !hop.terms.inbound();
+            if (sendsOnIt || hop.terms.near() == evicted) hop.countQueueAsDropped();
         }
     }
 
@@ -151,15 +150,17 @@ public final class Relay {
         return hops.size();
     }
 
+    /** The memory that tunnels have reserved or borrowed. */
+    long committedBytes() {
+        return admission.committedBytes();
+    }
+
     public double reservedShare() {
         return admission.reservedShare();
     }
 
     public void addCounters(Map<String, Long> into) {
         buildHandler.addCounters(into);
-        into.put("tunnels_taken_back", takenBack);
-        into.put("tunnels_abandoned", abandoned);
-        into.put("tunnels_ended_for_memory", memoryLimit.tunnelsEnded());
         into.put("cells_forwarded", forwarded);
         into.put("cells_dropped_in_reservation", droppedInReservation);
         into.put("cells_dropped_over_reservation", droppedOverReservation);
@@ -181,16 +182,16 @@ public final class Relay {
         DeliveryInstruction.checkLength(length);
         long reference = Bytes.i64(buffer, at);
         GatewayHop gateway = byLeaseId.get(leaseId);
-        if (gateway == null) countIfAbandoned(leaseId);
         long source = neighbour(link);
         Nack nack = gateway == null ? Nack.UNKNOWN : gateway.offer(source, buffer, at, length);
-        if (nack != null && link.queued() < 64) {
+        if (nack != null && link.queued() < 64 && link.hasRoomForHint()) {
             link.signal(TunnelFrame.nack(reference, nack, gateway == null ? 0 : gateway.waitMillis(source)));
         }
     }
 
     void add(Hop hop) {
         hops.add(hop);
+        hop.terms.near().pin();
         hopsByNearLink.merge(hop.terms.near(), 1, Integer::sum);
         byNearId.put(hop.terms.nearId(), hop);
         if (hop instanceof MiddleHop middle) byFarId.put(middle.farId, middle);
@@ -202,46 +203,18 @@ public final class Relay {
         byLeaseId.remove(gateway.leaseId);
     }
 
-    /** Asks idle tunnels for a keepalive, and makes room of those that have not answered. */
-    void takeBackIdle() {
-        long now = env.now();
-        if (now < nextTakeBackAt) return;
-        nextTakeBackAt = now + TAKE_BACK_GAP_MILLIS;
-        // A tunnel with cells waiting for its next hop is not idle: it ends only if that hop stops giving credit.
-        List<Hop> empty = hops.stream().filter(hop -> !hop.awaitsNextHop()).toList();
-        for (Hop hop : empty) {
-            if (hop.idleTimeout.startIfIdle(now)) hop.requestKeepalive();
-            else if (hop.idleTimeout.isAbandoned(now)) endAbandoned(hop);
-            else if (hop.idleTimeout.isOverdue(now)) moveToOverdue(hop);
-        }
-    }
-
-    private void moveToOverdue(Hop hop) {
-        if (overdue.contains(hop) || !admission.moveToOverdue(neighbour(hop.terms.near()), hop.terms.rateClass()))
-            return;
-        overdue.add(hop);
-        takenBack++;
-    }
-
-    private void endAbandoned(Hop hop) {
-        abandoned++;
-        abandonedIds.put(hop.arrivalId(), true);
-        hop.abort();
-    }
-
-    private void countIfAbandoned(long arrivalId) {
-        if (abandonedIds.has(arrivalId)) onDropped(true);
-    }
-
     void forget(Hop hop) {
         hops.remove(hop);
         hopsByNearLink.computeIfPresent(hop.terms.near(), (_, count) -> count == 1 ? null : count - 1);
         byNearId.remove(hop.terms.nearId());
         if (hop instanceof MiddleHop middle) byFarId.remove(middle.farId);
         if (hop instanceof GatewayHop gateway) byLeaseId.remove(gateway.leaseId);
-        long neighbour = neighbour(hop.terms.near());
-        if (overdue.remove(hop)) admission.releaseOverdue(neighbour, hop.terms.rateClass());
-        else admission.release(neighbour, hop.terms.rateClass());
+        hop.terms.near().unpin();
+        admission.release(neighbour(hop.terms.near()), hop.terms.rateClass());
+    }
+
+    SharedBuffer.Account lenderFor(Link near) {
+        return admission.lenderFor(neighbour(near));
     }
 
     /** Calls {@code onward} at once, unless the lab has installed instruments that delay, alter or drop traffic. */
@@ -291,7 +264,7 @@ public final class Relay {
         for (Hop hop : hops) hop.tell(new Notice(Notice.Kind.LEAVING));
     }
 
-    private long neighbour(Link link) {
+    long neighbour(Link link) {
         return internet.subnet(link.origin());
     }
 }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntSupplier;
+import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.tunnel.cell.BuildRefusal;
 import org.hollowmere.core.tunnel.cell.Onion;
 import org.hollowmere.core.tunnel.cell.RateClass;
@@ -11,34 +12,37 @@ import org.jspecify.annotations.Nullable;
 
 /** Accounts for the bandwidth and memory that tunnels have reserved: in all, for large tunnels, and by neighbour. */
 final class ReservationPool {
-    /**
-     * Large tunnels have the same {@link IdleTimeout} as small ones, so a few of them must not be able to fill a relay.
-     */
+    /** A few large tunnels must not be able to fill a relay. */
     private static final double LARGE_SHARE = 0.5;
 
-    /** The windows of all tunnels together. Few are ever full at once: see {@link QueueMemoryLimit}. */
-    private static final int MAX_CELLS = 65_536;
+    /** Of the memory for tunnels, what can be reserved. Hops borrow the rest, for windows beyond their bursts. */
+    private static final double RESERVABLE_MEMORY = 0.8;
 
     private static final class Reserved {
         double kbit;
-        int cells;
+        long bytes;
         int tunnels;
 
         void add(RateClass rateClass, int count) {
             kbit += count * rateClass.kbit();
-            cells += count * rateClass.window;
+            bytes += (long) count * HopMemory.reservationFor(rateClass);
             tunnels += count;
-            assert tunnels >= 0 && cells <= MAX_CELLS;
+            assert tunnels >= 0;
         }
     }
 
     private final IntSupplier capacityKbit;
     private final IntSupplier relaySubnets;
+    private final long reservableBytes;
+    private final SharedBuffer loans;
     private final Reserved total = new Reserved();
     private final Reserved toLarge = new Reserved();
     private final Map<Long, Reserved> byNeighbour = new HashMap<>();
+    private final Map<Long, SharedBuffer.Account> loansByNeighbour = new HashMap<>();
 
-    ReservationPool(IntSupplier capacityKbit, IntSupplier relaySubnets) {
+    ReservationPool(IntSupplier capacityKbit, IntSupplier relaySubnets, long memoryBytes) {
+        reservableBytes = (long) (memoryBytes * RESERVABLE_MEMORY);
+        loans = new SharedBuffer(memoryBytes - reservableBytes);
         this.capacityKbit = capacityKbit;
         this.relaySubnets = relaySubnets;
     }
@@ -59,12 +63,23 @@ final class ReservationPool {
         if (rateClass != RateClass.CHAT) toLarge.add(rateClass, -1);
         Reserved reserved = Objects.requireNonNull(byNeighbour.get(neighbour));
         reserved.add(rateClass, -1);
-        if (reserved.tunnels == 0) byNeighbour.remove(neighbour);
+        if (reserved.tunnels > 0) return;
+        byNeighbour.remove(neighbour);
+        loansByNeighbour.remove(neighbour);
+    }
+
+    /** What the tunnels from a neighbour that has a reservation borrow from. */
+    SharedBuffer.Account lenderFor(long neighbour) {
+        return loansByNeighbour.computeIfAbsent(neighbour, _ -> loans.open());
+    }
+
+    long committedBytes() {
+        return total.bytes + loans.used();
     }
 
     /** Why such a tunnel does not fit with the existing reservations, or null if it does. */
     @Nullable
-    BuildRefusal shortage(long neighbour, RateClass rateClass) {
+    private BuildRefusal shortage(long neighbour, RateClass rateClass) {
         BuildRefusal shortage = shortage(total, 1, rateClass);
         if (shortage == null && rateClass != RateClass.CHAT) shortage = shortage(toLarge, LARGE_SHARE, rateClass);
         return shortage != null || isWithinQuota(neighbour, rateClass) ? shortage : BuildRefusal.QUOTA;
@@ -76,7 +91,7 @@ final class ReservationPool {
     }
 
     double reservedShare() {
-        return Math.max(total.kbit / reservableKbit(), (double) total.cells / MAX_CELLS);
+        return Math.max(total.kbit / reservableKbit(), (double) total.bytes / Math.max(1, reservableBytes));
     }
 
     /**
@@ -94,6 +109,8 @@ final class ReservationPool {
 
     private @Nullable BuildRefusal shortage(Reserved reserved, double share, RateClass rateClass) {
         if (reserved.kbit + rateClass.kbit() > reservableKbit() * share) return BuildRefusal.BANDWIDTH;
-        return reserved.cells + rateClass.window > MAX_CELLS * share ? BuildRefusal.MEMORY : null;
+        return reserved.bytes + HopMemory.reservationFor(rateClass) > reservableBytes * share
+                ? BuildRefusal.MEMORY
+                : null;
     }
 }

@@ -2,18 +2,14 @@ package org.hollowmere.core.tunnel.relay;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.BuildRefusal;
 import org.hollowmere.core.tunnel.cell.RateClass;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A relay's admission control: it decides which tunnels to accept, and accounts for their reservations.
- *
- * <p>A tunnel whose keepalive is overdue may belong to an attacker, or to an honest owner behind a slow line. So its
- * reservation moves to a second pool of the same size, which makes room for a new tunnel and loses no cell.
- */
+/** A relay's admission control: it decides which tunnels to accept, and accounts for their reservations. */
 public final class TunnelAdmission {
     private static final long MAX_LAG_MILLIS = 200;
     /** Hysteresis: refusing builds lowers the load, so a CPU shortage ends only after the lag has stayed below this. */
@@ -24,14 +20,17 @@ public final class TunnelAdmission {
     private final BooleanSupplier uplinkIsFull;
     private final TokenBucket requests;
     private final ReservationPool admitted;
-    private final ReservationPool overdue;
     private long lagMillis;
     private int calmReportsAwaited;
     private boolean draining;
 
-    TunnelAdmission(Timers timers, IntSupplier capacityKbit, IntSupplier relaySubnets, BooleanSupplier uplinkIsFull) {
-        this.admitted = new ReservationPool(capacityKbit, relaySubnets);
-        this.overdue = new ReservationPool(capacityKbit, relaySubnets);
+    TunnelAdmission(
+            Timers timers,
+            IntSupplier capacityKbit,
+            IntSupplier relaySubnets,
+            BooleanSupplier uplinkIsFull,
+            long memoryBytes) {
+        this.admitted = new ReservationPool(capacityKbit, relaySubnets, memoryBytes);
         this.uplinkIsFull = uplinkIsFull;
         this.requests = new TokenBucket(timers, 200, 400);
     }
@@ -50,24 +49,17 @@ public final class TunnelAdmission {
         return admitted.reserve(neighbour, rateClass);
     }
 
-    /** Whether such a tunnel fits with the existing reservations. */
-    boolean hasRoom(long neighbour, RateClass rateClass) {
-        return admitted.shortage(neighbour, rateClass) == null;
-    }
-
-    /** Moves a reservation to the pool for overdue tunnels, unless that is full. */
-    boolean moveToOverdue(long neighbour, RateClass rateClass) {
-        if (overdue.reserve(neighbour, rateClass) != null) return false;
-        release(neighbour, rateClass);
-        return true;
-    }
-
     void release(long neighbour, RateClass rateClass) {
         admitted.release(neighbour, rateClass);
     }
 
-    void releaseOverdue(long neighbour, RateClass rateClass) {
-        overdue.release(neighbour, rateClass);
+    SharedBuffer.Account lenderFor(long neighbour) {
+        return admitted.lenderFor(neighbour);
+    }
+
+    /** The memory that tunnels have reserved or borrowed. */
+    long committedBytes() {
+        return admitted.committedBytes();
     }
 
     /** Smoothed, so that one collection pause does not count as a shortage of CPU. */

@@ -77,8 +77,10 @@ class InstructionTableTest {
     @Test
     void onlySoManyDatagramsWaitForALease() throws Malformed {
         encode(1);
-        for (int i = 0; i < InstructionDecoder.MAX_BLOCKED; i++) decode(encode(1));
-        assertThatThrownBy(() -> decode(encode(1))).isInstanceOf(Malformed.class);
+        for (int i = 0; i < 1_000; i++) {
+            decode(encode(1));
+            assertThat(decoder.blocked()).isLessThan(InstructionEncoder.USES_PER_STORE);
+        }
     }
 
     /** Its datagram begins with its lease's id. */

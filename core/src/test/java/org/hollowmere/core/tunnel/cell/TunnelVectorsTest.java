@@ -202,8 +202,7 @@ class TunnelVectorsTest {
         vectors.hex("ECHO", TunnelFrame.bare(TunnelFrame.ECHO, hopId));
         vectors.hex("CLOSE", TunnelFrame.bare(TunnelFrame.CLOSE, hopId));
         vectors.hex("NACK", TunnelFrame.nack(vectors.id("start of the refused datagram"), Nack.BUSY, 700));
-        vectors.hex("inward KEEPALIVE", TunnelFrame.bare(TunnelFrame.KEEPALIVE, hopId));
-        vectors.hex("outward KEEPALIVE", TunnelFrame.keepalive(hopId));
+        vectors.hex("KEEPALIVE", TunnelFrame.bare(TunnelFrame.KEEPALIVE, 0));
         credit(hopId);
         return hopId;
     }

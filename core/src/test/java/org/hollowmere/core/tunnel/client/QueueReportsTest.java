@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Notice;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.junit.jupiter.api.Test;
@@ -82,7 +83,9 @@ class QueueReportsTest {
         for (int i = 0; i < 300; i++) {
             Link link = requireNonNull(
                     owner.links.dial(network.floodfills.get(i % 4).contact()));
-            link.send(TunnelFrame.keepalive(0));
+            link.send(TunnelFrame.start(TunnelFrame.KEEPALIVE, 0)
+                    .zeros(CellFormat.MAX_SIZE)
+                    .toBytes());
         }
         network.run(500);
     }

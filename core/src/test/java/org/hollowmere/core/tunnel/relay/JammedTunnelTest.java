@@ -10,8 +10,6 @@ import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.tunnel.cell.BuildReply;
 import org.hollowmere.core.tunnel.cell.CellFormat;
-import org.hollowmere.core.tunnel.cell.DeliveryInstruction;
-import org.hollowmere.core.tunnel.cell.InstructionEncoder;
 import org.hollowmere.core.tunnel.cell.Notice;
 import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
@@ -43,19 +41,18 @@ class JammedTunnelTest {
         giveCredit(11, 2 * BURST);
         network.run(3_000);
 
-        assertThat(counter("tunnels_taken_back")).as("of the idle ones").isPositive();
+        assertThat(counter("builds_refused")).isPositive();
         assertThat(counter("cells_dropped_in_reservation")).isZero();
         assertThat(Collections.frequency(next.received, TunnelFrame.CELL)).isEqualTo(BURST + 15);
     }
 
-    /** An honest answer can be this late if every link of the tunnel is nearly too slow to count as working. */
     @Test
-    void aTunnelWhoseKeepaliveIsLateMakesRoomAndLosesNoCell() throws Malformed {
+    void anIdleTunnelAtAFullRelayLosesNoCell() throws Malformed {
         HostileOwner owner = buildTunnel();
         fillRelay();
-        network.run(115_000);
+        network.run(500_000);
         fillRelay();
-        assertThat(counter("tunnels_taken_back")).isPositive();
+        assertThat(counter("builds_refused")).isPositive();
 
         sendCells(owner, 5);
         network.run(5_000);
@@ -64,71 +61,9 @@ class JammedTunnelTest {
         assertThat(counter("cells_dropped_in_reservation")).isZero();
     }
 
-    @Test
-    void cellsForATunnelThatWasEndedAsAbandonedCountAsDropped() throws Malformed {
-        HostileOwner owner = buildTunnel();
-        fillRelay();
-        network.run(125_000);
-        fillRelay();
-
-        sendCells(owner, 5);
-        network.run(5_000);
-
-        assertThat(owner.notices).isPositive();
-        assertThat(counter("cells_dropped_in_reservation")).isEqualTo(5);
-    }
-
-    @Test
-    void aDatagramThatWaitsForItsOwnersLeaseDoesNotKeepATunnelActive() throws Malformed {
-        var encoder = new InstructionEncoder(RateClass.CHAT);
-        var receipt = new DeliveryInstruction(next.contact(), 7, new byte[CellFormat.SMALL_DATAGRAM]);
-        encoder.encode(receipt, 7, true, 0);
-        var owner = new HostileOwner(network, relay);
-        requireNonNull(owner.links.dial(relay.contact())).hold();
-        owner.request(null);
-        owner.awaitAnswer();
-        owner.send(TunnelFrame.CELL, owner.cellOf(List.of(encoder.encode(receipt, 7, true, 0))));
-
-        network.run(25_000);
-        fillRelay();
-        network.run(125_000);
-        fillRelay();
-
-        assertThat(owner.notices).as("that it is broken").isPositive();
-    }
-
-    /** Or the hop that asked would take the tunnel for idle, and end it with cells on their way to it. */
-    @Test
-    void aKeepalivePassesTheCellsThatWaitForTheLine() throws Malformed {
-        var owners = List.of(buildTunnel(), buildTunnel(), buildTunnel(), buildTunnel());
-        next.send(TunnelFrame.KEEPALIVE, new byte[0]);
-        network.run(1_000);
-
-        for (HostileOwner owner : owners) sendCells(owner, 4);
-        owners.getLast().send(TunnelFrame.KEEPALIVE, new byte[CellFormat.MAX_SIZE]);
-        network.run(3_000);
-
-        int keepaliveAt = next.received.indexOf(TunnelFrame.KEEPALIVE);
-        assertThat(keepaliveAt).isPositive();
-        assertThat(Collections.frequency(next.received.subList(0, keepaliveAt), TunnelFrame.CELL))
-                .isLessThan(4);
-    }
-
     /** They need no credit and go ahead of cells, so without a limit they could take the whole line. */
     @Test
-    void anOwnerAndItsAccompliceCannotSendKeepalivesWithoutLimit() throws Malformed {
-        HostileOwner owner = buildTunnel();
-        for (int i = 0; i < 50; i++) {
-            next.send(TunnelFrame.KEEPALIVE, new byte[0]);
-            network.run(50);
-            owner.send(TunnelFrame.KEEPALIVE, new byte[CellFormat.MAX_SIZE]);
-            network.run(50);
-        }
-        assertThat(Collections.frequency(next.received, TunnelFrame.KEEPALIVE)).isBetween(1, 4);
-    }
-
-    @Test
-    void norNotices() throws Malformed {
+    void anOwnerAndItsAccompliceCannotSendNoticesWithoutLimit() throws Malformed {
         HostileOwner owner = buildTunnel();
         for (int second = 0; second < 20; second++) {
             for (int i = 0; i < 200; i++) next.send(TunnelFrame.NOTICE, new byte[Notice.SIZE]);

@@ -6,21 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.link.Link;
-import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.App;
-import org.hollowmere.core.router.Intruder;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.tunnel.cell.BuildReply;
-import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Onion;
 import org.hollowmere.core.tunnel.cell.RateClass;
-import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.hollowmere.core.tunnel.client.OwnedTunnel;
 import org.hollowmere.core.tunnel.client.Tunnel;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.WireReader;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -28,16 +22,6 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class SquatterTest {
     private final VirtualNetwork network = new VirtualNetwork(4, 12);
-
-    @Test
-    void idleTunnelsMakeWayForAnHonestBuild() throws Malformed {
-        Machine relay = network.relays.getFirst();
-        squat(relay, RateClass.CHAT);
-        assertThat(build(relay)).isInstanceOf(BuildReply.Refused.class);
-        network.run(10_000);
-        assertThat(build(relay)).isInstanceOf(BuildReply.Accepted.class);
-        assertThat(counter(relay, "tunnels_taken_back")).isEqualTo(512);
-    }
 
     @Test
     void largeTunnelsLeaveRoomForSmallOnes() throws Malformed {
@@ -48,65 +32,16 @@ class SquatterTest {
         assertThat(build(relay)).isInstanceOf(BuildReply.Accepted.class);
     }
 
-    /** Or anyone could find out whose tunnels a relay carries, by filling it. */
     @Test
-    void theTunnelsOfAnHonestOwnerWithNothingToSayAreNotTakenBack() throws Malformed {
-        network.relays.getLast().hostUnpublished();
-        network.run(150_000);
-        List<Machine> hops = Stream.concat(network.floodfills.stream(), network.relays.stream())
-                .filter(relay -> relay.router().status().reservedShare() > 0)
-                .toList();
-        assertThat(hops).hasSizeGreaterThan(Onion.HOPS);
-        for (Machine hop : hops) {
-            squat(hop, RateClass.BUSY);
-            assertThat(counter(hop, "builds_refused")).isPositive();
-            assertThat(counter(hop, "tunnels_taken_back")).isZero();
-        }
-    }
-
-    @Test
-    void anIdleTunnelOutlivesTheGracePeriodOfEveryHop() throws Malformed {
+    void fullRelaysRefuseBuildsAndKeepAnIdleTunnel() throws Malformed {
         App owner = network.relays.getLast().hostUnpublished();
         network.run(30_000);
         Tunnel.Outbound tunnel = owner.tunnels().outbound().getFirst();
         for (Machine hop : hopsOf(tunnel)) squat(hop, RateClass.CHAT);
         network.run(10_000);
-        for (Machine hop : hopsOf(tunnel)) {
-            assertThat(build(hop)).isInstanceOf(BuildReply.Accepted.class);
-            assertThat(counter(hop, "tunnels_taken_back")).isPositive();
-        }
+        for (Machine hop : hopsOf(tunnel)) assertThat(build(hop)).isInstanceOf(BuildReply.Refused.class);
         network.run(1_000);
         assertThat(tunnel.isInService()).isTrue();
-    }
-
-    /** Or a far end could find its tunnel's guard, by having suspects filled. */
-    @Test
-    void aKeepaliveGoesNoFurtherThanItWasAskedFor() throws Malformed {
-        Machine relay = network.relays.getFirst();
-        var received = new ArrayList<Integer>();
-        var beyond = new Intruder(network) {
-            Runnable ask = () -> {};
-
-            @Override
-            protected void onFrame(Link link, int type, WireReader body) throws Malformed {
-                received.add(type);
-                long hopId = body.i64();
-                ask = () -> link.send(TunnelFrame.bare(TunnelFrame.KEEPALIVE, hopId));
-            }
-        };
-        var owner = new HostileOwner(network, relay);
-        owner.request(RouterInfo.introduction(beyond.seed, beyond.endpoint, network.crypto)
-                .contact());
-        network.run(1_000);
-        owner.send(TunnelFrame.KEEPALIVE, new byte[CellFormat.MAX_SIZE]);
-        network.run(1_000);
-        assertThat(received).containsExactly(TunnelFrame.BUILD);
-
-        beyond.ask.run();
-        network.run(1_000);
-        for (int i = 0; i < 2; i++) owner.send(TunnelFrame.KEEPALIVE, new byte[CellFormat.MAX_SIZE]);
-        network.run(1_000);
-        assertThat(received).containsExactly(TunnelFrame.BUILD, TunnelFrame.KEEPALIVE);
     }
 
     private List<Machine> hopsOf(Tunnel tunnel) {

@@ -2,6 +2,7 @@ package org.hollowmere.core.tunnel.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.BuildRefusal;
 import org.hollowmere.core.tunnel.cell.RateClass;
@@ -10,25 +11,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TunnelAdmissionTest {
-    private final TunnelAdmission admission = new TunnelAdmission(new Timers(0), () -> 100_000, () -> 100, () -> false);
+    private static final long MEMORY = MemoryPlan.SHIPPED.bytes(MemoryPlan.Use.TUNNELS);
+
+    private final TunnelAdmission admission =
+            new TunnelAdmission(new Timers(0), () -> 100_000, () -> 100, () -> false, MEMORY);
 
     @ParameterizedTest
     @CsvSource({"0, 128", "6, 256", "9, 170", "12, 128", "100, 128"})
     void theFewSubnetsThatCanPrecedeAHopInASmallNetworkMayFillIt(int subnets, int tunnelsOfOne) {
-        var small = new TunnelAdmission(new Timers(0), () -> 100_000, () -> subnets, () -> false);
+        var small = new TunnelAdmission(new Timers(0), () -> 100_000, () -> subnets, () -> false, MEMORY);
         int admitted = 0;
         while (small.reserve(1, RateClass.CHAT) == null) admitted++;
         assertThat(admitted).isEqualTo(tunnelsOfOne);
-    }
-
-    @Test
-    void overdueTunnelsMakeRoomOnlyUpToTheSameQuota() {
-        int quota = fill();
-        for (int i = 0; i < quota; i++)
-            assertThat(admission.moveToOverdue(1, RateClass.CHAT)).isTrue();
-        assertThat(fill()).isEqualTo(quota);
-        assertThat(admission.moveToOverdue(1, RateClass.CHAT)).isFalse();
-        assertThat(fill()).isZero();
     }
 
     @Test
@@ -46,11 +40,5 @@ class TunnelAdmissionTest {
         }
         for (int second = 0; second < 5; second++) admission.reportLag(10);
         assertThat(admission.reserve(1, RateClass.CHAT)).isNull();
-    }
-
-    private int fill() {
-        int accepted = 0;
-        while (admission.reserve(1, RateClass.CHAT) == null) accepted++;
-        return accepted;
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.Machine;
@@ -18,17 +19,18 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
 import org.junit.jupiter.api.Test;
 
-class QueueMemoryLimitTest {
+class HopMemoryTest {
     /** Of the shortest datagrams, which then take most of a megabyte of the heap. */
     private static final int DATAGRAMS_TO_FILL = 20_000;
 
+    private static final int BYTES_PER_DATAGRAM = 56;
     private static final int FILLED_TUNNELS = 64;
 
     private final VirtualNetwork network = new VirtualNetwork(0, 0, 100_000, FloodfillPolicy.NEVER);
     private final Machine relay = network.join(List.of());
 
     @Test
-    void gatewaysThatAreFilledAndNeverEmptiedAreEndedAndAJammedTunnelIsNot() throws Malformed {
+    void gatewaysThatAreFilledAndNeverEmptiedStayWithinTheirMemoryAndNoTunnelIsEnded() throws Malformed {
         var next = new ScriptedHop(network);
         var honest = new HostileOwner(network, relay);
         honest.dial(relay).hold();
@@ -52,13 +54,14 @@ class QueueMemoryLimitTest {
         long gateways = relay.router().relayRecords().stream()
                 .filter(record -> record.containsKey("lease_id"))
                 .count();
-        assertThat(gateways).isBetween(1L, FILLED_TUNNELS - 1L);
-        assertThat(relay.router().status().counters())
-                .containsEntry("tunnels_ended_for_memory", FILLED_TUNNELS - gateways);
+        assertThat(gateways).isEqualTo(FILLED_TUNNELS);
+        assertThat(relay.router().status().counters()).containsEntry("cells_dropped_in_reservation", 0L);
+        long held = (long) FILLED_TUNNELS * DATAGRAMS_TO_FILL
+                - relay.router().status().counters().get("cells_dropped_over_reservation");
+        assertThat(held * BYTES_PER_DATAGRAM).isLessThan(MemoryPlan.SHIPPED.bytes(MemoryPlan.Use.TUNNELS) / 2);
         assertThat(Collections.frequency(next.received, TunnelFrame.CELL)).isEqualTo(cells);
     }
 
-    /** The limit counts only open hops, and a datagram on a slow link keeps a closed one in memory. */
     @Test
     void aClosedEndpointHoldsNoDatagram() throws Malformed {
         var endpoints = new ArrayList<EndpointHop>();
