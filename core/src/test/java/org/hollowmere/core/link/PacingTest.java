@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.core.link.Link.Priority.BEST_EFFORT;
 import static org.hollowmere.core.link.Link.Priority.EXPEDITED;
 
+import org.hollowmere.core.env.MemoryPlan;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,6 +14,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PacingTest {
     private final Network network = new Network();
     private final Node b = network.add();
+
+    /** These tests give a link all of their frames at once, without asking whether it has room. */
+    PacingTest() {
+        network.memory = new MemoryPlan(4L << 30, false);
+    }
 
     @Test
     void theUplinkIsFilledButNeverOverrun() {

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.testing.Seeds;
 
@@ -25,6 +26,7 @@ final class Network {
     long now = 1_000_000;
     int delay = 50;
     int jitter;
+    MemoryPlan memory = MemoryPlan.SHIPPED;
     double loss;
     double duplication;
     Predicate<Packet> drop = _ -> false;

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Link.Priority;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timers;
@@ -52,10 +53,7 @@ final class Node implements LinkListener, NetworkTime {
     void restart() {
         timers = new Timers(network.now);
         links = new Links(
-                network.crypto,
-                network.random.split(),
-                timers,
-                this,
+                new Environment(network.crypto, network.random.split(), timers, this, network.memory),
                 Internet.TESTNET,
                 seed,
                 upKbit,
