@@ -141,7 +141,7 @@ public final class Vectors {
     public Link link(String name) {
         InvocationHandler recorder = (_, method, arguments) -> switch (method.getName()) {
             case "queued" -> 0;
-            case "hasRoom", "hasRoomForHint", "hasRoomForAnswer" -> true;
+            case "hasRoom", "hasRoomBelow", "hasRoomForHint", "hasRoomForAnswer" -> true;
             case "send", "signal" -> {
                 byte[] frame = (byte[]) arguments[0];
                 if (arguments.length > 2 && arguments[1] instanceof Integer at) {
