@@ -9,38 +9,38 @@ package org.hollowmere.core.env;
  */
 public record MemoryPlan(long heapBytes, boolean client) {
     /** For the heap that {@code daemon/jvm/router.options} sets. Simulated routers have this plan too. */
-    public static final MemoryPlan SHIPPED = new MemoryPlan(320L << 20, false);
+    public static final MemoryPlan SHIPPED = new MemoryPlan(384L << 20, false);
 
-    /** What memory is for, with its percentage of the heap in an ordinary router and in a client-only one. */
+    /** What memory is for, with its thousandths of the heap in an ordinary router and in a client-only one. */
     public enum Use {
         /** The state of links. */
-        LINKS(9, 6),
+        LINKS(75, 60),
         /** The frames that links have not yet had acknowledged. */
-        FRAMES(5, 8),
+        FRAMES(42, 80),
         /** The tunnels that it relays, and the cells that they have credit for. */
-        TUNNELS(21, 0),
-        /** What a floodfill stores. */
-        RECORDS(9, 0),
+        TUNNELS(175, 0),
+        /** What a floodfill stores. Like the next, its limits are constants, which fit the shipped heap. */
+        RECORDS(130, 0),
         /** The router at rest, and its tables of a fixed size, such as replay filters. */
-        FIXED(8, 20),
+        FIXED(120, 200),
         /** The state of the streams of all destinations. */
-        STREAMS(10, 5),
+        STREAMS(84, 50),
         /** The messages that all destinations are sending or receiving. */
-        MESSAGES(12, 33),
+        MESSAGES(100, 330),
         /** The buffers of local applications' connections. */
-        CONNECTIONS(8, 8);
+        CONNECTIONS(67, 80);
 
-        private final int percent;
-        private final int clientPercent;
+        private final int share;
+        private final int clientShare;
 
-        Use(int percent, int clientPercent) {
-            this.percent = percent;
-            this.clientPercent = clientPercent;
+        Use(int share, int clientShare) {
+            this.share = share;
+            this.clientShare = clientShare;
         }
     }
 
     public long bytes(Use use) {
-        return heapBytes / 100 * (client ? use.clientPercent : use.percent);
+        return heapBytes / 1000 * (client ? use.clientShare : use.share);
     }
 
     /** How many things of this size the share holds. */

@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Incomplete messages from untrusted senders. When the table is full, the oldest is dropped. */
 public final class Reassembly {
+    private static final int MAX_INCOMPLETE = 1024;
+
     private final ExpiringMap<Long, Parts> incomplete;
 
     public Reassembly(Timers timers) {
-        incomplete = new ExpiringMap<>(timers, 5_000, 1024);
+        incomplete = new ExpiringMap<>(timers, 5_000, MAX_INCOMPLETE);
     }
 
     public byte @Nullable [] add(long name, WireReader in) throws Malformed {
