@@ -34,7 +34,7 @@ final class HopMemory implements CreditWindow.Memory {
 
     HopMemory(SharedBuffer.Account lender, RateClass rateClass, int stateBytes, int maxCells) {
         this.lender = lender;
-        reserved = reservationFor(rateClass) - stateBytes;
+        reserved = (long) reservationFor(rateClass) - stateBytes;
         limit = (long) maxCells * CELL_BYTES;
     }
 
