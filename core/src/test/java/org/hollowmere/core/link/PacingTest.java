@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.core.link.Link.Priority.BEST_EFFORT;
 import static org.hollowmere.core.link.Link.Priority.EXPEDITED;
 
+import java.util.ArrayList;
 import org.hollowmere.core.env.MemoryPlan;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,27 @@ class PacingTest {
 
         int before = b.received.size();
         for (int i = 0; i < 30_000; i++) flooded.signal(Node.frame(i, 16));
+        network.run(5_000);
+        assertThat((b.received.size() - before) / 5)
+                .as("of about 100 frames a second")
+                .isBetween(45, 55);
+    }
+
+    @Test
+    void aSubnetGainsNothingByHavingManyLinks() {
+        Node a = network.add(1_000);
+        Node stranger = network.add();
+        var many = new ArrayList<Link>();
+        while (many.size() < 50) {
+            requireNonNull(stranger.links.dialApart(a.contact())).send(Node.frame(0, 4));
+            network.run(60);
+            many.add(a.lastHeardOn());
+        }
+        for (Link link : many) Node.send(link, 0, 100, EXPEDITED);
+        Node.send(a.connect(b), 0, 2_000, EXPEDITED);
+        network.run(1_000);
+
+        int before = b.received.size();
         network.run(5_000);
         assertThat((b.received.size() - before) / 5)
                 .as("of about 100 frames a second")

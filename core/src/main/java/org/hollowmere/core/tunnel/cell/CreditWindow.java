@@ -87,7 +87,7 @@ public final class CreditWindow {
     /** Gives credit for one more cell though none has left, if there is memory for it. */
     public void grantOne() {
         if (received - departed < memory.cellsAffordable()) grant(received + 1);
-        memory.onPromised((int) (highestLimit - departed));
+        secureMemory();
     }
 
     /** Grants whatever credit is due. Only a change in the memory needs a call from outside. */
@@ -99,13 +99,19 @@ public final class CreditWindow {
                     (departed - departedBefore) * STANDING_MILLIS / queuedMillis * 3 / 2 + 2, MIN_WINDOW, maxWindow);
             startPeriod();
         }
-        int covered = Math.min(window, memory.cellsAffordable());
+        // The memory for one cell is kept for grantOne.
+        int covered = Math.clamp(memory.cellsAffordable() - 1L, 0, window);
         long due = departed + covered;
         boolean runningOut =
                 due > limit && limit - received < Math.max((covered + 1) / 2, covered - MAX_CELLS_PER_CREDIT);
         boolean hasExcessCredit = limit > received && limit - due > covered;
         if ((runningOut && (due - limit >= covered / 8 || departed == received)) || hasExcessCredit) grant(due);
-        memory.onPromised((int) (highestLimit - departed));
+        secureMemory();
+    }
+
+    private void secureMemory() {
+        int promised = (int) (highestLimit - departed);
+        memory.onPromised(promised < memory.cellsAffordable() ? promised + 1 : promised);
     }
 
     private void grant(long newLimit) {

@@ -17,7 +17,7 @@ final class HopMemory implements CreditWindow.Memory {
     static final int STATE_BYTES = 4 << 10;
 
     /** What an endpoint needs beyond that, for the cell that it is unpacking and its {@link Outlet}s. */
-    private static final int UNPACKING_BYTES = 9 << 10;
+    private static final int UNPACKING_BYTES = 7_600;
 
     private final SharedBuffer.Account lender;
 
@@ -38,9 +38,9 @@ final class HopMemory implements CreditWindow.Memory {
         limit = (long) maxCells * CELL_BYTES;
     }
 
-    /** A relay reserves the same for every kind of hop, and that is what an endpoint needs for its first credit. */
+    /** A relay reserves the same for every kind of hop, and that is what an endpoint needs for its first credit and one more. */
     static int reservationFor(RateClass rateClass) {
-        return endpointState(rateClass) + rateClass.burst * CELL_BYTES;
+        return endpointState(rateClass) + (rateClass.burst + 1) * CELL_BYTES;
     }
 
     static int endpointState(RateClass rateClass) {

@@ -57,7 +57,7 @@ class HopMemoryTest {
         assertThat(gateways).isEqualTo(FILLED_TUNNELS);
         assertThat(relay.router().status().counters()).containsEntry("cells_dropped_in_reservation", 0L);
         long held = (long) FILLED_TUNNELS * DATAGRAMS_TO_FILL
-                - relay.router().status().counters().get("cells_dropped_over_reservation");
+                - relay.router().status().counters().getOrDefault("cells_dropped_over_reservation", 0L);
         assertThat(held * BYTES_PER_DATAGRAM).isLessThan(MemoryPlan.SHIPPED.bytes(MemoryPlan.Use.TUNNELS) / 2);
         assertThat(Collections.frequency(next.received, TunnelFrame.CELL)).isEqualTo(cells);
     }

@@ -70,8 +70,4 @@ class SquatterTest {
         owner.request(null);
         return owner.awaitAnswer();
     }
-
-    private static long counter(Machine relay, String name) {
-        return relay.router().status().counters().getOrDefault(name, 0L);
-    }
 }
