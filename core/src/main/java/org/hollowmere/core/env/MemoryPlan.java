@@ -9,26 +9,26 @@ package org.hollowmere.core.env;
  */
 public record MemoryPlan(long heapBytes, boolean client) {
     /** For the heap that {@code daemon/jvm/router.options} sets. Simulated routers have this plan too. */
-    public static final MemoryPlan SHIPPED = new MemoryPlan(384L << 20, false);
+    public static final MemoryPlan SHIPPED = new MemoryPlan(448L << 20, false);
 
     /** What memory is for, with its thousandths of the heap in an ordinary router and in a client-only one. */
     public enum Use {
         /** The state of links. */
-        LINKS(75, 60),
+        LINKS(64, 60),
         /** The frames that links have not yet had acknowledged. */
-        FRAMES(42, 80),
+        FRAMES(36, 80),
         /** The tunnels that it relays, and the cells that they have credit for. */
-        TUNNELS(175, 0),
+        TUNNELS(150, 0),
         /** What a floodfill stores. Like the next, its limits are constants, which fit the shipped heap. */
-        RECORDS(130, 0),
+        RECORDS(111, 0),
         /** The router at rest, and its tables of a fixed size, such as replay filters. */
-        FIXED(120, 200),
+        FIXED(103, 200),
         /** The state of the streams of all destinations. */
-        STREAMS(84, 50),
+        STREAMS(72, 50),
         /** The messages that all destinations are sending or receiving. */
-        MESSAGES(100, 330),
+        MESSAGES(86, 330),
         /** The buffers of local applications' connections. */
-        CONNECTIONS(67, 80);
+        CONNECTIONS(171, 80);
 
         private final int share;
         private final int clientShare;
