@@ -22,13 +22,13 @@ public record MemoryPlan(long heapBytes, boolean client) {
         /** What a floodfill stores. Like the next, its limits are constants, which fit the shipped heap. */
         RECORDS(111, 0),
         /** The router at rest, and its tables of a fixed size, such as replay filters. */
-        FIXED(103, 200),
+        FIXED(103, 109),
         /** The state of the streams of all destinations. */
         STREAMS(72, 50),
         /** The messages that all destinations are sending or receiving. */
         MESSAGES(86, 330),
         /** The buffers of local applications' connections. */
-        CONNECTIONS(171, 80);
+        CONNECTIONS(171, 171);
 
         private final int share;
         private final int clientShare;
