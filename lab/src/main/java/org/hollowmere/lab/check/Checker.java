@@ -45,14 +45,16 @@ public final class Checker {
     public Verdict judge(Consumer<Transcript> onlooker) throws IOException {
         var findings = new Findings();
         var delivery = new DeliveryCheck(timeline, findings);
+        var collapse = new CollapseCheck(timeline, history.run().scenario());
         delivery.checkStrays(network);
         history.eachPart(Kind.Subject.CONVERSATION, part -> {
-            Transcript.each(part, onlooker.andThen(delivery::check));
+            Transcript.each(part, onlooker.andThen(delivery::check).andThen(collapse::count));
             return part.of(Kind.CONVERSATION).size();
         });
         LinkageCheck.check(network, timeline, tunnels, findings);
         FreshnessCheck.check(network, findings);
         AdmissionCheck.check(network, timeline, findings);
+        collapse.judge(findings);
         FormationCheck.check(network, timeline, findings);
         return new Verdict(
                 findings, RestartCheck.check(network, timeline, history.run().routers(), findings));

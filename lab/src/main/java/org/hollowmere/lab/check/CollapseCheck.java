@@ -1,0 +1,98 @@
+package org.hollowmere.lab.check;
+
+import static org.hollowmere.lab.check.Findings.at;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.hollowmere.core.stream.Reason;
+
+/**
+ * Promise 5, as applications see it: where there is no fault, what cannot be carried is refused, and does not time out.
+ * {@link AdmissionCheck} cannot see that, since most of a busy destination's cells are above their reservations.
+ */
+final class CollapseCheck {
+    private static final long PERIOD_MS = 30_000;
+    private static final double MAX_SHARE_TIMED_OUT = 0.05;
+    private static final int MIN_CONVERSATIONS = 5;
+
+    /** A message that is accepted this long before or after a fault may fail for it. */
+    private static final long FAULT_MARGIN_MS = 60_000;
+
+    private record Period(int target, long from) {}
+
+    private record Span(long from, long until) {}
+
+    private static final class Tally {
+        int accepted;
+        int timedOut;
+        final Set<Integer> conversations = new HashSet<>();
+
+        synchronized void add(int conversation, boolean failed) {
+            accepted++;
+            if (!failed) return;
+            timedOut++;
+            conversations.add(conversation);
+        }
+    }
+
+    private final Timeline timeline;
+    private final List<Span> faults = new ArrayList<>();
+    private final Map<Period, Tally> tallies = new ConcurrentHashMap<>();
+
+    /** Every event of the scenario but a surge is a fault. One that has no length lasts, unless it is a kill. */
+    CollapseCheck(Timeline timeline, JsonNode scenario) {
+        this.timeline = timeline;
+        for (JsonNode event : scenario.path("events")) {
+            String kind = event.path("kind").asText();
+            if (kind.equals("surge")) continue;
+            double from = event.path("at_s").asDouble();
+            double lasts = kind.equals("kill")
+                    ? event.path("back_after_s").asDouble(0)
+                    : event.path("for_s").asDouble(timeline.end() / 1000.0);
+            double until = from + event.path("over_s").asDouble(0) + lasts;
+            faults.add(new Span(Math.round(1000 * from), Math.round(1000 * until)));
+        }
+    }
+
+    /** Threads may share it. */
+    void count(Transcript conversation) {
+        if (conversation.isToDeadAddress()) return;
+        int sender = timeline.hostOf(conversation.sender());
+        int receiver = timeline.hostOf(conversation.target());
+        for (Fate fate : conversation.messages()) {
+            if (!fate.wasAccepted()) continue;
+            if (timeline.excuses(sender, fate.scheduledAt) || timeline.excuses(receiver, fate.scheduledAt)) continue;
+            var period = new Period(conversation.target(), fate.acceptedAt - Math.floorMod(fate.acceptedAt, PERIOD_MS));
+            if (isNearFault(period)) continue;
+            boolean failed = fate.reason == Reason.TIMEOUT && !isHeldByApplication(conversation, fate);
+            tallies.computeIfAbsent(period, _ -> new Tally()).add(conversation.number(), failed);
+        }
+    }
+
+    void judge(Findings findings) {
+        tallies.forEach((period, tally) -> {
+            if (tally.conversations.size() < MIN_CONVERSATIONS) return;
+            if (tally.timedOut <= MAX_SHARE_TIMED_OUT * tally.accepted) return;
+            String story = "In the 30 s from %s, %d of the %d messages accepted for destination %d timed out, with no fault."
+                    .formatted(at(period.from), tally.timedOut, tally.accepted, period.target);
+            findings.violate(Promise.ADMISSION, period.from, story);
+        });
+    }
+
+    /** Whether the receiving application had a message of this stream, and did not acknowledge it before it failed. */
+    private static boolean isHeldByApplication(Transcript conversation, Fate failed) {
+        return conversation.messages().stream()
+                .anyMatch(fate -> fate.stream == failed.stream && fate.handedAt < failed.failedAt && fate.ackedAt >= failed.failedAt);
+    }
+
+    private boolean isNearFault(Period period) {
+        return faults.stream()
+                .anyMatch(fault -> fault.from <= period.from + PERIOD_MS + FAULT_MARGIN_MS
+                        && fault.until >= period.from - FAULT_MARGIN_MS);
+    }
+}
