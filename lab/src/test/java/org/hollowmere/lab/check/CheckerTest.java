@@ -1,5 +1,8 @@
 package org.hollowmere.lab.check;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.hollowmere.core.stream.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.core.stream.Outcome.NOT_DELIVERED;
 import static org.hollowmere.core.stream.Outcome.UNKNOWN;
@@ -94,7 +97,7 @@ class CheckerTest {
     void catchesWrongHandovers() throws IOException {
         for (int conversation = 0; conversation < 5; conversation++) {
             accept(conversation, 1);
-            history.failed(900, conversation, 0, UNKNOWN, TIMEOUT);
+            history.failed(900, conversation, 0, UNKNOWN, Reason.STREAM_CLOSED);
         }
         history.handed(500, 0, 0, 0, 0, true);
         history.handed(600, 0, 0, 0, 0, true);
@@ -171,6 +174,19 @@ class CheckerTest {
     }
 
     @Test
+    void catchesManyTimeoutsWithNoFault() throws IOException {
+        endConversations(5, TIMEOUT, 94);
+        assertStories("admission", "5 of the 99 messages accepted for destination 9 timed out");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, TIMEOUT, 95", "4, TIMEOUT, 0", "50, PEER_FULL, 0"})
+    void acceptsFewTimeoutsAndAnyRefusals(int failed, Reason reason, int delivered) throws IOException {
+        endConversations(failed, reason, delivered);
+        assertThat(run.report().get("stories")).isEmpty();
+    }
+
+    @Test
     void aNetworkOfSixSubnetsMustForm(@TempDir Path out) throws IOException {
         history.close();
         run = new HandmadeRun(out, 6);
@@ -183,6 +199,18 @@ class CheckerTest {
         history.close();
         run = new HandmadeRun(out, 5);
         assertThat(run.report().get("exit_code").asInt()).isZero();
+    }
+
+    private void endConversations(int failed, Reason reason, int delivered) {
+        for (int conversation = 0; conversation < failed + delivered; conversation++) {
+            accept(conversation, 1);
+            if (conversation < failed) {
+                history.failed(52_000, conversation, 0, UNKNOWN, reason);
+            } else {
+                history.handed(500, conversation, 0, 0, 0, true);
+                history.delivered(900, conversation, 0);
+            }
+        }
     }
 
     private void restart(int router, long t) {

@@ -108,6 +108,16 @@ class SimulationTest {
         assertThat(history(Scenarios.plan("everyday", settings), 1, out)).doesNotContainAnyElementsOf(alone);
     }
 
+    /** With over 24 floodfills, and some that die. */
+    @Test
+    void readingTheRoutersStatusDoesNotChangeTheHistory(@TempDir Path out) throws Exception {
+        Plan plan = Scenarios.plan(
+                "everyday", "routers=80", "floodfill_share=0.4", "warmup_s=30", "duration_s=60", """
+                events=[{"at_s": 1, "kind": "kill", "who": "floodfills", "share": 0.2, "over_s": 15}]""");
+        List<byte[]> unwatched = history(plan, 1, out);
+        assertThat(history(plan, 1, out, (simulation, _) -> simulation.statuses())).containsExactlyElementsOf(unwatched);
+    }
+
     @Test
     void aRouterKnowsItsUplinkOnlyIfItIsTold() throws Exception {
         Plan plan = Scenarios.plan("real-lines", "routers=100");
@@ -200,7 +210,11 @@ class SimulationTest {
     }
 
     private static List<byte[]> history(Plan plan, int threads, Path out) throws IOException, InterruptedException {
-        History.seal(out, Simulation.run(plan, Settings.of(threads, true), out, "this test"));
+        return history(plan, threads, out, (_, _) -> {});
+    }
+
+    private static List<byte[]> history(Plan plan, int threads, Path out, Simulation.Watcher watcher) throws IOException, InterruptedException {
+        History.seal(out, Simulation.run(plan, Settings.of(threads, true), out, "this test", watcher));
         List<byte[]> contents = new ArrayList<>();
         try (Stream<Path> files = Files.list(out.resolve("history"))) {
             for (Path file : files.sorted().toList()) {

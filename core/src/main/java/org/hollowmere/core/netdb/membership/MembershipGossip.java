@@ -202,9 +202,8 @@ public final class MembershipGossip {
 
     /** In a small network any change of floodfills changes the relays' registrars, so all lists are fetched again. */
     private void onTableChanged() {
-        if (!table.isSmall()) return;
         relays.onTableChanged();
-        if (!isCaughtUp()) return;
+        if (!table.isSmall() || !isCaughtUp()) return;
         afterChange.noLaterThan(env.now());
         refreshListsSoon();
     }
