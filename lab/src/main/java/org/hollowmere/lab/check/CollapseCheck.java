@@ -78,8 +78,9 @@ final class CollapseCheck {
         tallies.forEach((period, tally) -> {
             if (tally.conversations.size() < MIN_CONVERSATIONS) return;
             if (tally.timedOut <= MAX_SHARE_TIMED_OUT * tally.accepted) return;
-            String story = "In the 30 s from %s, %d of the %d messages accepted for destination %d timed out, with no fault."
-                    .formatted(at(period.from), tally.timedOut, tally.accepted, period.target);
+            String story =
+                    "In the 30 s from %s, %d of the %d messages accepted for destination %d timed out, with no fault."
+                            .formatted(at(period.from), tally.timedOut, tally.accepted, period.target);
             findings.violate(Promise.ADMISSION, period.from, story);
         });
     }
@@ -87,7 +88,9 @@ final class CollapseCheck {
     /** Whether the receiving application had a message of this stream, and did not acknowledge it before it failed. */
     private static boolean isHeldByApplication(Transcript conversation, Fate failed) {
         return conversation.messages().stream()
-                .anyMatch(fate -> fate.stream == failed.stream && fate.handedAt < failed.failedAt && fate.ackedAt >= failed.failedAt);
+                .anyMatch(fate -> fate.stream == failed.stream
+                        && fate.handedAt < failed.failedAt
+                        && fate.ackedAt >= failed.failedAt);
     }
 
     private boolean isNearFault(Period period) {

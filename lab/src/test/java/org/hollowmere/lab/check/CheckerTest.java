@@ -1,8 +1,5 @@
 package org.hollowmere.lab.check;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.hollowmere.core.stream.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.core.stream.Outcome.NOT_DELIVERED;
 import static org.hollowmere.core.stream.Outcome.UNKNOWN;
@@ -13,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.hollowmere.core.stream.Reason;
 import org.hollowmere.lab.history.HandmadeRun;
 import org.hollowmere.lab.history.HistoryWriter;
 import org.hollowmere.lab.history.Kind;
@@ -20,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each rule, on both sides of its line. */
 @Tag("slow")

@@ -111,11 +111,12 @@ class SimulationTest {
     /** With over 24 floodfills, and some that die. */
     @Test
     void readingTheRoutersStatusDoesNotChangeTheHistory(@TempDir Path out) throws Exception {
-        Plan plan = Scenarios.plan(
-                "everyday", "routers=80", "floodfill_share=0.4", "warmup_s=30", "duration_s=60", """
+        Plan plan =
+                Scenarios.plan("everyday", "routers=80", "floodfill_share=0.4", "warmup_s=30", "duration_s=60", """
                 events=[{"at_s": 1, "kind": "kill", "who": "floodfills", "share": 0.2, "over_s": 15}]""");
         List<byte[]> unwatched = history(plan, 1, out);
-        assertThat(history(plan, 1, out, (simulation, _) -> simulation.statuses())).containsExactlyElementsOf(unwatched);
+        assertThat(history(plan, 1, out, (simulation, _) -> simulation.statuses()))
+                .containsExactlyElementsOf(unwatched);
     }
 
     @Test
@@ -213,7 +214,8 @@ class SimulationTest {
         return history(plan, threads, out, (_, _) -> {});
     }
 
-    private static List<byte[]> history(Plan plan, int threads, Path out, Simulation.Watcher watcher) throws IOException, InterruptedException {
+    private static List<byte[]> history(Plan plan, int threads, Path out, Simulation.Watcher watcher)
+            throws IOException, InterruptedException {
         History.seal(out, Simulation.run(plan, Settings.of(threads, true), out, "this test", watcher));
         List<byte[]> contents = new ArrayList<>();
         try (Stream<Path> files = Files.list(out.resolve("history"))) {
