@@ -20,24 +20,39 @@ import org.jspecify.annotations.Nullable;
 /** One destination, which lives as long as the connection that created it. It demultiplexes by subsession. */
 final class SamSession implements ByteDestination.Listener {
     private static final int MAX_SUBSESSIONS = 64;
+    private static final long READY_WITHIN_MILLIS = 55_000;
+    /** Anyone who knows the name can keep it from being stored, and the destination works without it. */
+    private static final long ALIAS_WITHIN_MILLIS = 10_000;
+
     private static final long LINGER_MILLIS = 15_000;
     private static final long LINGER_CHECK_MILLIS = 100;
 
     private final boolean primary;
     private final Reactor reactor;
     private final Runnable whenReady;
+    private final Runnable whenFailed;
+    private final Timer starting;
     private final ByteDestination byteDestination;
     private final Map<Listening, Subsession> listeners = new HashMap<>();
     private @Nullable Timer lingering;
-    private int unpublished = 2;
+    private boolean hasLeases;
+    private boolean hasAlias;
 
-    SamSession(Seed keys, boolean primary, ByteDestinations byteDestinations, Reactor reactor, Runnable whenReady)
+    SamSession(
+            Seed keys,
+            boolean primary,
+            ByteDestinations byteDestinations,
+            Reactor reactor,
+            Runnable whenReady,
+            Runnable whenFailed)
             throws Refused {
         this.primary = primary;
         this.reactor = reactor;
         this.whenReady = whenReady;
         byteDestination = byteDestinations.publish(keys, this);
-        byteDestination.destination().aliases().publish(I2pKeys.aliasOf(address()), this::onReady);
+        this.whenFailed = whenFailed;
+        starting = reactor.after(READY_WITHIN_MILLIS, this::answer);
+        byteDestination.destination().aliases().publish(I2pKeys.aliasOf(address()), this::onAliasStored);
     }
 
     ByteDestination byteDestination() {
@@ -66,6 +81,7 @@ final class SamSession implements ByteDestination.Listener {
 
     /** Clients write their last bytes and leave at once, so the destination stays until those have arrived. */
     void closeOnceFlushed(Runnable whenClosed) {
+        starting.cancel();
         List.copyOf(listeners.values()).forEach(this::remove);
         linger(reactor.now() + LINGER_MILLIS, whenClosed);
     }
@@ -79,10 +95,11 @@ final class SamSession implements ByteDestination.Listener {
         byteDestination.close();
     }
 
-    /** Called once the leases are published, and once the alias is. Clients share the name as soon as it is ready. */
+    /** Clients share the name as soon as the session is ready, so the answer waits a little for the alias. */
     @Override
     public void onReady() {
-        if (--unpublished == 0 && !isClosing()) whenReady.run();
+        hasLeases = true;
+        if (starting.isSet()) starting.noLaterThan(reactor.now() + (hasAlias ? 0 : ALIAS_WITHIN_MILLIS));
     }
 
     @Override
@@ -98,6 +115,16 @@ final class SamSession implements ByteDestination.Listener {
             listener = listener(Listening.ANY, header.ports().to());
         }
         if (listener instanceof DatagramSubsession datagrams) datagrams.onDatagram(from, header, payload);
+    }
+
+    private void onAliasStored() {
+        hasAlias = true;
+        if (hasLeases) onReady();
+    }
+
+    private void answer() {
+        if (hasLeases) whenReady.run();
+        else whenFailed.run();
     }
 
     private @Nullable Subsession listener(int protocol, int port) {

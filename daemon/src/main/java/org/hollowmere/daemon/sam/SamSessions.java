@@ -26,7 +26,7 @@ final class SamSessions {
         this.reactor = reactor;
     }
 
-    SamSession open(String id, Seed keys, boolean primary, Runnable whenReady) throws SamError {
+    SamSession open(String id, Seed keys, boolean primary, Runnable whenReady, Runnable whenFailed) throws SamError {
         requireUnused(id);
         Address address = keys.address(crypto);
         SamSession earlier = byAddress.get(address);
@@ -36,7 +36,7 @@ final class SamSessions {
         }
         if (byteDestinations.isOpen(keys)) throw new SamError(Result.DUPLICATED_DEST, "that destination is in use");
         try {
-            var session = new SamSession(keys, primary, byteDestinations, reactor, whenReady);
+            var session = new SamSession(keys, primary, byteDestinations, reactor, whenReady, whenFailed);
             byAddress.put(address, session);
             if (primary) owners.put(id, session);
             return session;

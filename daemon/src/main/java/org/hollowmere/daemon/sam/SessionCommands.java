@@ -3,6 +3,7 @@ package org.hollowmere.daemon.sam;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.bytes.I2pKeys;
 import org.hollowmere.daemon.bytes.LocalSocket;
@@ -66,7 +67,11 @@ final class SessionCommands {
                 : given;
         boolean primary = style(command).equals("PRIMARY") || style(command).equals("MASTER");
         SamSession created = bridge.sessions.open(
-                named, parse(key), primary, () -> answerLate.accept("SESSION STATUS RESULT=OK DESTINATION=" + key));
+                named,
+                parse(key),
+                primary,
+                () -> answerLate.accept("SESSION STATUS RESULT=OK DESTINATION=" + key),
+                this::giveUp);
         try {
             if (!primary) bridge.sessions.add(named, subsession(created, command, version));
         } catch (SamError error) {
@@ -75,6 +80,11 @@ final class SessionCommands {
         }
         session = created;
         id = named;
+    }
+
+    private void giveUp() {
+        close();
+        answerLate.accept("SESSION STATUS " + SamError.of(Reason.NOT_READY).fields());
     }
 
     private Subsession subsession(SamSession of, Command command, Version version) throws SamError {

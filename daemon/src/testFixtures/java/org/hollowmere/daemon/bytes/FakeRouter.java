@@ -41,6 +41,8 @@ public final class FakeRouter implements Opener {
     public final List<byte[]> messages = new ArrayList<>();
 
     public int maxDestinations = Integer.MAX_VALUE;
+    public long buildMillis = BUILD_MILLIS;
+    public boolean storesAliases = true;
 
     private final Reactor reactor;
     private final Map<Address, FakeDestination> destinations = new HashMap<>();
@@ -92,7 +94,7 @@ public final class FakeRouter implements Opener {
         final Listener listener;
         final Set<End> ends = new LinkedHashSet<>();
         final ArrayDeque<Runnable> waitingForTunnels = new ArrayDeque<>();
-        final Timer building = reactor.after(BUILD_MILLIS, this::becomeReady);
+        final Timer building = reactor.after(buildMillis, this::becomeReady);
 
         FakeDestination(Address address, boolean published, Listener listener) {
             this.address = address;
@@ -127,6 +129,7 @@ public final class FakeRouter implements Opener {
 
         @Override
         public void publish(Alias alias, Runnable whenFindable) {
+            if (!storesAliases) return;
             send(() -> {
                 named.put(alias, address);
                 whenFindable.run();
