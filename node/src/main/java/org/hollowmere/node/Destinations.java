@@ -37,6 +37,7 @@ public final class Destinations implements Opener {
     private final Host router;
     private final LongPredicate hasPassed;
     private final Map<Seed, Destination> online = new HashMap<>();
+    private boolean stopping;
 
     Destinations(Host router, LongPredicate hasPassed) {
         this.router = router;
@@ -51,13 +52,20 @@ public final class Destinations implements Opener {
     /** Refuses with NO_CAPACITY past the limit on tunnels, and also if the keys are {@link #isOpen open}. */
     @Override
     public Destination open(Seed keys, boolean publish, Destination.Listener owner) throws Refused {
+        if (stopping) throw new Refused(Reason.NOT_READY);
         if (isOpen(keys)) throw new Refused(Reason.NO_CAPACITY);
         return new Hosted(keys, publish, owner);
     }
 
     /** Closes every destination, so that peers learn of it at once and do not wait for their 60 s deadline. */
     public void closeAll() {
+        stopping = true;
         List.copyOf(online.values()).forEach(Destination::close);
+    }
+
+    /** Applications take {@code stream_closed} for the peer's doing. */
+    private Reason blame(Reason reason) {
+        return stopping && reason == Reason.STREAM_CLOSED ? Reason.NOT_READY : reason;
     }
 
     private final class Hosted implements Destination, Destination.Listener {
@@ -89,6 +97,7 @@ public final class Destinations implements Opener {
 
         @Override
         public Stream connect(Address peer) throws Refused {
+            if (stopping) throw new Refused(Reason.NOT_READY);
             Stream stream = destination.connect(peer);
             known.add(stream);
             return stream;
@@ -151,7 +160,7 @@ public final class Destinations implements Opener {
 
         @Override
         public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
-            owner.onFailed(stream, seq, outcome, reason);
+            owner.onFailed(stream, seq, outcome, blame(reason));
         }
 
         @Override
@@ -163,7 +172,7 @@ public final class Destinations implements Opener {
         public void onClosed(Stream stream, Reason reason) {
             known.remove(stream);
             late.remove(stream);
-            if (!hidden.remove(stream)) owner.onClosed(stream, reason);
+            if (!hidden.remove(stream)) owner.onClosed(stream, blame(reason));
         }
 
         @Override

@@ -1,11 +1,13 @@
 package org.hollowmere.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Message;
@@ -26,6 +28,8 @@ class DestinationsTest {
             },
             deadline -> deadline <= NOW);
 
+    private List<Object> lastArguments = List.of();
+
     @Test
     void anOwnerGetsNeitherALateMessageNorAnyBehindIt() throws Refused {
         destinations.open(Seed.generate(new SecureRandom()), true, recording(Destination.Listener.class));
@@ -41,11 +45,26 @@ class DestinationsTest {
         assertThat(calls).containsExactly("onMessage", "abort", "onClosed");
     }
 
+    @Test
+    void aRouterThatIsStoppingBlamesItselfAndNotThePeer() throws Refused {
+        Destination open =
+                destinations.open(Seed.generate(new SecureRandom()), true, recording(Destination.Listener.class));
+        destinations.closeAll();
+        listeners.getFirst().onClosed(recording(Stream.class), Reason.STREAM_CLOSED);
+
+        assertThat(lastArguments).endsWith(Reason.NOT_READY);
+        assertThatThrownBy(() -> open.connect(new Address(new byte[Address.SIZE])))
+                .isInstanceOfSatisfying(
+                        Refused.class, e -> assertThat(e.reason()).isEqualTo(Reason.NOT_READY));
+    }
+
     private <T> T recording(Class<T> type) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> {
-            if (method.getName().equals("hashCode")) return 0;
-            calls.add(method.getName());
-            return null;
-        }));
+        return type.cast(
+                Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    if (method.getName().equals("hashCode")) return 0;
+                    if (arguments != null) lastArguments = List.of(arguments);
+                    calls.add(method.getName());
+                    return null;
+                }));
     }
 }

@@ -36,7 +36,8 @@ final class ErrorPage {
             case BAD_ADDRESS -> "The address is mistyped. Copy it again.";
             case NOT_FOUND -> "The site is not online. Check the address, or try again later.";
             case PEER_RESTARTED -> "The site has just restarted. Try again.";
-            case NOT_READY -> "Your router has not joined the network yet. <code>hollowmere status</code> says why.";
+            case NOT_READY ->
+                "Your router has not joined the network yet, or is stopping. <code>hollowmere status</code> says why.";
             case STREAM_CLOSED, PEER_FULL ->
                 "The address is online, but it is not a web site, or its web server is not answering.";
             case TIMEOUT -> "Nothing answered within a minute. Try again.";
