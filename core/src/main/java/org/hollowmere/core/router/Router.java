@@ -45,6 +45,9 @@ public interface Router {
 
     RouterStatus status();
 
+    /** In Unix milliseconds. It is synchronised whenever a message is handed over. */
+    long networkTime();
+
     /** When it last accepted a packet from any router, or {@link Long#MIN_VALUE} if it never has. */
     long heardAt();
 
