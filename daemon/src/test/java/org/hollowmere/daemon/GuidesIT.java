@@ -43,6 +43,21 @@ class GuidesIT {
         assertThat(follow("write-an-application.md")).contains("They have it.", "They say: IS ANYONE THERE?");
     }
 
+    /** Only the step that makes the list, with a folder standing in for each server. */
+    @Test
+    void aNewNetworksListNamesEveryServer() throws Exception {
+        Path launcher = LocalRouter.launcher().toAbsolutePath();
+        String collect = BLOCK.matcher(Files.readString(launcher.resolveSibling("docs/guides/start-a-network.md")))
+                .results()
+                .map(block -> block.group(2))
+                .filter(block -> block.contains("hollowmere card"))
+                .findFirst()
+                .orElseThrow();
+        String servers = "seq -f %g.1.1.7 21 32 > servers.txt; ssh() { '" + launcher + "' ${2#* } --data $1; }\n";
+
+        assertThat(bash(servers + collect + "sort -u bootstrap").lines()).hasSize(12);
+    }
+
     @Test
     void whatTheDemoOffersWorks() throws Exception {
         try (Run demo =

@@ -17,7 +17,20 @@ public final class BootstrapFile {
             "Ask someone who runs a router for the line that `hollowmere card` prints, and name a file of such lines"
                     + " with --bootstrap.";
 
+    /** Where a package keeps its list, beside the program or with the system's settings. */
+    private static final List<Path> PACKAGED = List.of(
+            Path.of(System.getProperty("hollowmere.home", "."), "bootstrap"), Path.of("/etc/hollowmere/bootstrap"));
+
     private BootstrapFile() {}
+
+    /** The cards that came with the program, which may be none. */
+    public static List<RouterInfo> readPackaged(Crypto crypto) throws Problem {
+        var cards = new ArrayList<RouterInfo>();
+        for (Path file : PACKAGED) {
+            if (Files.isReadable(file)) cards.addAll(read(file, crypto));
+        }
+        return cards;
+    }
 
     public static List<RouterInfo> read(Path file, Crypto crypto) throws Problem {
         List<String> lines;

@@ -38,7 +38,11 @@ final class CardCommand implements Callable<Integer> {
                     spec.commandLine(),
                     "A contact card needs an address that other routers can reach: give it with --listen IP:PORT.");
         }
+        boolean isNew = !data.directory().hasRouterIdentity();
         var identity = data.directory().routerIdentity();
+        if (isNew)
+            System.err.println(
+                    "Made a new router identity in " + data.directory().root() + ".");
         System.out.println(RouterInfo.introduction(identity, UdpSocket.endpointOf(listen), new SodiumCrypto())
                 .revealText());
         return 0;

@@ -31,9 +31,10 @@ final class ConfigDefaults implements IDefaultValueProvider {
         Object value = values.get(keyOf(option));
         if (value == null) return null;
         // A relative path in the file means the same wherever the command is run from.
-        return option.type() == Path.class
+        String text = option.type() == Path.class
                 ? file.resolveSibling(value.toString()).toString()
                 : text(value);
+        return text.replace("$", "$$"); // Or picocli would expand variables in it.
     }
 
     private static Map<String, Object> load(Path file, CommandLine command) {

@@ -1,12 +1,16 @@
 package org.hollowmere.daemon.cli;
 
 import java.nio.file.Path;
+import java.util.Map;
 import org.hollowmere.node.store.DataDirectory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which router a command is about. */
 final class DataOption {
+    /** The home of the .deb's user, which is also its service's data directory. */
+    private static final String SERVICE_HOME = "/var/lib/hollowmere";
+
     @Option(
             names = "--data",
             paramLabel = "DIR",
@@ -26,9 +30,14 @@ final class DataOption {
     }
 
     static Path defaultDirectory() {
-        String xdg = System.getenv("XDG_DATA_HOME");
+        return defaultDirectory(System.getenv());
+    }
+
+    static Path defaultDirectory(Map<String, String> environment) {
+        String home = environment.getOrDefault("HOME", System.getProperty("user.home"));
+        if (home.equals(SERVICE_HOME)) return Path.of(home);
+        String xdg = environment.get("XDG_DATA_HOME");
         if (xdg != null && xdg.startsWith("/")) return Path.of(xdg, "hollowmere");
-        String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
         return Path.of(home, ".local", "share", "hollowmere");
     }
 }

@@ -28,6 +28,7 @@ public record DataDirectory(Path root) {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}");
     private static final String KEY_SUFFIX = ".key";
     private static final String MAIL_SUFFIX = ".db";
+    private static final String MAILBOX_MARK_SUFFIX = ".mailbox";
     private static final String CHECK_DISK =
             "Check that the directory belongs to you and that its disk has free space, or choose another --data.";
 
@@ -48,6 +49,10 @@ public record DataDirectory(Path root) {
     /** Loads the router's identity, creating it at first use. Needs no lock. */
     public Seed routerIdentity() throws Problem {
         return key(root.resolve("router.key"), FileFormat.ROUTER_KEY);
+    }
+
+    public boolean hasRouterIdentity() {
+        return Files.exists(root.resolve("router.key"));
     }
 
     /** Loads a destination's keys, creating them at first use. Needs no lock. */
@@ -83,6 +88,21 @@ public record DataDirectory(Path root) {
         return namesIn("mail", MAIL_SUFFIX);
     }
 
+    /** Notes beside the keys whether the name is a mailbox, so that the loss of its mail file can be noticed. */
+    public void markMailbox(String name, boolean isMailbox) throws Problem, IOException {
+        Path mark = destinationKeyFile(name).resolveSibling(name + MAILBOX_MARK_SUFFIX);
+        if (isMailbox == Files.exists(mark)) return;
+        if (isMailbox) PrivateFiles.createAnywhere(mark, new byte[0]);
+        else PrivateFiles.delete(mark);
+    }
+
+    public List<String> mailboxesWithoutTheirFile() throws Problem {
+        List<String> present = mailboxNames();
+        return namesIn("destinations", MAILBOX_MARK_SUFFIX).stream()
+                .filter(name -> !present.contains(name))
+                .toList();
+    }
+
     public List<String> destinationNames() throws Problem {
         return namesIn("destinations", KEY_SUFFIX);
     }
@@ -116,6 +136,7 @@ public record DataDirectory(Path root) {
                     "Delete the mailbox first, with the application socket's `delete_mailbox`.");
         }
         try {
+            markMailbox(name, false);
             PrivateFiles.erase(destinationKeyFile(name));
         } catch (IOException e) {
             throw Problem.cannot("delete the key file " + destinationKeyFile(name), e, CHECK_DISK);
