@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +27,27 @@ import org.jspecify.annotations.Nullable;
  * }
  * }
  *
- * <p>Methods that return a future are pipelined. Futures complete on the thread that reads the socket, so do not wait
+ * <p>Methods that return a future are pipelined, though a send waits while 8 MiB of earlier ones have no reply. Futures complete on the thread that reads the socket, so do not wait
  * for the router inside their callbacks; they fail with a {@link Refusal}, or with another {@link IOException} if the
  * connection has ended.
  */
 public final class Client implements Closeable {
+    /** How much of a connection's sends the router lets wait. It reads nothing behind a send that exceeds this. */
+    public static final int MAX_UNANSWERED_BYTES = 8 << 20;
+    /** What a message counts for besides its data, in that limit and in a mailbox's credit. */
+    public static final int BYTES_PER_MESSAGE = 256;
+
     private static final int MAX_LINE = 256 << 20;
+    private static final int MAILBOX_CREDIT = 4 << 20;
 
     private final SocketChannel channel;
     private final IncomingLines inbox = new IncomingLines();
     private final ReentrantLock writing = new ReentrantLock();
+    private final UnansweredSends unanswered = new UnansweredSends();
+    private final Thread reader =
+            Thread.ofPlatform().name("hollowmere-client").daemon().unstarted(this::readAll);
+    private final AtomicLong creditOwed = new AtomicLong();
+    private volatile boolean readsMailbox;
 
     private Client(SocketChannel channel) {
         this.channel = channel;
@@ -43,7 +55,7 @@ public final class Client implements Closeable {
 
     public static Client connect(Path dataDirectory) throws IOException {
         var client = new Client(SocketPath.use(dataDirectory.resolve("api.sock"), SocketChannel::open));
-        Thread.ofPlatform().name("hollowmere-client").daemon().start(client::readAll);
+        client.reader.start();
         return client;
     }
 
@@ -56,7 +68,9 @@ public final class Client implements Closeable {
      * Like {@link #open}, but the destination stays up without us, and keeps its messages until we acknowledge them.
      */
     public String openMailbox(String name) throws IOException {
-        return await(request("open", "name", name, "mailbox", true)).text("address");
+        readsMailbox = true; // Before the first message, which another thread may take.
+        return await(request("open", "name", name, "mailbox", true, "credit", MAILBOX_CREDIT))
+                .text("address");
     }
 
     /** Opens a destination that is used once and never published: it can start streams, and receive answers on them. */
@@ -66,17 +80,17 @@ public final class Client implements Closeable {
 
     /** Yields the message's number once it is accepted. One {@link Event.Delivered} or {@link Event.Failed} follows. */
     public CompletableFuture<Long> send(String stream, String to, byte[] data) {
-        return seqOf(request("send", "stream", stream, "to", to, "data", data));
+        return send(data, "stream", stream, "to", to, "data", data);
     }
 
     /** A mailbox stores only one of the messages that this destination sends it with the same {@code key}. */
     public CompletableFuture<Long> send(String stream, String to, byte[] data, String key) {
-        return seqOf(request("send", "stream", stream, "to", to, "data", data, "key", key));
+        return send(data, "stream", stream, "to", to, "data", data, "key", key);
     }
 
     /** Sends on the stream on which a message arrived. */
     public CompletableFuture<Long> answer(String stream, byte[] data) {
-        return seqOf(request("send", "stream", stream, "data", data));
+        return send(data, "stream", stream, "data", data);
     }
 
     /** Says that the application has every message of the stream up to and including {@code seq}. */
@@ -125,7 +139,9 @@ public final class Client implements Closeable {
 
     /** Like {@link #next}, but null if none comes in time. */
     public @Nullable Event poll(Duration timeout) throws IOException {
-        return inbox.poll(timeout);
+        Event event = inbox.poll(timeout);
+        if (readsMailbox && event instanceof Event.Message message) returnCredit(message);
+        return event;
     }
 
     /** Waits for one of this class's futures. */
@@ -149,8 +165,24 @@ public final class Client implements Closeable {
         channel.close();
     }
 
-    private static CompletableFuture<Long> seqOf(CompletableFuture<Fields> reply) {
-        return reply.thenApply(fields -> fields.number("seq"));
+    /** Waits here rather than in the socket, where an {@code ack} that the peer needs would be stuck behind it. */
+    private CompletableFuture<Long> send(byte[] data, Object... fields) {
+        int size = data.length + BYTES_PER_MESSAGE;
+        try {
+            unanswered.add(size, !Thread.currentThread().equals(reader));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return CompletableFuture.failedFuture(new InterruptedIOException());
+        }
+        return request("send", fields)
+                .whenComplete((_, _) -> unanswered.remove(size))
+                .thenApply(reply -> reply.number("seq"));
+    }
+
+    /** A reply may lie behind all that the router has sent, so only the router can bound what waits here. */
+    private void returnCredit(Event.Message taken) {
+        if (creditOwed.addAndGet(taken.data().length + BYTES_PER_MESSAGE) < MAILBOX_CREDIT / 4) return;
+        var _ = request("credit", "bytes", creditOwed.getAndSet(0));
     }
 
     private void write(ByteBuffer line) throws IOException {

@@ -90,6 +90,23 @@ class ClientTest {
                 .endsWith("\"seq\":0}");
     }
 
+    @Test
+    void anAckPassesSendsThatTheRouterHasNoRoomFor() throws Exception {
+        var requests = new BufferedReader(Channels.newReader(router, UTF_8));
+        Thread sender = Thread.ofPlatform().daemon().start(() -> {
+            for (int i = 0; i < 9; i++) {
+                var _ = client.answer("a", new byte[1 << 20]);
+            }
+        });
+        for (int i = 0; i < 8; i++) requests.readLine();
+        while (sender.getState() != Thread.State.WAITING) Thread.sleep(10);
+
+        var _ = client.ack("a", 0);
+        assertThat(requests.readLine()).contains("\"ack\"");
+        say("{'id':0,'ok':true,'seq':0}");
+        assertThat(requests.readLine()).contains("\"send\"");
+    }
+
     private static String message(String stream, long seq, long deadline) {
         return "{'event':'message','stream':'%s','from':'x','seq':%d,'deadline':%d,'data':''}"
                 .formatted(stream, seq, deadline);

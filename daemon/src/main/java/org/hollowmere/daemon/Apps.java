@@ -1,6 +1,7 @@
 package org.hollowmere.daemon;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.security.SecureRandom;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
@@ -8,6 +9,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.bytes.ByteDestinations;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.config.AppSettings;
+import org.hollowmere.daemon.config.LocalMemory;
 import org.hollowmere.daemon.sam.SamBridge;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.daemon.serve.Sites;
@@ -24,11 +26,13 @@ final class Apps {
 
     private Apps() {}
 
-    static Sites start(AppSettings settings, RouterLoop loop, DataDirectory directory, Crypto crypto) throws Problem {
+    static Sites start(
+            AppSettings settings, RouterLoop loop, DataDirectory directory, LocalMemory memory, Crypto crypto)
+            throws Problem {
         var ports = new LocalPorts(loop);
-        var hosts = new ByteDestinations(loop.destinations(), loop, new SecureRandom());
+        var hosts = new ByteDestinations(loop.destinations(), loop, new SecureRandom(), LocalPorts.MAX_SOCKETS, memory);
         var sites = new Sites(hosts, ports);
-        for (Service service : settings.services()) offer(service, directory.destinationKeys(service.name()), sites);
+        for (Service service : settings.services()) offer(service, directory, sites);
         try {
             if (settings.socksPort() != null) SocksProxy.start(settings.socksPort(), ports, hosts);
         } catch (IOException e) {
@@ -42,9 +46,11 @@ final class Apps {
         return sites;
     }
 
-    private static void offer(Service service, Seed keys, Sites sites) throws Problem {
+    private static void offer(Service service, DataDirectory directory, Sites sites) throws Problem {
+        Seed keys = directory.destinationKeys(service.name());
         String what = "Cannot serve '" + service.name() + "': ";
-        if (sites.isTaken(keys, service)) {
+        // A mailbox is still being loaded, and has not taken its keys yet.
+        if (Files.exists(directory.mailFile(service.name())) || sites.isTaken(keys, service)) {
             throw new Problem(what + "a mailbox or another service has that name.", "Choose another name.");
         }
         try {

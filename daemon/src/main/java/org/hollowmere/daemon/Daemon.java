@@ -25,6 +25,7 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.daemon.api.ApiServer;
 import org.hollowmere.daemon.api.Services;
 import org.hollowmere.daemon.config.AppSettings;
+import org.hollowmere.daemon.config.LocalMemory;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.console.Console;
 import org.hollowmere.daemon.mail.Mailboxes;
@@ -34,6 +35,7 @@ import org.hollowmere.newsroom.host.HostedNewsroom;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.host.Notifier;
 import org.hollowmere.node.BootstrapFile;
+import org.hollowmere.node.Budget;
 import org.hollowmere.node.Harness;
 import org.hollowmere.node.KeystreamRandom;
 import org.hollowmere.node.RouterLoop;
@@ -69,14 +71,17 @@ public final class Daemon implements AutoCloseable {
         loop = newLoop(settings, harness, crypto);
         disk = new Worker("disk", loop);
         upkeep = new Upkeep(loop, directory, disk);
-        mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20);
+        LocalMemory memory = LocalMemory.of(Runtime.getRuntime().maxMemory());
+        var arrivals = new Budget(memory.arrivals());
+        mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20, arrivals);
         mailboxes.restore();
-        Sites sites = Apps.start(settings.apps(), loop, directory, crypto);
+        Sites sites = Apps.start(settings.apps(), loop, directory, memory, crypto);
         Optional<NewsroomHost> host = openNewsroomHost(settings.apps());
         Supplier<List<String>> hostWarnings =
                 () -> host.map(NewsroomHost::warnings).orElse(List.of());
         parts.push(ApiServer.open(
-                new Services(loop, directory, disk, mailboxes, sites, hostWarnings, settings.testnet())));
+                new Services(loop, directory, disk, arrivals, mailboxes, sites, hostWarnings, settings.testnet()),
+                memory));
         Integer consolePort = settings.apps().consolePort();
         if (consolePort != null) openConsole(consolePort, settings, () -> host.flatMap(NewsroomHost::status));
     }
@@ -227,8 +232,9 @@ public final class Daemon implements AutoCloseable {
      */
     private static List<RouterInfo> bootstrap(Settings settings, Internet internet, boolean hasPeers, Crypto crypto)
             throws Problem {
-        List<RouterInfo> cards =
-                settings.bootstrap() == null ? List.of() : BootstrapFile.read(settings.bootstrap(), crypto);
+        List<RouterInfo> cards = List.of();
+        if (settings.bootstrap() != null) cards = BootstrapFile.read(settings.bootstrap(), crypto);
+        else if (!settings.testnet()) cards = BootstrapFile.readPackaged(crypto);
         if (hasPeers
                 || cards.stream()
                         .anyMatch(card -> internet.mayDial(card.contact().endpoint()))) {

@@ -118,6 +118,7 @@ class OperatingIT {
                 dpkg-deb --extract hollowmere_*.deb deb
                 mkdir tar; tar -xf hollowmere-*.tar.gz --strip-components=1 -C tar""";
         Run.tool("bash", "-c", script, work, LocalRouter.launcher().resolveSibling("packaging/build"));
+        Run.tool("bash", "-c", "dpkg-deb --field \"$0\"/hollowmere_*.deb Version | grep -E '[+][0-9]{14}$'", work);
         Path deb = work.resolve("deb");
         Files.copy(
                 NETWORK.testnet().directory().resolve("bootstrap"),
@@ -153,6 +154,11 @@ class OperatingIT {
             router.awaitLine("newsroom host is online");
             Path unpacked = work.resolve("tar/hollowmere");
             Files.copy(deb.resolve("etc/hollowmere/bootstrap"), unpacked.resolveSibling("bootstrap"));
+            try (Run unasked = Run.program(unpacked, "router", "--client", "--data", work.resolve("visitor"))) {
+                assertThat(unasked.finish().err())
+                        .as("it has read the package's list")
+                        .contains("private address");
+            }
             Run.tool(unpacked, "newsroom", "publish", "--dir", work.resolve("newsroom"), "--testnet");
             assertThat(data.resolve("newsroom/host.db")).exists();
             try (Run page = Run.program(unpacked, "tip", "open", "--no-browser")) {

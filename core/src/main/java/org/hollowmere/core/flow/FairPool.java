@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.hollowmere.core.time.Timers;
 
 /**
@@ -22,7 +23,7 @@ import org.hollowmere.core.time.Timers;
  * @param <T> what holds the resource
  */
 public final class FairPool<T> {
-    private final Timers timers;
+    private final LongSupplier clock;
     private final long capacity;
 
     /** Those that hold something. */
@@ -37,7 +38,11 @@ public final class FairPool<T> {
     private record Ranked<T>(T holder, double rank) {}
 
     public FairPool(Timers timers, long capacity) {
-        this.timers = timers;
+        this(timers::now, capacity);
+    }
+
+    public FairPool(LongSupplier clock, long capacity) {
+        this.clock = clock;
         this.capacity = capacity;
     }
 
@@ -87,7 +92,7 @@ public final class FairPool<T> {
 
         /** This group's overdue holders, the first to lose first. It sorts them all, so take back a batch at a time. */
         public List<T> overdue() {
-            long now = timers.now();
+            long now = clock.getAsLong();
             var ranked = new ArrayList<Ranked<T>>();
             for (Holding holding : holdings) {
                 if (holding.dueAt > now) continue;
@@ -123,7 +128,7 @@ public final class FairPool<T> {
         private final Object owner;
         private final T holder;
         private long amount;
-        private long dueAt = timers.now();
+        private long dueAt = clock.getAsLong();
 
         private Holding(Group group, Object owner, T holder) {
             this.group = group;
@@ -155,7 +160,7 @@ public final class FairPool<T> {
          * made up first, or a trickle could be timed to look like progress.
          */
         public void earn(long millis, long maxAheadMillis) {
-            dueAt = Math.min(dueAt + millis, timers.now() + maxAheadMillis);
+            dueAt = Math.min(dueAt + millis, clock.getAsLong() + maxAheadMillis);
         }
 
         public long dueAt() {

@@ -15,16 +15,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Moves lines between one application and its {@link ApiSession}. It applies backpressure by not reading. */
-final class ApiConnection {
+final class ApiConnection implements LongLines.Connection {
     private static final Logger LOG = LoggerFactory.getLogger("api");
     /** The largest message in base64, even from an encoder that escapes every slash. */
-    private static final int MAX_LINE = 3 << 20;
+    static final int MAX_LINE = 3 << 20;
 
     private final SocketChannel channel;
     private final RouterLoop loop;
     private final ByteBuffer scratch;
     private final Runnable onClosed;
     private final LineBuffer lines = new LineBuffer(MAX_LINE);
+    private final LongLines longLines;
     private final OutputQueue outputQueue;
     private final ApiSession session;
     private final SelectionKey key;
@@ -35,7 +36,7 @@ final class ApiConnection {
             SocketChannel channel,
             Services services,
             ByteBuffer scratch,
-            Budget unreadMessages,
+            LongLines longLines,
             Budget waitingSends,
             Runnable onClosed)
             throws IOException {
@@ -43,7 +44,8 @@ final class ApiConnection {
         this.loop = services.loop();
         this.scratch = scratch;
         this.onClosed = onClosed;
-        outputQueue = new OutputQueue(unreadMessages, this::scheduleIo);
+        this.longLines = longLines;
+        outputQueue = new OutputQueue(services.arrivals(), this::scheduleIo);
         session = new ApiSession(services, outputQueue, waitingSends, this::scheduleIo, this::close);
         key = loop.register(channel, SelectionKey.OP_READ, this::onReady);
     }
@@ -81,10 +83,17 @@ final class ApiConnection {
 
     /** Handles the requests that have arrived. True if the session could accept more. */
     private boolean takeRequests() throws IOException {
-        while (!closed && outputQueue.hasRoomForReplies() && session.canTakeRequests()) {
-            if (!lines.next(this::onLine)) return true;
+        // A turn is not held through back-pressure, which would pass that on to other connections.
+        while (!closed && (longLines.hasTurn(this) || (outputQueue.hasRoomForReplies() && session.canTakeRequests()))) {
+            if (!lines.next(this::onLine)) return !lines.isInLongLine() || longLines.request(this);
+            longLines.release(this);
         }
         return false;
+    }
+
+    @Override
+    public void onTurn() {
+        scheduleIo();
     }
 
     private void onLine(byte[] bytes, int offset, int length, boolean whole) {
@@ -110,7 +119,8 @@ final class ApiConnection {
         close();
     }
 
-    private void close() {
+    @Override
+    public void close() {
         if (closed) return;
         closed = true;
         try (channel) {
@@ -119,6 +129,7 @@ final class ApiConnection {
             // Best effort: these last lines matter only to an application that had half-closed.
         }
         outputQueue.close();
+        longLines.release(this);
         session.close();
         onClosed.run();
     }

@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.hollowmere.client.Client;
 import org.hollowmere.client.SocketPath;
+import org.hollowmere.daemon.config.LocalMemory;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
@@ -27,20 +29,23 @@ public final class ApiServer implements Closeable {
     private final Services services;
     private final ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
     private final ByteBuffer scratch = ByteBuffer.allocateDirect(64 << 10);
-    private final Budget unreadMessages = new Budget(48 << 20);
-    private final Budget waitingSends = new Budget(24 << 20);
+    private final LongLines longLines;
+    private final Budget waitingSends;
     private int connections;
 
-    private ApiServer(Services services) throws IOException {
+    private ApiServer(Services services, LocalMemory memory) throws IOException {
         this.services = services;
+        longLines = new LongLines(
+                Math.clamp(memory.longLines() / ApiConnection.MAX_LINE, 1, MAX_CONNECTIONS), services.loop());
+        waitingSends = new Budget(memory.waitingSends());
         bindPrivately(services.directory().apiSocket());
         services.loop().register(listener, SelectionKey.OP_ACCEPT, this::accept);
     }
 
     /** The caller holds the data directory's lock, so an existing socket file was left by a dead router. */
-    public static ApiServer open(Services services) throws Problem {
+    public static ApiServer open(Services services, LocalMemory memory) throws Problem {
         try {
-            return new ApiServer(services);
+            return new ApiServer(services, memory);
         } catch (IOException e) {
             throw Problem.cannot(
                     "open the socket " + services.directory().apiSocket(),
@@ -87,8 +92,8 @@ public final class ApiServer implements Closeable {
                 channel,
                 services,
                 scratch,
-                unreadMessages.share(24 << 20),
-                waitingSends.share(8 << 20),
+                longLines,
+                waitingSends.share(Client.MAX_UNANSWERED_BYTES),
                 () -> connections--);
         connections++;
     }

@@ -44,6 +44,7 @@ final class ApiSession {
             switch (request.text("op")) {
                 case "send" -> send(request);
                 case "ack" -> ack(request);
+                case "credit" -> credit(request);
                 case "close" -> labelledStreams.close(request.label(), binding(), reply);
                 case "open" -> open(request);
                 case "serve" -> serve(request);
@@ -57,7 +58,7 @@ final class ApiSession {
                 case "relay_records" -> relayRecords(reply);
                 default ->
                     throw Rejection.badRequest(
-                            "\"op\" must be open, send, ack, close, serve, delete_mailbox, lookup, ping, status or relay_records.");
+                            "\"op\" must be open, send, ack, credit, close, serve, delete_mailbox, lookup, ping, status or relay_records.");
             }
         } catch (Rejection rejection) {
             reply.reject(rejection);
@@ -82,6 +83,12 @@ final class ApiSession {
         binding().ack(request.label().toString(), request.count("seq"), request.reply());
     }
 
+    private void credit(ApiRequest request) throws Rejection {
+        if (!(binding() instanceof MailboxBinding reader)) throw Rejection.badRequest("Only a mailbox takes credit.");
+        reader.grant(request.count("bytes"));
+        request.reply().ok();
+    }
+
     private void relayRecords(ApiReply reply) throws Rejection {
         if (!services.testnet()) throw Rejection.badRequest("A router shows its records only under --testnet.");
         reply.ok("records", services.loop().router().relayRecords());
@@ -92,6 +99,7 @@ final class ApiSession {
             throw Rejection.badRequest("A connection holds one destination. Make another connection.");
         boolean mailbox = request.flag("mailbox", false);
         boolean publish = request.flag("publish", true);
+        long credit = request.has("credit") ? request.count("credit") : Long.MAX_VALUE;
         String name = request.has("name") ? name(request) : null;
         if (mailbox && (name == null || !publish)) {
             throw Rejection.badRequest("A mailbox needs a name, and must publish.");
@@ -103,7 +111,10 @@ final class ApiSession {
             bindDirect(attempt, Seed.generate(new SecureRandom()), publish);
         } else if (mailbox) {
             services.mailboxes()
-                    .open(name, box -> bindMailbox(attempt, box), failure -> attempt.fail(Rejection.of(failure)));
+                    .open(
+                            name,
+                            box -> bindMailbox(attempt, box, credit),
+                            failure -> attempt.fail(Rejection.of(failure)));
         } else {
             services.disk()
                     .run(
@@ -168,10 +179,12 @@ final class ApiSession {
         onUnblocked.run();
     }
 
-    private void bindMailbox(PendingOpen attempt, Mailbox mailbox) {
+    private void bindMailbox(PendingOpen attempt, Mailbox mailbox, long credit) {
         if (attempt.isAnswered()) return;
         if (mailbox.hasReader()) attempt.fail(Rejection.taken());
-        else binding = new MailboxBinding(mailbox, attempt, labelledStreams, outputQueue, hangUp);
+        else
+            binding =
+                    new MailboxBinding(mailbox, credit, services.loop(), attempt, labelledStreams, outputQueue, hangUp);
         onUnblocked.run();
     }
 

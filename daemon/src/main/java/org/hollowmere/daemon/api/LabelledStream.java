@@ -56,6 +56,7 @@ final class LabelledStream {
         budget.take(message.data().length);
         waitingBytes += message.data().length;
         proceed();
+        if (isWaiting() && budget.isOverdrawnBy(message.data().length)) giveUp(Reason.NO_CAPACITY);
     }
 
     /** Accepts as many of the waiting messages as there is room for. */

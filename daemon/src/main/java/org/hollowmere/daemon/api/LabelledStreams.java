@@ -31,6 +31,8 @@ final class LabelledStreams {
     private final Map<Stream, LabelledStream> byStream = new HashMap<>();
     private final SequencedSet<String> ended = new LinkedHashSet<>();
     private final Timer blockage;
+    /** A send has come although there was no room. Until then other requests are read, such as the peer's ack. */
+    private boolean overrun;
 
     LabelledStreams(Reactor loop, OutputQueue outputQueue, Budget waitingSends) {
         this.loop = loop;
@@ -42,7 +44,8 @@ final class LabelledStreams {
     boolean canTakeMore() {
         if (waitingSends.hasRoom()) blockage.cancel();
         else blockage.noLaterThan(loop.now() + LONGEST_BLOCKAGE_MILLIS);
-        return waitingSends.hasRoom();
+        overrun &= !waitingSends.hasRoom();
+        return !overrun;
     }
 
     void send(Object label, @Nullable Address to, Message message, DestinationBinding binding, ApiReply reply)
@@ -61,6 +64,7 @@ final class LabelledStreams {
         if (to != null && !to.equals(labelled.stream().peer())) {
             throw Rejection.badRequest("That stream is connected to another address. Use a new label.");
         }
+        overrun = !waitingSends.hasRoom();
         labelled.send(message, reply);
     }
 

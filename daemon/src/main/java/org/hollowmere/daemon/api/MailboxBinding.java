@@ -1,29 +1,40 @@
 package org.hollowmere.daemon.api;
 
 import java.util.Map;
+import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.mail.Mailbox;
 import org.hollowmere.daemon.mail.MailboxCursor;
 import org.hollowmere.daemon.mail.Reader;
 import org.hollowmere.daemon.mail.StoredMessage;
+import org.hollowmere.node.Reactor;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that reads a mailbox, and may send from it. The mailbox outlives it. */
 final class MailboxBinding implements DestinationBinding, Reader {
+    private static final long RETRY_MILLIS = 250;
+
     private final Mailbox mailbox;
     private final PendingOpen pendingOpen;
     private final LabelledStreams labelledStreams;
     private final OutputQueue outputQueue;
     private final Runnable hangUp;
     private final MailboxCursor cursor;
+    /** Set while the router has no memory for the next message. */
+    private final Timer retry;
+    /** How many more bytes the reader will take. The last read may overdraw it. */
+    private long credit;
 
     MailboxBinding(
             Mailbox mailbox,
+            long credit,
+            Reactor loop,
             PendingOpen pendingOpen,
             LabelledStreams labelledStreams,
             OutputQueue outputQueue,
@@ -33,7 +44,9 @@ final class MailboxBinding implements DestinationBinding, Reader {
         this.labelledStreams = labelledStreams;
         this.outputQueue = outputQueue;
         this.hangUp = hangUp;
+        this.credit = credit;
         cursor = mailbox.attach(this);
+        retry = loop.timer(cursor::proceed);
         if (mailbox.destination().isReady()) onReady();
     }
 
@@ -58,6 +71,11 @@ final class MailboxBinding implements DestinationBinding, Reader {
                     Reason.NO_CAPACITY, "Too many acknowledgements are waiting to be written to disk. Send it again.");
     }
 
+    void grant(long bytes) {
+        credit = credit > Long.MAX_VALUE - bytes ? Long.MAX_VALUE : credit + bytes;
+        cursor.proceed();
+    }
+
     @Override
     public void onFlushed() {
         cursor.proceed();
@@ -65,21 +83,22 @@ final class MailboxBinding implements DestinationBinding, Reader {
 
     @Override
     public void close() {
+        retry.cancel();
         mailbox.detach();
     }
 
     @Override
     public boolean wantsMessages() {
-        return pendingOpen.isAnswered() && outputQueue.isNearlyEmpty();
+        return pendingOpen.isAnswered() && credit > 0 && !retry.isSet() && outputQueue.isNearlyEmpty();
     }
 
     @Override
-    public void onStoredMessage(StoredMessage stored, boolean again) {
+    public boolean onStoredMessage(StoredMessage stored, boolean again) {
         Map<String, Object> line = Json.object(
                 "event",
                 "message",
                 "stream",
-                stored.stream(),
+                stored.label(),
                 "from",
                 stored.from().revealText(),
                 "seq",
@@ -87,7 +106,10 @@ final class MailboxBinding implements DestinationBinding, Reader {
                 "data",
                 stored.data());
         if (again) line.put("again", true);
-        outputQueue.add(line);
+        boolean taken = outputQueue.addStoredMessage(line, stored.data());
+        if (taken) credit -= stored.data().length + Client.BYTES_PER_MESSAGE;
+        else retry.after(RETRY_MILLIS);
+        return taken;
     }
 
     @Override
@@ -101,9 +123,9 @@ final class MailboxBinding implements DestinationBinding, Reader {
     }
 
     @Override
-    public @Nullable String labelOf(Stream stream) {
+    public @Nullable Object labelOf(Stream stream) {
         LabelledStream labelled = labelledStreams.of(stream);
-        return labelled == null ? null : labelled.label().toString();
+        return labelled == null ? null : labelled.label();
     }
 
     @Override

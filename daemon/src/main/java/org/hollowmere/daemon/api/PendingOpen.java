@@ -45,7 +45,7 @@ final class PendingOpen {
     }
 
     void onPublished(long version) {
-        if (answered) reply.outputQueue().event("published", "version", version);
-        else publishedEarly = version;
+        if (!answered) publishedEarly = version;
+        else if (reply.outputQueue().hasRoomForReplies()) reply.outputQueue().event("published", "version", version);
     }
 }

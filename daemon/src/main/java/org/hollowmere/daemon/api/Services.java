@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.serve.Sites;
+import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.Worker;
 import org.hollowmere.node.store.DataDirectory;
@@ -13,6 +14,7 @@ public record Services(
         RouterLoop loop,
         DataDirectory directory,
         Worker disk,
+        Budget arrivals,
         Mailboxes mailboxes,
         Sites sites,
         Supplier<List<String>> hostWarnings,

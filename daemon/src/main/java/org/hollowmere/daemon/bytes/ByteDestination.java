@@ -1,9 +1,11 @@
 package org.hollowmere.daemon.bytes;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Message;
@@ -20,6 +22,8 @@ import org.hollowmere.node.Reactor;
 /** A destination whose streams carry bytes or datagrams. */
 public final class ByteDestination {
     private static final long ANY_VERSION = -1;
+    /** Finding the idlest connections takes a sort, so this share of all places is freed at a time. */
+    private static final int FREED_ONE_IN = 256;
 
     public interface Listener {
         default void onReady() {}
@@ -34,16 +38,25 @@ public final class ByteDestination {
 
     private final Listener listener;
     private final Quota quota;
+    private final FairPool<ByteStream>.Group calls;
     private final Reactor reactor;
     private final Map<Stream, ByteStream> streams = new HashMap<>();
     private final Destination destination;
     private final Datagrams datagrams;
     private boolean closed;
 
-    ByteDestination(Opener router, Seed keys, boolean publish, Listener listener, Quota quota, Reactor reactor)
+    ByteDestination(
+            Opener router,
+            Seed keys,
+            boolean publish,
+            Listener listener,
+            Quota quota,
+            FairPool<ByteStream>.Group calls,
+            Reactor reactor)
             throws Refused {
         this.listener = listener;
         this.quota = quota;
+        this.calls = calls;
         this.reactor = reactor;
         destination = router.open(keys, publish, new Events());
         datagrams = new Datagrams(destination, reactor);
@@ -80,6 +93,11 @@ public final class ByteDestination {
         return streams.isEmpty();
     }
 
+    /** Whether a local application may still write to one of its streams, and so has not left. */
+    public boolean isInUse() {
+        return !streams.values().stream().allMatch(ByteStream::isOverForWriting);
+    }
+
     /** Whether peers have received everything that local applications have written. */
     public boolean isFlushed() {
         return datagrams.isFlushed() && streams.values().stream().allMatch(ByteStream::isFlushed);
@@ -93,13 +111,23 @@ public final class ByteDestination {
     }
 
     private ByteStream admit(Stream stream, Ports ports, boolean caller) throws Refused {
-        if (!quota.admitStream()) {
+        if (!quota.admitStream() && !(freePlaces() && quota.admitStream())) {
             stream.abort(Reason.PEER_FULL);
             throw new Refused(Reason.NO_CAPACITY);
         }
         var bytes = new ByteStream(stream, ports, caller, quota, reactor);
+        if (!caller) bytes.hold(calls.holding(stream.peer(), bytes));
         streams.put(stream, bytes);
         return bytes;
+    }
+
+    /** Resets incoming connections, first those that are idle and whose peer has many. False if there are none. */
+    private boolean freePlaces() {
+        List<ByteStream> idlestFirst = quota.isFull() ? calls.overdue() : calls.overdueInPool();
+        idlestFirst.stream()
+                .limit(Math.ceilDiv(quota.maxStreams(), FREED_ONE_IN))
+                .forEach(call -> call.breakOff(Reason.PEER_FULL));
+        return !idlestFirst.isEmpty();
     }
 
     private void receive(Stream stream, long seq, WireReader in) throws Malformed, Refused {
@@ -110,8 +138,7 @@ public final class ByteDestination {
         }
         StreamHeader header = StreamHeader.read(in);
         if (header.protocol() != StreamHeader.STREAM) {
-            datagrams.onReceived(stream, seq);
-            listener.onDatagram(stream.peer(), header, in.rest());
+            if (datagrams.onReceived(stream, seq)) listener.onDatagram(stream.peer(), header, in.rest());
         } else if (seq == 0 && !datagrams.owns(stream)) {
             ByteStream call = admit(stream, header.ports(), false);
             call.onMessage(seq, in);

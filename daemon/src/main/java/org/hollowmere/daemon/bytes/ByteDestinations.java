@@ -2,7 +2,9 @@ package org.hollowmere.daemon.bytes;
 
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.config.LocalMemory;
 import org.hollowmere.node.Opener;
 import org.hollowmere.node.Reactor;
 
@@ -11,9 +13,16 @@ public final class ByteDestinations {
     private final Opener router;
     private final Reactor reactor;
     private final RandomGenerator random;
-    private final Quota quota = Quota.forRouter();
+    private final Quota quota;
+    private final FairPool<ByteStream> calls;
 
     public ByteDestinations(Opener router, Reactor reactor, RandomGenerator random) {
+        this(router, reactor, random, LocalPorts.MAX_SOCKETS, LocalMemory.SHIPPED);
+    }
+
+    public ByteDestinations(Opener router, Reactor reactor, RandomGenerator random, int sockets, LocalMemory memory) {
+        quota = Quota.forRouter(sockets, memory.byteStreamWindows());
+        calls = new FairPool<>(reactor::now, quota.maxStreams());
         this.router = router;
         this.reactor = reactor;
         this.random = random;
@@ -21,13 +30,19 @@ public final class ByteDestinations {
 
     /** Opens a published destination, which others can look up. */
     public ByteDestination publish(Seed keys, ByteDestination.Listener listener) throws Refused {
-        return new ByteDestination(router, keys, true, listener, quota.forDestination(), reactor);
+        return new ByteDestination(router, keys, true, listener, quota.forDestination(), calls.group(), reactor);
     }
 
     /** Opens a new, unpublished destination, which accepts no incoming connections. */
     public ByteDestination throwaway() throws Refused {
         return new ByteDestination(
-                router, newKeys(), false, new ByteDestination.Listener() {}, quota.forDestination(), reactor);
+                router,
+                newKeys(),
+                false,
+                new ByteDestination.Listener() {},
+                quota.forDestination(),
+                calls.group(),
+                reactor);
     }
 
     /** Whether any part of the daemon has these keys online. */

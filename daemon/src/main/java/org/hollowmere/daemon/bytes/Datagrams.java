@@ -1,9 +1,11 @@
 package org.hollowmere.daemon.bytes;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Refused;
@@ -14,8 +16,8 @@ import org.hollowmere.node.Reactor;
 import org.hollowmere.node.StreamKind;
 
 /**
- * Datagrams travel as messages, on the stream that was last used with their peer, whichever side opened it. When there
- * are too many streams, the one that has been quiet longest is closed.
+ * Datagrams travel as messages, on a stream that either side may have opened. Only a stream keeps them in order, so a
+ * sender stays with one until it has ended. When there are too many, the one that has been quiet longest is closed.
  */
 final class Datagrams {
     static final int MAX_STREAMS = 256;
@@ -24,7 +26,10 @@ final class Datagrams {
     private final Destination destination;
     private final Reactor reactor;
     private final SequencedMap<Stream, Way> quietestFirst = new LinkedHashMap<>();
-    private final Map<Address, Stream> lastUsed = new HashMap<>();
+    private final Map<Address, Stream> sendingOn = new HashMap<>();
+    private final Map<Address, Stream> receivingOn = new HashMap<>();
+    /** Closed here, but not yet ended. What arrives on them is dropped. */
+    private final Set<Stream> closing = new HashSet<>();
 
     Datagrams(Destination destination, Reactor reactor) {
         this.destination = destination;
@@ -33,8 +38,10 @@ final class Datagrams {
 
     void send(Address peer, StreamHeader header, byte[] payload) {
         try {
-            Stream stream = lastUsed.get(peer);
+            Stream stream = sendingOn.getOrDefault(peer, receivingOn.get(peer));
             if (stream == null) stream = destination.connect(peer);
+            if (closing.contains(stream)) return; // On a new one, this could overtake what is still on its way.
+            sendingOn.put(peer, stream);
             byte[] message = header.write(new WireWriter()).bytes(payload).toBytes();
             use(stream).lastSent = stream.send(StreamKind.BYTES.message(message));
         } catch (Refused _) {
@@ -42,9 +49,14 @@ final class Datagrams {
         }
     }
 
-    void onReceived(Stream stream, long seq) {
+    /** False if the datagram must be dropped, since later ones may have been passed on. */
+    boolean onReceived(Stream stream, long seq) {
         stream.ack(seq);
+        if (closing.contains(stream)) return false;
         use(stream);
+        Stream earlier = receivingOn.put(stream.peer(), stream);
+        if (earlier != null && !earlier.equals(stream)) close(earlier); // It has ended at the sender.
+        return true;
     }
 
     void onDelivered(Stream stream, long seq) {
@@ -53,13 +65,13 @@ final class Datagrams {
     }
 
     void onClosed(Stream stream) {
-        Way way = quietestFirst.remove(stream);
-        if (way != null) way.idle.cancel();
-        lastUsed.remove(stream.peer(), stream);
+        forget(stream);
+        closing.remove(stream);
+        sendingOn.remove(stream.peer(), stream);
     }
 
     boolean owns(Stream stream) {
-        return quietestFirst.containsKey(stream);
+        return quietestFirst.containsKey(stream) || closing.contains(stream);
     }
 
     boolean isFlushed() {
@@ -76,13 +88,19 @@ final class Datagrams {
         }
         way.idle.after(IDLE_MILLIS);
         quietestFirst.putLast(stream, way);
-        lastUsed.put(stream.peer(), stream);
         return way;
     }
 
     private void close(Stream stream) {
+        closing.add(stream);
+        forget(stream);
         stream.close();
-        onClosed(stream);
+    }
+
+    private void forget(Stream stream) {
+        Way way = quietestFirst.remove(stream);
+        if (way != null) way.idle.cancel();
+        receivingOn.remove(stream.peer(), stream);
     }
 
     private static final class Way {

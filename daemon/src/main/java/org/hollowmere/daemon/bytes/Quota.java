@@ -13,26 +13,38 @@ final class Quota {
     static final int ROUTER_SHARES = 4;
 
     private final @Nullable Quota whole;
+    private final int maxStreams;
     private final int shares;
     private int streams;
     private int widening;
     private int heldInFirstWindows;
 
-    private Quota(@Nullable Quota whole, int shares) {
+    private Quota(@Nullable Quota whole, int maxStreams, int shares) {
         this.whole = whole;
+        this.maxStreams = maxStreams;
         this.shares = shares;
     }
 
-    static Quota forRouter() {
-        return new Quota(null, ROUTER_SHARES);
+    static Quota forRouter(int sockets, long memoryBytes) {
+        int shares = Math.clamp(memoryBytes / (MAX_WIDENING + MAX_HELD_IN_FIRST_WINDOWS), 1, ROUTER_SHARES);
+        return new Quota(null, Math.min(sockets, ROUTER_SHARES * MAX_STREAMS), shares);
     }
 
     Quota forDestination() {
-        return new Quota(this, 1);
+        return new Quota(this, maxStreams / ROUTER_SHARES, 1);
+    }
+
+    int maxStreams() {
+        return maxStreams;
+    }
+
+    /** Whether it is at its own limit on streams, whatever room the router has. */
+    boolean isFull() {
+        return streams == maxStreams;
     }
 
     boolean admitStream() {
-        if (streams == shares * MAX_STREAMS || (whole != null && !whole.admitStream())) return false;
+        if (isFull() || (whole != null && !whole.admitStream())) return false;
         streams++;
         return true;
     }

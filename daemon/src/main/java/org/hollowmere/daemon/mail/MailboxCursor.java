@@ -94,10 +94,10 @@ public final class MailboxCursor {
     private void show(SequencedMap<Long, StoredMessage> messages) {
         fetching = false;
         if (ended) return;
-        messages.forEach((id, stored) -> reader.onStoredMessage(stored, id <= shownBefore));
-        if (!messages.isEmpty()) {
-            position = messages.lastEntry().getKey();
-            unread = true;
+        unread |= !messages.isEmpty();
+        for (var next : messages.entrySet()) {
+            if (!reader.onStoredMessage(next.getValue(), next.getKey() <= shownBefore)) break;
+            position = next.getKey();
         }
         proceed();
     }

@@ -11,14 +11,15 @@ public interface Reader {
     /** If not, it calls {@link MailboxCursor#proceed} when that changes. */
     boolean wantsMessages();
 
-    void onStoredMessage(StoredMessage stored, boolean again);
+    /** False if it cannot take the message now. It then calls {@link MailboxCursor#proceed} later. */
+    boolean onStoredMessage(StoredMessage stored, boolean again);
 
     /** The mailbox has gone offline, because its mail is damaged. */
     void onStopped(Problem problem);
 
     /** The reader's own label, if the stream is one that it opened. */
     @Nullable
-    String labelOf(Stream stream);
+    Object labelOf(Stream stream);
 
     /** The mailbox is published. May be called more than once. */
     void onReady();

@@ -106,9 +106,9 @@ final class ClientDestinations {
     private void sweep() {
         for (Iterator<Entry> each = oldestFirst.values().iterator(); each.hasNext(); ) {
             Entry entry = each.next();
-            if (!entry.byteDestination.isIdle()) {
+            if (entry.byteDestination.isInUse()) {
                 entry.lastBusy = reactor.now();
-            } else if (reactor.now() - entry.lastBusy >= IDLE_MILLIS) {
+            } else if (entry.byteDestination.isIdle() && reactor.now() - entry.lastBusy >= IDLE_MILLIS) {
                 each.remove();
                 entry.byteDestination.close();
             }

@@ -68,4 +68,42 @@ class LabelledStreamsTest {
                                 new ApiReply(1, outputQueue, () -> null)))
                 .code();
     }
+
+    @Test
+    void requestsAreReadUntilASendComesThatHasNoRoom() throws Rejection {
+        labelledStreams.add("s", stalledStream());
+        send(labelledStreams, 1 << 20);
+        assertThat(labelledStreams.canTakeMore()).isTrue();
+        send(labelledStreams, 1);
+        assertThat(labelledStreams.canTakeMore()).isFalse();
+    }
+
+    @Test
+    void theWaitingSendsOfManyConnectionsStayWithinOneLimit() throws Rejection {
+        var all = new Budget(8 << 20);
+        long waiting = 0;
+        for (int i = 0; i < 64; i++) {
+            var connection = new LabelledStreams(reactor, outputQueue, all.share(8 << 20));
+            LabelledStream stream = connection.add("s", stalledStream());
+            send(connection, 1 << 20);
+            waiting += stream.waitingBytes();
+        }
+        assertThat(waiting).isBetween(4L << 20, 8L << 20);
+    }
+
+    private void send(LabelledStreams connection, int size) throws Rejection {
+        connection.send(
+                "s",
+                null,
+                new Message(new byte[size]),
+                new RefusingDestination(),
+                new ApiReply(1, outputQueue, () -> null));
+    }
+
+    private Stream stalledStream() {
+        return (Stream) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Stream.class},
+                (_, method, _) -> method.getName().equals("hashCode") ? (Object) 0 : false);
+    }
 }

@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.hollowmere.client.Json;
 import org.hollowmere.node.Budget;
 import org.junit.jupiter.api.Test;
@@ -136,8 +137,8 @@ class OutputQueueTest {
     @Test
     void refusesMessagesForAnApplicationThatIsBehindAndFreesTheirShareWhenItLeaves() {
         var all = new Budget(4096);
-        var stuck = new OutputQueue(all.share(4096), () -> {});
-        var other = new OutputQueue(all.share(4096), () -> {});
+        var stuck = new OutputQueue(all, () -> {});
+        var other = new OutputQueue(all, () -> {});
         assertThat(stuck.addMessage("s", "x", 0, new byte[4096], new Fate())).isTrue();
         assertThat(stuck.addMessage("s", "x", 1, DATA, new Fate())).isFalse();
         assertThat(other.addMessage("s", "x", 0, DATA, new Fate())).isTrue();
@@ -146,5 +147,18 @@ class OutputQueueTest {
         stuck.close();
 
         assertThat(other.addMessage("s", "x", 1, DATA, new Fate())).isTrue();
+    }
+
+    @Test
+    void manyApplicationsThatDoNotReadStayWithinOneLimit() {
+        var all = new Budget(20 << 20);
+        byte[] large = new byte[1 << 20];
+        long taken = IntStream.range(0, 64)
+                .filter(_ -> new OutputQueue(all, () -> {}).addMessage("s", "x", 0, large, new Fate()))
+                .count();
+
+        assertThat(taken).isBetween(10L, 15L);
+        assertThat(new OutputQueue(all, () -> {}).addMessage("s", "x", 0, DATA, new Fate()))
+                .isTrue();
     }
 }

@@ -13,7 +13,7 @@ class ReceiveWindowTest {
     @AutoClose
     private final TestReactor reactor = new TestReactor();
 
-    private final Quota router = Quota.forRouter();
+    private final Quota router = Quota.forRouter(Integer.MAX_VALUE, Long.MAX_VALUE);
     private final Quota quota = router.forDestination();
 
     @Test

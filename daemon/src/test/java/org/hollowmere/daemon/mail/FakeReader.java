@@ -18,12 +18,12 @@ final class FakeReader implements Reader {
     }
 
     @Override
-    public void onStoredMessage(StoredMessage stored, boolean again) {
-        shown.add(stored);
+    public boolean onStoredMessage(StoredMessage stored, boolean again) {
+        return shown.add(stored);
     }
 
     @Override
-    public @Nullable String labelOf(Stream stream) {
+    public @Nullable Object labelOf(Stream stream) {
         return null;
     }
 

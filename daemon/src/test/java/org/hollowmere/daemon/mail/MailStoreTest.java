@@ -55,6 +55,15 @@ class MailStoreTest {
     }
 
     @Test
+    void aLabelKeepsItsType() throws Exception {
+        store(stored(7L, 0, "a number"), stored("8", 0, "a string"));
+        assertThat(store.read(0).values()).map(StoredMessage::label).containsExactly(7L, "8");
+
+        store.remove(List.of(new Ack("7", 0), new Ack("8", 0)), store.newestId());
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
     void anAckRemovesNothingThatTheReaderCannotHaveSeen() throws Exception {
         store(stored("a", 0, "shown"), stored("a", 0, "of a later stream"));
         long shown = store.newestId();
@@ -236,7 +245,7 @@ class MailStoreTest {
                 .toList();
     }
 
-    private static Arrival stored(String stream, long seq, String text) {
+    private static Arrival stored(Object stream, long seq, String text) {
         return new Arrival(
                 new StoredMessage(stream, seq, sender(0), text.getBytes(ISO_8859_1)), new byte[0], deadline(() -> 0));
     }

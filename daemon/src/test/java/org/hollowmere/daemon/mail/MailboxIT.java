@@ -17,6 +17,7 @@ import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.daemon.fixture.Probe;
 import org.hollowmere.daemon.fixture.RealNetwork;
 import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.fixture.Wire;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -220,6 +221,30 @@ class MailboxIT {
     }
 
     /** Exactly this many. */
+    @Test
+    void aReaderIsShownOnlyWhatItHasGivenCreditFor() throws Exception {
+        String address = create(9);
+        try (Client source = NETWORK.connect(SENDER)) {
+            source.openThrowaway();
+            for (int seq = 0; seq < 8; seq++) {
+                Client.await(source.send("s", address, Probe.make(seq, 1 << 20)));
+                assertThat(source.next()).isEqualTo(new Event.Delivered("s", seq));
+            }
+        }
+        try (var reader = new Wire(NETWORK.data(9))) {
+            reader.say("{'id':0,'op':'open','name':'box','mailbox':true,'credit':1}")
+                    .readLine();
+            assertThat(reader.readLine()).containsEntry("seq", 0L);
+            // The disk does its work in order, so any further read would be shown before this reply.
+            reader.say("{'id':1,'op':'ack','stream':'none','seq':0}");
+            assertThat(reader.readLine()).containsEntry("id", 1L);
+        }
+        try (Client reader = NETWORK.connect(9)) {
+            reader.openMailbox("box");
+            assertThat(take(reader, 8)).hasSize(8); // Twice its first credit, with no acknowledgement.
+        }
+    }
+
     private static List<Event.Message> take(Client reader, int count) throws IOException {
         var messages = new ArrayList<Event.Message>();
         while (messages.size() < count) messages.add(Events.next(reader, Event.Message.class));

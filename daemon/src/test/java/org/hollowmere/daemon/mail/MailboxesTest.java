@@ -2,18 +2,24 @@ package org.hollowmere.daemon.mail;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.daemon.Daemon;
+import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.fixture.LoneRouter;
 import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.serve.Service;
+import org.hollowmere.node.Budget;
 import org.hollowmere.node.Deadline;
+import org.hollowmere.node.store.DataDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(240)
 @EnabledOnOs(OS.LINUX)
@@ -34,7 +41,7 @@ class MailboxesTest {
     @BeforeEach
     void start(@TempDir Path data) throws Exception {
         daemon = LoneRouter.start(data);
-        mailboxes = new Mailboxes(daemon.loop(), daemon.directory(), QUOTA);
+        mailboxes = new Mailboxes(daemon.loop(), daemon.directory(), QUOTA, new Budget(QUOTA));
         daemon.directory().destinationKeys("box");
         file = daemon.directory().mailFile("box");
     }
@@ -78,6 +85,44 @@ class MailboxesTest {
         Files.writeString(file, backup, ISO_8859_1);
 
         assertThat(openNow().store().read(0)).hasSize(1);
+    }
+
+    @Test
+    void aLostMailFileIsReported() throws Exception {
+        openNow();
+        Files.delete(file);
+
+        var restarted = new Mailboxes(daemon.loop(), daemon.directory(), QUOTA, new Budget(QUOTA));
+        restarted.restore();
+
+        assertThat(restarted.warnings()).singleElement().asString().contains("lost its mail file");
+    }
+
+    @Test
+    @ExpectedToFail("A mailbox has one copy, and cannot tell that its disk is an old one")
+    void aMailboxOnAnOldDiskHasItsConfirmedMailOrStaysOffline(@TempDir Path backup) throws Exception {
+        try (var store = new MailStore(file, QUOTA)) {
+            Files.copy(file, backup.resolve("box.db"));
+            store.store(List.of(arrival(0, "confirmed")), 0);
+        }
+        Files.copy(backup.resolve("box.db"), file, StandardCopyOption.REPLACE_EXISTING);
+
+        CompletableFuture<Mailbox> opened =
+                daemon.loop().submit(() -> List.of(open())).get().getFirst();
+
+        if (opened.handle((_, failure) -> failure == null).get())
+            assertThat(opened.get().store().read(0)).hasSize(1);
+    }
+
+    @Test
+    void aServiceCannotTakeAMailboxsName(@TempDir Path data) throws Exception {
+        var directory = new DataDirectory(data);
+        directory.destinationKeys("box");
+        new MailStore(directory.mailFile("box"), QUOTA).close();
+        var apps = new AppSettings(
+                null, null, null, List.of(Service.parse("box", "127.0.0.1:9")), null, false, 1, null, 0);
+
+        assertThatThrownBy(() -> LoneRouter.start(data, apps).close()).hasMessageContaining("a mailbox");
     }
 
     private int descriptors() throws IOException {

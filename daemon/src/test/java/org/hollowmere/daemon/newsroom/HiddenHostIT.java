@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class HiddenHostIT {
     @RegisterExtension
-    static final RealNetwork NETWORK = new RealNetwork(8);
+    static final RealNetwork NETWORK = new RealNetwork(10);
 
     @TempDir
     Path root;

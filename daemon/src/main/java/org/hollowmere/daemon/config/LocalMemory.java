@@ -1,0 +1,30 @@
+package org.hollowmere.daemon.config;
+
+import org.hollowmere.core.env.MemoryPlan;
+
+/** Divides the share of the heap that is for local applications, however many of them there are. */
+public record LocalMemory(long bytes) {
+    public static final LocalMemory SHIPPED = of(MemoryPlan.SHIPPED.heapBytes());
+
+    public static LocalMemory of(long heapBytes) {
+        return new LocalMemory(new MemoryPlan(heapBytes, false).bytes(MemoryPlan.Use.CONNECTIONS));
+    }
+
+    /** For requests that are long, while they are being read. */
+    public long longLines() {
+        return bytes / 16 * 2;
+    }
+
+    public long waitingSends() {
+        return bytes / 16 * 5;
+    }
+
+    /** For messages, replies and events on their way to an application or to a mailbox's disk. */
+    public long arrivals() {
+        return bytes / 16 * 4;
+    }
+
+    public long byteStreamWindows() {
+        return bytes / 16 * 5;
+    }
+}

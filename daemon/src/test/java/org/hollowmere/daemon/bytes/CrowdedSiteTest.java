@@ -1,0 +1,53 @@
+package org.hollowmere.daemon.bytes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.config.LocalMemory;
+import org.hollowmere.testing.Seeds;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class CrowdedSiteTest {
+    private static final int SOCKETS =
+            Descriptors.spare("Max open files            1024                 1024                 files");
+
+    @RegisterExtension
+    final Bench bench = new Bench();
+
+    private final List<ByteStream> calls = new ArrayList<>();
+
+    @Test
+    void aVisitorWhoTakesEveryPlaceLosesThemToOthers() throws Refused {
+        var router = new ByteDestinations(
+                bench.network, bench.reactor, new SplittableRandom(Seeds.of(2)), SOCKETS, LocalMemory.SHIPPED);
+        Address site = router.publish(router.newKeys(), new ByteDestination.Listener() {
+                    @Override
+                    public void onCall(ByteStream call) {
+                        calls.add(call);
+                        call.accept();
+                    }
+                })
+                .destination()
+                .address();
+        ByteStream early = visit(bench.byteDestinations.throwaway(), site, 1);
+        ByteDestination greedy = bench.byteDestinations.throwaway();
+        for (int i = 0; i < 32; i++) visit(greedy, site, 32);
+        ByteStream late = visit(bench.byteDestinations.throwaway(), site, 1);
+
+        assertThat(List.of(early, late)).allMatch(visit -> visit.isAccepted() && visit.room() > 0);
+        assertThat(calls).filteredOn(call -> !call.isOverForWriting()).hasSizeLessThanOrEqualTo(1024 / 2);
+    }
+
+    private ByteStream visit(ByteDestination visitor, Address site, int times) throws Refused {
+        var visits = new ArrayList<ByteStream>();
+        while (visits.size() < times) visits.add(visitor.connect(site, Ports.NONE));
+        visits.forEach(ByteStream::call);
+        bench.reactor.runFor(5_000);
+        return visits.getLast();
+    }
+}

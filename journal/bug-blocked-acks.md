@@ -1,0 +1,18 @@
+# Two applications that both pipelined deadlocked
+
+    Findings: H12
+    Status: fixed
+    Test: ClientTest, LabelledStreamsTest
+
+**How it showed.** A client pipelined 40 messages of 1 MiB to an echo server. After about 27, nothing moved until the stream failed with `timeout`.
+
+**Cause.** With 8 MiB of sends waiting, the router read nothing more, not even the `ack` that would open the peer's window. Both ends reached that state.
+
+**Fix.** The router reads on until a further `send` comes. `Client` holds that send back, outside its write lock, so its `ack` lines always pass. The socket's document gives other applications the same rule.
+
+**What no router can do.** An application that writes its `ack` behind 30 MiB of its own sends still stalls, since the router would have to store all of those to reach it. It gets an explicit failure.
+So may one that keeps the rule, while three or more fill the router's total for waiting sends.
+
+**Cost.** None: such a send used to block in the socket.
+
+**Rerun.** The tests.
