@@ -62,6 +62,6 @@ public record RouterSetup(
     }
 
     public MemoryPlan memory() {
-        return new MemoryPlan(heapBytes, config.client());
+        return new MemoryPlan(heapBytes, config.isVisitor());
     }
 }
