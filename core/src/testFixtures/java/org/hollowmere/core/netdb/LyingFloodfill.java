@@ -33,7 +33,7 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
 /** A floodfill that answers pings, stores nothing, and tells each asker what it is told to. */
-public final class LyingFloodfill extends Intruder {
+public final class LyingFloodfill extends AnsweringIntruder {
     public static final FloodfillTable PLACES = new FloodfillTable(Internet.PUBLIC);
 
     public final RouterInfo routerInfo;
@@ -103,15 +103,12 @@ public final class LyingFloodfill extends Intruder {
     }
 
     @Override
-    protected void onFrame(Link link, int type, WireReader body) throws Malformed {
-        if (type == NetDbFrame.PING) {
-            PeerRpc.answer(link, body.i64(), new Pong(now() + clockError, link.endpoint(), true).toBytes());
-        }
-        if (type == NetDbFrame.SYNC)
-            PeerRpc.answer(link, body.i64(), lie(link.endpoint(), MembershipSync.Question.read(body)));
+    protected long claimedTime() {
+        return now() + clockError;
     }
 
-    private byte[] lie(Endpoint asker, MembershipSync.Question question) {
+    @Override
+    protected MembershipSync.Answer answer(Endpoint asker, MembershipSync.Question question) {
         syncsAnswered++;
         var buckets = new LinkedHashMap<Integer, List<RouterInfo>>();
         for (int i = 0; i < question.digests().length; i++) buckets.put(question.bucket(i), new ArrayList<>());
@@ -121,6 +118,6 @@ public final class LyingFloodfill extends Intruder {
             List<RouterInfo> bucket = buckets.get(FloodfillTable.bucket(PLACES.position(other)));
             if (bucket != null) bucket.add(other);
         }
-        return new MembershipSync.Answer(true, buckets, relays).toBytes();
+        return new MembershipSync.Answer(true, buckets, relays);
     }
 }

@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.membership;
 
+import java.util.function.Consumer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,7 +49,7 @@ public final class MembershipServer {
                 new TokenBucket(timers, upKbit / 4.0, Math.max(2_000, upKbit)); // About a third of the uplink.
     }
 
-    public void onSync(Link link, long callId, MembershipSync.Question question) throws Malformed {
+    public void onSync(Link link, MembershipSync.Question question, Consumer<byte[]> answer) throws Malformed {
         if (!link.isProven() || !link.hasRoomBelow(MAX_QUEUED) || !routerInfosServed.has()) return;
         RouterInfo asker = question.routerInfo().length == 0 ? null : readOwnRouterInfo(link, question.routerInfo());
         if (asker != null) {
@@ -68,7 +69,7 @@ public final class MembershipServer {
         boolean lists = question.wantsRelays() && !peerRpc.isUplinkBacklogged();
         List<RouterInfo> listed = lists ? registrations.list() : List.of();
         routerInfosServed.spend(1 + routerInfos + listed.size());
-        PeerRpc.answer(link, callId, new MembershipSync.Answer(gossip.isCaughtUp(), buckets, listed).toBytes());
+        answer.accept(new MembershipSync.Answer(gossip.isCaughtUp(), buckets, listed).toBytes());
     }
 
     /**

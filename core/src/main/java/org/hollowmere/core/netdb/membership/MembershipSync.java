@@ -38,6 +38,10 @@ public final class MembershipSync {
             return out.flag(wantsRelays).flag(wantsProbe).blob(routerInfo).toBytes();
         }
 
+        Question anonymous() {
+            return new Question(firstBucket, digests, wantsRelays, false, new byte[0]);
+        }
+
         Question forVerifier() {
             return new Question(firstBucket, digests, false, false, new byte[0]);
         }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Requests over a direct link to another router. They identify this router, so they are never made for a destination.
  */
-public final class PeerRpc {
-    private static final int MAX_PARTS = 128;
+public sealed class PeerRpc permits ProxiedRpc {
+    static final int MAX_PARTS = 128;
     private static final long ANSWER_WITHIN_MILLIS = 8_000;
     private static final long BEHIND_MILLIS = 100;
 
@@ -52,11 +52,14 @@ public final class PeerRpc {
     }
 
     private void call(@Nullable Link link, int type, byte[] question, Caller caller) {
+        call(link, type, env.random().nextLong(), question, caller);
+    }
+
+    final void call(@Nullable Link link, int type, long id, byte[] question, Caller caller) {
         if (link == null) {
             env.timers().defer(caller::onFailure);
             return;
         }
-        long id = env.random().nextLong();
         open.put(
                 id,
                 new Call(link, caller, new Parts(MAX_PARTS), env.timers().after(ANSWER_WITHIN_MILLIS, () -> fail(id))));
@@ -79,19 +82,15 @@ public final class PeerRpc {
     /** A long answer is sent at best-effort priority. */
     public static void answer(Link link, long id, byte[] answer) {
         List<byte[]> parts = Parts.split(id, answer);
-        for (byte[] part : parts) {
-            byte[] frame = NetDbFrame.of(NetDbFrame.RETURN, part);
-            link.send(
-                    frame,
-                    0,
-                    frame.length,
-                    parts.size() > 8 ? Link.Priority.BEST_EFFORT : Link.Priority.EXPEDITED,
-                    null);
-        }
+        for (byte[] part : parts) sendPart(link, part, parts.size());
     }
 
-    public void onReturn(Link link, WireReader in) throws Malformed {
-        long id = in.i64();
+    static void sendPart(Link link, byte[] part, int count) {
+        byte[] frame = NetDbFrame.of(NetDbFrame.RETURN, part);
+        link.send(frame, 0, frame.length, count > 8 ? Link.Priority.BEST_EFFORT : Link.Priority.EXPEDITED, null);
+    }
+
+    public void onReturn(Link link, long id, WireReader in) throws Malformed {
         Call call = open.get(id);
         byte[] answer = call == null || call.link != link ? null : call.parts.add(in);
         if (call == null || answer == null) return;

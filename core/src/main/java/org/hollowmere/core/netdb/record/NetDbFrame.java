@@ -33,6 +33,10 @@ public final class NetDbFrame {
     public static final int DENIALS = 22;
     /** What {@link #PROBE} asks for. It says whether the sender has recently had a link with the receiver's address. */
     public static final int DIAL_BACK = 23;
+    /** Asks the receiver to make a {@link #SIGNED_CALL} to another router, and to pass the answer back. */
+    public static final int FORWARD = 24;
+    /** A ping or a sync on behalf of another router, whose answer must be signed. */
+    public static final int SIGNED_CALL = 25;
 
     private NetDbFrame() {}
 

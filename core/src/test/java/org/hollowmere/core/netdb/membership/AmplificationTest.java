@@ -85,6 +85,18 @@ class AmplificationTest {
                 () -> liar.post(router.contact(), new NetDbRequest.FindAlias(slot, toBystander())));
     }
 
+    @Test
+    void forwardedCalls() throws Malformed {
+        var caller = new Intruder(network);
+        assertNoGain("forwarded calls", caller, () -> {
+            for (int i = 0; i < 20; i++) {
+                var call = new SignedCall(network.random.nextLong(), NetDbFrame.PING, new byte[0]);
+                byte[] request = call.requestFor(bystander());
+                requireNonNull(caller.links.dial(router.contact())).send(PeerRpc.frame(NetDbFrame.FORWARD, call.id(), request));
+            }
+        });
+    }
+
     /** A probe is taken only on a link that the router dialled, which a build can arrange. */
     @Test
     void probes() throws Malformed {

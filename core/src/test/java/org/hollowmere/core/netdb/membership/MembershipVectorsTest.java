@@ -58,6 +58,7 @@ class MembershipVectorsTest {
         byte[] pong = vectors.hex(
                 "answer to PING", new Pong(Vectors.NOW, relay.contact().endpoint(), true).toBytes());
         frames(relay, question, pong);
+        proxiedCall(floodfill, pong);
         vectors.assertPublished();
     }
 
@@ -71,6 +72,17 @@ class MembershipVectorsTest {
         vectors.hex("REGISTER", NetDbFrame.of(NetDbFrame.REGISTER, relay.toBytes()));
         DialBackServer.askToDial(vectors.link("PROBE"), relay.contact());
         vectors.hex("DIAL_BACK", DialBackClient.frame(true));
+    }
+
+    private void proxiedCall(RouterInfo floodfill, byte[] pong) {
+        vectors.section("A PING to the floodfill through a proxy, and the same answer as above, signed by another router.");
+        var call = new SignedCall(vectors.id("proxied call id"), NetDbFrame.PING, new byte[0]);
+        vectors.hex("FORWARD", PeerRpc.frame(NetDbFrame.FORWARD, call.id(), call.requestFor(floodfill.contact())));
+        vectors.hex("SIGNED_CALL", call.frame());
+        Crypto.Signer signer = crypto.signer(vectors.seed("signer").reveal());
+        byte[] signed = vectors.hex("signed answer", call.sign(pong, signer, crypto));
+        assertThat(call.verify(signed, new RouterId(signer.publicKey()), crypto)).isEqualTo(pong);
+        assertThat(call.verify(signed, floodfill.id(), crypto)).isNull();
     }
 
     private RouterInfo routerInfo(String name, int host, FloodfillPolicy policy, int upKbit) throws Malformed {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NetworkTarget implements Target {
     private static final Integer[] FRAME_TYPES = IntStream.concat(
-                    IntStream.rangeClosed(0, NetDbFrame.DIAL_BACK),
+                    IntStream.rangeClosed(0, NetDbFrame.SIGNED_CALL),
                     IntStream.rangeClosed(PeerBackups.FIRST_FRAME, PeerBackups.LAST_FRAME))
             .boxed()
             .toArray(Integer[]::new);

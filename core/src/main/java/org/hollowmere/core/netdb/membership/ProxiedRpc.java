@@ -1,0 +1,138 @@
+package org.hollowmere.core.netdb.membership;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Function;
+import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.netdb.record.NetDbFrame;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of a source's or a desk's router. It dials only its {@link Proxies}, and asks everyone else through them.
+ * Otherwise some floodfill would see its address, and seconds later its lookup of the newsroom.
+ */
+public final class ProxiedRpc extends PeerRpc {
+    /** A call is hedged through another proxy after this long, or sooner if the first is not known to answer. */
+    private static final long HEDGE_MILLIS = 1_500;
+
+    private static final long HEDGE_UNTRIED_MILLIS = 500;
+    private static final int MAX_TRIES = 4;
+
+    private final Environment env;
+    private final Links links;
+    private final Proxies proxies;
+
+    public ProxiedRpc(Environment env, Links links, Proxies proxies) {
+        super(env, links);
+        this.env = env;
+        this.links = links;
+        this.proxies = proxies;
+    }
+
+    @Override
+    void call(Contact to, int type, byte[] question, Caller caller) {
+        if (proxies.mayDial(to)) super.call(to, type, question, noting(to, caller));
+        else new Forwarding(to, type, question, caller, links::dial).tryAnother();
+    }
+
+    @Override
+    void callAfresh(Contact to, int type, byte[] question, Caller caller) {
+        if (proxies.mayDial(to)) super.callAfresh(to, type, question, noting(to, caller));
+        else new Forwarding(to, type, question, caller, links::dialApart).tryAnother();
+    }
+
+    private Caller noting(Contact proxy, Caller caller) {
+        return new Caller() {
+            @Override
+            public void onAnswer(WireReader answer) throws Malformed {
+                proxies.onOutcome(proxy, true);
+                caller.onAnswer(answer);
+            }
+
+            @Override
+            public void onFailure() {
+                proxies.onOutcome(proxy, false);
+                caller.onFailure();
+            }
+        };
+    }
+
+    /** One call. It fails only when proxies in two subnets have had no answer, or no other can be asked. */
+    private final class Forwarding {
+        private final Contact to;
+        private final int type;
+        private final byte[] question;
+        private final Caller caller;
+        private final Function<Contact, @Nullable Link> dial;
+        private final Set<Long> tried = new HashSet<>();
+        private final Timer hedge = env.timers().timer(this::tryAnother);
+        private int awaited;
+        /** The tries through proxies that answer, and that have not since fallen silent. */
+        private int soundTries;
+
+        private boolean over;
+
+        Forwarding(Contact to, int type, byte[] question, Caller caller, Function<Contact, @Nullable Link> dial) {
+            this.to = to;
+            this.type = type;
+            this.question = question;
+            this.caller = caller;
+            this.dial = dial;
+        }
+
+        void tryAnother() {
+            if (over) return;
+            Contact proxy = soundTries < Proxies.WANTED && tried.size() < MAX_TRIES ? proxies.choose(tried) : null;
+            if (proxy != null) {
+                tryThrough(proxy);
+            } else if (awaited == 0) {
+                over = true;
+                env.timers().defer(caller::onFailure);
+            }
+        }
+
+        private void tryThrough(Contact proxy) {
+            boolean sound = proxies.isAnswering(proxy);
+            tried.add(proxies.subnet(proxy));
+            awaited++;
+            if (sound) soundTries++;
+            hedge.after(sound ? HEDGE_MILLIS : HEDGE_UNTRIED_MILLIS);
+            var call = new SignedCall(env.random().nextLong(), type, question);
+            byte[] request = call.requestFor(to);
+            call(dial.apply(proxy), NetDbFrame.FORWARD, call.id(), request, noting(proxy, new Caller() {
+                @Override
+                public void onAnswer(WireReader signed) throws Malformed {
+                    byte[] answer = call.verify(signed.rest(), to.id(), env.crypto());
+                    awaited--;
+                    if (answer == null) tryAnother();
+                    else finish(answer);
+                }
+
+                @Override
+                public void onFailure() {
+                    awaited--;
+                    if (sound) soundTries--;
+                    tryAnother();
+                }
+            }));
+        }
+
+        private void finish(byte[] answer) {
+            if (over) return;
+            over = true;
+            hedge.cancel();
+            try {
+                caller.onAnswer(new WireReader(answer));
+            } catch (Malformed _) {
+                caller.onFailure();
+            }
+        }
+    }
+}
