@@ -47,6 +47,7 @@ public abstract class AnsweringIntruder extends Intruder {
     private byte[] answer(Link link, int type, WireReader question) throws Malformed {
         return type == NetDbFrame.PING
                 ? new Pong(claimedTime(), link.endpoint(), true).toBytes()
-                : answer(link.endpoint(), MembershipSync.Question.read(question)).toBytes();
+                : answer(link.endpoint(), MembershipSync.Question.read(question))
+                        .toBytes();
     }
 }

@@ -1,13 +1,12 @@
 package org.hollowmere.core.netdb.membership;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
-import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Internet;
@@ -70,7 +69,8 @@ public final class CallProxy {
         int index = in.u8();
         int count = Math.min(in.u8(), PeerRpc.MAX_PARTS);
         if (index >= count) throw new Malformed("no such part");
-        byte[] part = new WireWriter().i64(id).u8(index).u8(count).bytes(in.rest()).toBytes();
+        byte[] part =
+                new WireWriter().i64(id).u8(index).u8(count).bytes(in.rest()).toBytes();
         boolean room = call.caller.hasRoomBelow(MAX_QUEUED);
         if (room) PeerRpc.sendPart(call.caller, part, count);
         if (++call.parts >= count || !room) end(id, call);

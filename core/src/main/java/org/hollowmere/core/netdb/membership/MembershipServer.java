@@ -1,9 +1,9 @@
 package org.hollowmere.core.netdb.membership;
 
-import java.util.function.Consumer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.Link;

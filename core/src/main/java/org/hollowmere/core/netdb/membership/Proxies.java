@@ -91,6 +91,11 @@ public final class Proxies {
     }
 
     private boolean isShort() {
-        return answers.keySet().stream().filter(this::isAnswering).map(this::subnet).distinct().count() < WANTED;
+        return answers.keySet().stream()
+                        .filter(this::isAnswering)
+                        .map(this::subnet)
+                        .distinct()
+                        .count()
+                < WANTED;
     }
 }

@@ -1,10 +1,10 @@
 package org.hollowmere.core.netdb.membership;
 
-import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.netdb.record.NetDbFrame;
 import java.util.Arrays;
 import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -25,7 +25,9 @@ public record SignedCall(long id, int type, byte[] question) {
     /** A router info in it is dropped. Anyone can have a proxy send one that names the proxy's address. */
     public byte[] anonymousQuestion() throws Malformed {
         if (type != NetDbFrame.SYNC) return question;
-        return MembershipSync.Question.read(new WireReader(question)).anonymous().toBytes();
+        return MembershipSync.Question.read(new WireReader(question))
+                .anonymous()
+                .toBytes();
     }
 
     /** What follows the id in {@link NetDbFrame#FORWARD}. */

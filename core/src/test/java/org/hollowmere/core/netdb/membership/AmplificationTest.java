@@ -92,7 +92,8 @@ class AmplificationTest {
             for (int i = 0; i < 20; i++) {
                 var call = new SignedCall(network.random.nextLong(), NetDbFrame.PING, new byte[0]);
                 byte[] request = call.requestFor(bystander());
-                requireNonNull(caller.links.dial(router.contact())).send(PeerRpc.frame(NetDbFrame.FORWARD, call.id(), request));
+                requireNonNull(caller.links.dial(router.contact()))
+                        .send(PeerRpc.frame(NetDbFrame.FORWARD, call.id(), request));
             }
         });
     }

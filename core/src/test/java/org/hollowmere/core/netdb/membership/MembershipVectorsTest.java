@@ -75,13 +75,15 @@ class MembershipVectorsTest {
     }
 
     private void proxiedCall(RouterInfo floodfill, byte[] pong) {
-        vectors.section("A PING to the floodfill through a proxy, and the same answer as above, signed by another router.");
+        vectors.section(
+                "A PING to the floodfill through a proxy, and the same answer as above, signed by another router.");
         var call = new SignedCall(vectors.id("proxied call id"), NetDbFrame.PING, new byte[0]);
         vectors.hex("FORWARD", PeerRpc.frame(NetDbFrame.FORWARD, call.id(), call.requestFor(floodfill.contact())));
         vectors.hex("SIGNED_CALL", call.frame());
         Crypto.Signer signer = crypto.signer(vectors.seed("signer").reveal());
         byte[] signed = vectors.hex("signed answer", call.sign(pong, signer, crypto));
-        assertThat(call.verify(signed, new RouterId(signer.publicKey()), crypto)).isEqualTo(pong);
+        assertThat(call.verify(signed, new RouterId(signer.publicKey()), crypto))
+                .isEqualTo(pong);
         assertThat(call.verify(signed, floodfill.id(), crypto)).isNull();
     }
 

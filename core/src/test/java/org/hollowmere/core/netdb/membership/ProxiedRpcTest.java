@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.hollowmere.core.crypto.Crypto;
-import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.netdb.record.NetDbFrame;
@@ -50,10 +49,11 @@ class ProxiedRpcTest {
         Set<Endpoint> allowed = new HashSet<>();
         cards.forEach(card -> allowed.add(card.contact().endpoint()));
         laptop.guards().forEach(guard -> allowed.add(guard.endpoint()));
-        assertThat(allowed).containsAll(packets.stream()
-                .filter(packet -> packet.from().equals(laptop.endpoint))
-                .map(VirtualNetwork.Packet::to)
-                .collect(Collectors.toSet()));
+        assertThat(allowed)
+                .containsAll(packets.stream()
+                        .filter(packet -> packet.from().equals(laptop.endpoint))
+                        .map(VirtualNetwork.Packet::to)
+                        .collect(Collectors.toSet()));
     }
 
     @Test
@@ -110,8 +110,7 @@ class ProxiedRpcTest {
         var question = new MembershipSync.Question(0, new int[1], false, false, posing.toBytes());
         var call = new SignedCall(1, NetDbFrame.SYNC, question.toBytes());
         requireNonNull(attacker.links.dial(proxy.contact()))
-                .send(PeerRpc.frame(
-                        NetDbFrame.FORWARD, 1, call.requestFor(target.contact())));
+                .send(PeerRpc.frame(NetDbFrame.FORWARD, 1, call.requestFor(target.contact())));
         network.run(500);
         assertThat(target.netDb().floodfills().all()).doesNotContain(posing);
     }
