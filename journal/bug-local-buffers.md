@@ -17,6 +17,6 @@
 
 **Not in the sum.** Up to 64 KiB of line and 16 KiB a queue for each of at most 512 connections, which the collector's slack must cover, and the backlog of each SAM control socket.
 
-**Cost.** The heap's ceiling is 400 MB. When many applications are slow at once, a large message fails with `peer_full` or `no_capacity` sooner. Several mailbox readers that never read can keep large messages from all others. Requests are read 32 KiB at a time, not 256.
+**Cost.** The heap's ceiling grows by the 77 MiB that this takes. When many applications are slow at once, a large message fails with `peer_full` or `no_capacity` sooner. Several mailbox readers that never read can keep large messages from all others. Requests are read 32 KiB at a time, not 256.
 
 **Rerun.** The tests.

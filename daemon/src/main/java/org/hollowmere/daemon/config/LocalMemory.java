@@ -12,19 +12,19 @@ public record LocalMemory(long bytes) {
 
     /** For requests that are long, while they are being read. */
     public long longLines() {
-        return bytes / 16 * 2;
+        return bytes / 32 * 4;
     }
 
     public long waitingSends() {
-        return bytes / 16 * 5;
+        return bytes / 32 * 9;
     }
 
     /** For messages, replies and events on their way to an application or to a mailbox's disk. */
     public long arrivals() {
-        return bytes / 16 * 4;
+        return bytes / 32 * 8;
     }
 
     public long byteStreamWindows() {
-        return bytes / 16 * 5;
+        return bytes / 32 * 11;
     }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.config.LocalMemory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -86,5 +87,13 @@ class ReceiveWindowTest {
         int count = bytes.remaining();
         bytes.position(bytes.limit());
         return count;
+    }
+
+    @Test
+    void withTheShippedHeapOneDestinationCannotExhaustTheRouter() {
+        Quota shipped = Quota.forRouter(Integer.MAX_VALUE, LocalMemory.SHIPPED.byteStreamWindows());
+        shipped.forDestination().hold(Quota.MAX_HELD_IN_FIRST_WINDOWS + ReceiveWindow.FIRST);
+
+        assertThat(shipped.forDestination().isOverbooked()).isFalse();
     }
 }
