@@ -14,7 +14,7 @@
 - The guide's Python and the audit's applications do the same.
 - Consumers inside the daemon (byte streams, pings, newsroom hosts) relied on the clock of the turn's beginning. `Destinations` now reads the clock for each message.
 
-The audit's `never_handed_over_late` now excuses a late line only if the application dropped it, and only if the router was frozen across the deadline or the reader had stopped reading. The second case used to be excused outright.
+The audit's `never_handed_over_late` now excuses a late line only if the application dropped it, and only if the router was frozen across the deadline or the reader had stopped reading. The second case used to be excused outright, and still is if the machine's clock was set while the line waited: no field can allow for that.
 
 **Cost.** 25 bytes a line. An application that ignores the field is as it was. One that is over 45 s behind, or whose machine's clock jumps forward, loses that stream with an explicit failure.
 

@@ -5,7 +5,6 @@ import base64
 import hashlib
 import itertools
 import math
-import time
 
 from .connection import Connection
 
@@ -140,8 +139,7 @@ class Session:
         data = base64.b64decode(event.pop("data"))
         number, queued = int.from_bytes(data[:8], "big"), self.connection.line_was_queued()
         stream, seq = event["stream"], event["seq"]
-        # An application shares its router's wall clock, however wrong that is.
-        if event.get("deadline", math.inf) <= (time.time() + self.app.router.clock_off_s) * 1000:
+        if event.get("deadline", math.inf) <= self.app.router.wall_clock() * 1000:
             self._late.add(stream)
         self._note("message", id=number, digest=digest(data), queued=queued, dropped=stream in self._late, **event)
         if stream in self._late:

@@ -10,6 +10,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 FAKETIME = next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
@@ -50,7 +51,7 @@ class Router:
         self.launcher, self.folder, self.record = launcher, folder, record
         self.bootstrap = self.folder / "bootstrap"
         self.data, self.old_copy = folder / str(index), folder / f"{index}.old"
-        self.clock_off_s = 0
+        self._off_s = self._earlier_off_s = self._clock_set_at = 0
         self.log, self.clock_file = folder / f"{index}.log", folder / f"{index}.clock"
         self.options = ["--floodfill"] if role == "floodfill" else []
         self.ip, self.testnet = "127.0.0.1", True
@@ -142,10 +143,15 @@ class Router:
             sizes = re.findall(r"(?:RssAnon|VmSwap):\s+(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())
             self.record.add("memory", router=self.index, mib=sum(map(int, sizes)) >> 10)
 
+    def wall_clock(self):
+        """As its applications would read it. libfaketime takes up to a second to notice that it has been set."""
+        just_set = time.monotonic() - self._clock_set_at < 3
+        return time.time() + (min(self._off_s, self._earlier_off_s) if just_set else self._off_s)
+
     def set_clock(self, seconds):
         """The first call must come before the process starts."""
         draft = self.clock_file.with_suffix(".draft")
         draft.write_text(f"{seconds:+d}\n")
         draft.rename(self.clock_file)
-        self.clock_off_s = seconds
+        self._earlier_off_s, self._off_s, self._clock_set_at = self._off_s, seconds, time.monotonic()
         self.record.add("clock", router=self.index, off_s=seconds)

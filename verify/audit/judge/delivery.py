@@ -140,7 +140,9 @@ def never_handed_over_late(history):
         if seen.reader.mailbox and (seen.queued or not _shown_as_it_was_stored(history, seen, deadline)):
             continue
         # The application can tell by the event's `deadline`. That excuses only a line that the router could not stop.
-        if getattr(seen, "dropped", False) and (seen.queued or _frozen_across(history, seen, deadline)):
+        if getattr(seen, "dropped", False) and _frozen_across(history, seen, deadline):
+            continue
+        if seen.queued and (getattr(seen, "dropped", False) or _clock_was_set(history, seen)):
             continue
         yield seen.t > history.seen_by(deadline) and (
             f"{describe(message)} was handed to router {seen.reader.router} after {seen.t - message.accepted:.1f} s"
@@ -151,6 +153,12 @@ def _shown_as_it_was_stored(history, seen, deadline):
     """A mailbox may store a message in time and show it late, if its reader was away, slow, or frozen in between."""
     waiting = seen.reader.behaviour == "prompt" and seen.reader.opened < seen.message.t
     return waiting and not _frozen_across(history, seen, deadline)
+
+
+def _clock_was_set(history, seen):
+    """The deadline in a line that has been written is by the clock as it was then."""
+    settings = history.events["clock"]
+    return any(it.router == seen.reader.router and seen.message.t - 3 < it.t < seen.t for it in settings)
 
 
 def _frozen_across(history, seen, deadline):
