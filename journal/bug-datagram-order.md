@@ -10,8 +10,8 @@
 
 **Fix.** A sender stays with its stream until it has ended, also while it is closing. A failed stream may still have datagrams on their way, so a receiver that has had one on a newer stream drops those.
 
-**What is left, by reading.** The receiver knows a stream's age only by its first arrival. So order can still break if the sender's own router revokes a stream whose very first datagram is in flight, and the next stream's is faster. Closing that needs a number on the wire.
+The receiver knows a stream's age only by its first arrival. So if a stream fails early while its very first datagram may be on its way, the sender pauses until that can no longer arrive. A number on the wire was rejected: it would need state that outlives a restart.
 
-**Cost.** Two peers that start at once keep two streams. A datagram for a stream that is closing is dropped.
+**Cost.** Two peers that start at once keep two streams. A datagram for a stream that is closing is dropped, and so are those to one peer for up to 51 s after such a failure.
 
 **Rerun.** The test.

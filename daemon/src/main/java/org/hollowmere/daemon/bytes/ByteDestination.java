@@ -179,7 +179,9 @@ public final class ByteDestination {
 
         /** A failure ends the stream, and {@link #onClosed} follows. */
         @Override
-        public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {}
+        public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
+            datagrams.onFailed(stream, outcome, reason);
+        }
 
         @Override
         public void onRoom(Stream stream) {

@@ -8,6 +8,8 @@ import java.util.SequencedMap;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.time.Timer;
@@ -22,6 +24,8 @@ import org.hollowmere.node.StreamKind;
 final class Datagrams {
     static final int MAX_STREAMS = 256;
     static final long IDLE_MILLIS = 120_000;
+    /** A message's deadline, with both clocks at their worst. */
+    private static final long LONGEST_TRIP_MILLIS = 51_000;
 
     private final Destination destination;
     private final Reactor reactor;
@@ -30,6 +34,10 @@ final class Datagrams {
     private final Map<Address, Stream> receivingOn = new HashMap<>();
     /** Closed here, but not yet ended. What arrives on them is dropped. */
     private final Set<Stream> closing = new HashSet<>();
+    /** When the first datagram left, for each stream on which none has been confirmed. */
+    private final Map<Stream, Long> unconfirmedSince = new HashMap<>();
+    /** Peers that get no datagrams for now. */
+    private final Set<Address> paused = new HashSet<>();
 
     Datagrams(Destination destination, Reactor reactor) {
         this.destination = destination;
@@ -37,13 +45,16 @@ final class Datagrams {
     }
 
     void send(Address peer, StreamHeader header, byte[] payload) {
+        if (paused.contains(peer)) return;
         try {
             Stream stream = sendingOn.getOrDefault(peer, receivingOn.get(peer));
             if (stream == null) stream = destination.connect(peer);
             if (closing.contains(stream)) return; // On a new one, this could overtake what is still on its way.
             sendingOn.put(peer, stream);
             byte[] message = header.write(new WireWriter()).bytes(payload).toBytes();
-            use(stream).lastSent = stream.send(StreamKind.BYTES.message(message));
+            Way way = use(stream);
+            way.lastSent = stream.send(StreamKind.BYTES.message(message));
+            if (way.lastSent == 0) unconfirmedSince.put(stream, reactor.now());
         } catch (Refused _) {
             // Loss is how a datagram's sender learns of congestion.
         }
@@ -60,11 +71,24 @@ final class Datagrams {
     }
 
     void onDelivered(Stream stream, long seq) {
+        unconfirmedSince.remove(stream);
         Way way = quietestFirst.get(stream);
         if (way != null) way.lastDelivered = seq;
     }
 
+    /**
+     * A receiver that has seen nothing on a stream would take it for the newer one. So if its first datagram may still
+     * arrive, no other stream is used until it no longer can.
+     */
+    void onFailed(Stream stream, Outcome outcome, Reason reason) {
+        Long sentAt = unconfirmedSince.remove(stream);
+        if (sentAt == null || outcome == Outcome.NOT_DELIVERED || reason == Reason.PEER_RESTARTED) return;
+        long wait = sentAt + LONGEST_TRIP_MILLIS - reactor.now();
+        if (wait > 0 && paused.add(stream.peer())) reactor.after(wait, () -> paused.remove(stream.peer()));
+    }
+
     void onClosed(Stream stream) {
+        unconfirmedSince.remove(stream);
         forget(stream);
         closing.remove(stream);
         sendingOn.remove(stream.peer(), stream);

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,20 @@ class DatagramsTest {
         assertThat(datagrams.onReceived(theirs, 0)).isTrue();
         assertThat(datagrams.onReceived(stream("their next"), 0)).isTrue();
         assertThat(datagrams.onReceived(theirs, 1)).isFalse();
+    }
+
+    @Test
+    void noStreamOvertakesOneWhoseFirstDatagramMayStillArrive() {
+        datagrams.send(PEER, HEADER, new byte[1]);
+        datagrams.onFailed(ours, Outcome.UNKNOWN, Reason.NO_CAPACITY);
+        datagrams.onClosed(ours);
+        datagrams.onReceived(theirs, 0);
+        datagrams.send(PEER, HEADER, new byte[1]);
+        assertThat(sentOn).containsExactly("ours");
+
+        reactor.runFor(Stream.OUTCOME_WITHIN_MILLIS);
+        datagrams.send(PEER, HEADER, new byte[1]);
+        assertThat(sentOn).containsExactly("ours", "theirs");
     }
 
     private Stream stream(String name) {
