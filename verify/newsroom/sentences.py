@@ -30,7 +30,7 @@ HOST_BEHIND = ("not caught up with the other hosts",)
 NEVER_TRUE = (
     "None of the newsroom’s journalists is ready",
     "something that the newsroom has not signed",
-    "keys in your name that this desk does not have",
+    "keys in your name that this copy of your desk did not publish",
     "has been out of date since",
     "A file changed while it was being sent",
 )

@@ -151,7 +151,7 @@ class ConversationTest {
     }
 
     @Test
-    void aBackupHasTheThreadsButNoPrekeys(@TempDir Path root) throws Exception {
+    void aBackupHasTheThreadsAndOpensLaterTips(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
@@ -161,23 +161,23 @@ class ConversationTest {
             Backup.write(ada, root.resolve("backup"));
             assertThat(Disks.hold(root, Bytes.ascii("secret-"))).isFalse();
             assertThatThrownBy(() -> newsroom.unlock(root.resolve("Ada"))).hasMessageContaining("open in another");
-            newsroom.send(source, "sealed to a key that the backup lacks");
+            newsroom.send(source, "after the backup");
 
             Backup.restore(root.resolve("backup"), root.resolve("new"));
             assertThatThrownBy(() -> JournalistStore.unlock(root.resolve("new"), "wrong"))
                     .hasMessageContaining("not the pass");
             JournalistStore restored = newsroom.unlock(root.resolve("new"));
             assertThat(newsroom.sync(restored))
-                    .contains(Text.of("warning_foreign_keys"), Text.of("warning_unopened", 1));
-            newsroom.send(source, "sealed to the new keys");
+                    .containsExactly(Text.of("warning_foreign_keys"));
+            newsroom.send(source, "after the restore");
             newsroom.sync(restored);
 
-            assertThat(FakeNewsroom.texts(restored)).containsExactly("secret-text", "sealed to the new keys");
+            assertThat(FakeNewsroom.texts(restored)).containsExactly("secret-text", "after the backup", "after the restore");
             assertThat(FakeNewsroom.attachment(restored, source)).isEqualTo(file.bytes());
             assertThat(Export.write(restored, source.thread().id(), root.resolve("out"))
                             .getLast()
                             .afterGap())
-                    .isTrue();
+                    .isFalse();
         }
     }
 

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom;
 
+import java.io.OutputStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -201,6 +202,9 @@ class InboxTest {
 
             SourceSession session = newsroom.visit(source);
             SourceThread.Reply reply = session.read().replies().getFirst();
+            OutputStream full = OutputStream.nullOutputStream();
+            full.close();
+            assertThatThrownBy(() -> session.copyFile(reply, 1, full)).as("the source's own disk").isInstanceOf(IOException.class);
             newsroom.stop(1);
             var bytes = new ByteArrayOutputStream();
             session.copyFile(reply, 1, bytes);

@@ -17,16 +17,14 @@ public final class BootstrapFile {
             "Ask someone who runs a router for the line that `hollowmere card` prints, and name a file of such lines"
                     + " with --bootstrap.";
 
-    /** Where a package keeps its list, beside the program or with the system's settings. */
-    private static final List<Path> PACKAGED = List.of(
-            Path.of(System.getProperty("hollowmere.home", "."), "bootstrap"), Path.of("/etc/hollowmere/bootstrap"));
-
     private BootstrapFile() {}
 
     /** The cards that came with the program, which may be none. */
     public static List<RouterInfo> readPackaged(Crypto crypto) throws Problem {
         var cards = new ArrayList<RouterInfo>();
-        for (Path file : PACKAGED) {
+        // A package keeps its list beside the program, or with the system's settings.
+        Path beside = Path.of(System.getProperty("hollowmere.home", "."), "bootstrap");
+        for (Path file : List.of(beside, Path.of("/etc/hollowmere/bootstrap"))) {
             if (Files.isReadable(file)) cards.addAll(read(file, crypto));
         }
         return cards;

@@ -33,10 +33,15 @@ final class JoinOptions {
                 BootstrapOptions.cardsFrom(bootstrap), testnet, requireNonNullElse(upKbit, RouterConfig.NO_LIMIT));
     }
 
+    /** What a desk keeps. It has cards only if they were named, so that a newer list beside the program is used. */
+    BootstrapOptions toKeep() throws Problem {
+        return over(new BootstrapOptions(List.of(), false, RouterConfig.NO_LIMIT));
+    }
+
     /** Merges the options given now over those that were used last time. */
     BootstrapOptions over(BootstrapOptions last) throws Problem {
         List<String> cards =
-                bootstrap != null || last.cards().isEmpty() ? BootstrapOptions.cardsFrom(bootstrap) : last.cards();
+                bootstrap != null ? BootstrapOptions.cardsFrom(bootstrap) : last.cards();
         boolean privately = testnet || (bootstrap == null && last.testnet());
         return new BootstrapOptions(cards, privately, requireNonNullElse(upKbit, last.upKbit()));
     }

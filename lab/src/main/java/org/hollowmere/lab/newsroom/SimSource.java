@@ -1,5 +1,6 @@
 package org.hollowmere.lab.newsroom;
 
+import java.io.IOException;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import org.hollowmere.core.wire.Bytes;
@@ -88,7 +89,7 @@ final class SimSource extends Person {
         }
     }
 
-    private SourceThread look(SourceSession session) throws Problem {
+    private SourceThread look(SourceSession session) throws Problem, IOException {
         SourceThread read = session.read();
         show(read);
         for (SourceThread.Reply reply : read.replies()) {

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.attachment;
 
+import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -30,8 +31,12 @@ public final class RemoteAttachment {
         end = letter.offsetOf(index + 1);
     }
 
-    /** Hosts are tried in turn for as long as one of them gives more. After a failure {@code out} has only a part. */
-    public static void copy(HostGroup hosts, Letter letter, int index, OutputStream out) throws Problem {
+    /**
+     * Hosts are tried in turn for as long as one of them gives more. After a failure {@code out} has only a part.
+     *
+     * @throws IOException if {@code out} fails
+     */
+    public static void copy(HostGroup hosts, Letter letter, int index, OutputStream out) throws Problem, IOException {
         var file = new RemoteAttachment(letter, index);
         for (long before = -1; file.position > before; ) {
             before = file.position;
@@ -39,6 +44,8 @@ public final class RemoteAttachment {
                 if (file.position == file.end) return;
                 try (HostClient host = hosts.connect(address)) {
                     file.copyFrom(host, hosts.newsroom(), out);
+                } catch (UncheckedIOException e) {
+                    throw requireNonNull(e.getCause());
                 } catch (IOException _) {
                     // The next host goes on from there.
                 }
@@ -61,11 +68,20 @@ public final class RemoteAttachment {
                         int start = (int) (position - (long) index * Manifest.CHUNK);
                         int count = (int) Math.min(Manifest.CHUNK - start, end - position);
                         if (start + count > chunk.length) throw new Malformed("it is shorter than its letter says");
-                        out.write(chunk, start, count);
+                        write(out, chunk, start, count);
                         position += count;
                     } catch (Malformed e) {
                         throw new IOException("the attachment is damaged", e);
                     }
                 });
+    }
+
+    /** Unchecked, so that it is not taken for a host's failure. */
+    private static void write(OutputStream out, byte[] bytes, int start, int count) {
+        try {
+            out.write(bytes, start, count);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

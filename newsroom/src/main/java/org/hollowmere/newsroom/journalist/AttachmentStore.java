@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.journalist;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -123,13 +124,26 @@ public final class AttachmentStore {
         closed = true;
     }
 
-    synchronized void deleteAllBut(List<FilesLink> kept) throws IOException {
+    void deleteAllBut(List<FilesLink> kept) throws IOException {
+        delete(_ -> true, kept);
+    }
+
+    void delete(List<FilesLink> doomed, List<FilesLink> kept) throws IOException {
+        var names = new HashSet<Path>();
+        for (FilesLink files : doomed) names.addAll(List.of(fileOf(files), partOf(files)));
+        delete(names::contains, kept);
+    }
+
+    private synchronized void delete(Predicate<Path> doomed, List<FilesLink> kept) throws IOException {
         if (closed) return;
         var names = new HashSet<Path>();
-        for (FilesLink files : kept)
-            names.addAll(has(files) ? List.of(fileOf(files)) : List.of(fileOf(files), partOf(files)));
+        for (FilesLink files : kept) {
+            names.add(fileOf(files));
+            // Beside a whole file, a partial one would hide it.
+            if (!has(files)) names.add(partOf(files));
+        }
         try (var all = Files.list(folder)) {
-            for (Path file : all.filter(file -> !names.contains(file)).toList()) Files.deleteIfExists(file);
+            for (Path file : all.filter(doomed).filter(file -> !names.contains(file)).toList()) Files.deleteIfExists(file);
         }
     }
 

@@ -66,7 +66,9 @@ public final class Inbox {
                 record -> seen.put(ItemId.read(record), new Seen(Encoding.number(record), Encoding.number(record))));
         vault.forEach(
                 Vault.Kind.LABELS, record -> index.label(new ThreadId(record.bytes(Id.SIZE)), Labels.read(record)));
-        attachments.deleteAllBut(files());
+        // So that the hosts' copies can take their place.
+        seen.keySet().removeIf(id -> vault.isDamaged(Vault.Kind.LETTER, id));
+        eraseUnlinkedFiles(List.of());
     }
 
     /** Newest first. */
@@ -207,7 +209,17 @@ public final class Inbox {
             }
         });
         index.remove(threads);
-        attachments.deleteAllBut(files());
+        eraseUnlinkedFiles(entries.stream().map(Entry::files).filter(Objects::nonNull).toList());
+    }
+
+    /** While a letter is damaged, any file may be its own, so only those among {@code candidates} are erased. */
+    synchronized void eraseUnlinkedFiles(List<FilesLink> candidates) throws IOException {
+        if (hasDamagedLetters()) attachments.delete(candidates, files());
+        else attachments.deleteAllBut(files());
+    }
+
+    boolean hasDamagedLetters() {
+        return vault.hasDamaged(Vault.Kind.LETTER);
     }
 
     /**

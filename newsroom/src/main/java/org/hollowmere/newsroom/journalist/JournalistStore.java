@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.journalist;
 
+import org.hollowmere.newsroom.sql.Database;
+import java.util.Optional;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -44,7 +46,7 @@ public final class JournalistStore implements AutoCloseable {
         this.lock = lock;
         this.vault = vault;
         profile = vault.get(Vault.Kind.PROFILE, null, Profile::read)
-                .orElseThrow(() -> new IOException("it has no profile"));
+                .orElseThrow(() -> new IOException("the record of its keys is damaged"));
         NewsroomId newsroom = profile.invitation().newsroom();
         warnings = new StoredWarnings(vault);
         keyring = new Keyring(vault, warnings);
@@ -67,6 +69,7 @@ public final class JournalistStore implements AutoCloseable {
             Path draft = folder.resolve(VAULT + ".new");
             try (Vault vault = Vault.create(draft, passphrase)) {
                 vault.put(Vault.Kind.PROFILE, null, profile::write);
+                Keyring.create(vault);
             }
             publish(draft, folder);
             return profile.journalist();
@@ -82,6 +85,7 @@ public final class JournalistStore implements AutoCloseable {
         var opened = new ArrayDeque<Closeable>();
         try {
             opened.push(lock(folder));
+            Backup.eraseLeftovers(folder);
             Vault vault = Vault.unlock(folder.resolve(VAULT), passphrase).orElse(null);
             if (vault == null) {
                 boolean misread = MisreadPassphrase.locks(folder.resolve(VAULT), passphrase);
@@ -161,11 +165,25 @@ public final class JournalistStore implements AutoCloseable {
         }
     }
 
+    /** For when the newsroom has none of the hosts that this desk knows. The next check asks the invitation's. */
+    public void follow(Invitation newer) throws Problem {
+        if (!newer.newsroom().equals(profile.invitation().newsroom())) throw Text.problem("other_newsroom");
+        try {
+            vault.put(Vault.Kind.INVITATION, null, out -> Encoding.writeText(out, newer.link()));
+        } catch (IOException e) {
+            throw problem(e);
+        }
+    }
+
+    Optional<Invitation> newerInvitation() throws IOException {
+        return vault.get(Vault.Kind.INVITATION, null, in -> Invitation.parse(Encoding.text(in)));
+    }
+
     /** A journalist connects every day, so they keep their guards: each new draw is a chance for a hostile one. */
     public ClientRouter startRouter() throws Problem {
         try {
             byte[] peers = vault.get(Vault.Kind.PEERS, null, WireReader::rest).orElse(new byte[0]);
-            return ClientRouter.start(profile.joining(), peers);
+            return ClientRouter.start(profile.joining().orPackaged(), peers);
         } catch (IOException e) {
             throw problem(e);
         }
@@ -240,6 +258,7 @@ public final class JournalistStore implements AutoCloseable {
     }
 
     static Problem diskProblem(Path folder, IOException failure) {
+        if (failure instanceof Database.OtherVersion) return Text.problem("other_version", folder);
         return Text.problem("desk_disk", folder, Problem.describe(failure));
     }
 

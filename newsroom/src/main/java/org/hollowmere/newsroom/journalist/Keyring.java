@@ -1,5 +1,11 @@
 package org.hollowmere.newsroom.journalist;
 
+import org.hollowmere.newsroom.format.EncryptionKey;
+import org.hollowmere.newsroom.format.Today;
+import org.hollowmere.core.wire.Bytes;
+import static java.util.Objects.requireNonNull;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,17 +30,19 @@ import org.hollowmere.newsroom.format.WeeklyPrekey;
 import org.hollowmere.newsroom.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
-/** The secrets of a journalist's prekeys: made ahead, erased by date, and never backed up. */
+/**
+ * The secrets of a journalist's prekeys: made ahead, and erased by date. They come from a KDF chain with one step a week,
+ * so a backup or an old disk can make every later one, and nothing can make an earlier one again.
+ */
 final class Keyring {
     /** It is erased on {@code eraseOn}, when no host can have a letter that was sealed to it. */
-    private record Entry(Seed seed, int week, int generation, int eraseOn) {
+    private record Entry(Seed seed, int week, int eraseOn) {
         static Entry read(WireReader in) throws Malformed {
-            return new Entry(
-                    new Seed(in.bytes(Seed.SIZE)), Encoding.number(in), Encoding.number(in), Encoding.number(in));
+            return new Entry(new Seed(in.bytes(Seed.SIZE)), Encoding.number(in), Encoding.number(in));
         }
 
         void write(WireWriter out) {
-            out.bytes(seed.reveal()).u32(week).u32(generation).u32(eraseOn);
+            out.bytes(seed.reveal()).u32(week).u32(eraseOn);
         }
 
         DecryptionKey key() {
@@ -42,37 +50,64 @@ final class Keyring {
         }
     }
 
+    /** The chain key of the first week whose prekey has not been made. */
+    private record Chain(Seed key, int week) {
+        static Chain read(WireReader in) throws Malformed {
+            return new Chain(new Seed(in.bytes(Seed.SIZE)), Encoding.number(in));
+        }
+
+        void write(WireWriter out) {
+            out.bytes(key.reveal()).u32(week);
+        }
+
+        Seed prekey() {
+            return derive("prekey");
+        }
+
+        Chain next() {
+            return new Chain(derive("chain"), week + 1);
+        }
+
+        private Seed derive(String label) {
+            return new Seed(Platform.current().crypto().hmac(key.reveal(), Bytes.ascii(label)));
+        }
+    }
+
     private final Vault vault;
     private final StoredWarnings warnings;
-    private final Map<Seed, Entry> entries = new HashMap<>();
+    private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
+    private Chain chain;
 
     Keyring(Vault vault, StoredWarnings warnings) throws IOException {
-        this.warnings = warnings;
         this.vault = vault;
+        this.warnings = warnings;
         vault.forEach(Vault.Kind.PREKEY, record -> {
             Entry entry = Entry.read(record);
-            entries.put(entry.seed, entry);
+            entries.put(entry.week, entry);
         });
+        chain = vault.get(Vault.Kind.CHAIN, null, Chain::read)
+                .orElseGet(() -> new Chain(randomSeed(), entries.isEmpty() ? 0 : entries.lastKey() + 1));
+    }
+
+    /** A new desk's first chain key, which must be there before any backup is made. */
+    static void create(Vault vault) throws IOException {
+        vault.put(Vault.Kind.CHAIN, null, new Chain(randomSeed(), 0)::write);
     }
 
     synchronized Optional<SealedLetter.Opened> open(Item item) {
-        for (Entry entry : entries.values()) {
-            try {
-                if (entry.week == Days.week(item.header().day())) {
-                    return Optional.of(SealedLetter.open(item, entry.key()));
-                }
-            } catch (Malformed _) {
-                // A week can have keys of several generations.
-            }
+        Entry entry = entries.get(Days.week(item.header().day()));
+        try {
+            return entry == null ? Optional.empty() : Optional.of(SealedLetter.open(item, entry.key()));
+        } catch (Malformed _) {
+            return Optional.empty();
         }
-        return Optional.empty();
     }
 
     /** The roster may have lengthened the retention since a key was made. */
     synchronized void followRetention(Roster roster) throws IOException {
         for (Entry entry : List.copyOf(entries.values())) {
             int eraseOn = eraseOn(roster, entry.week);
-            if (eraseOn > entry.eraseOn) keep(new Entry(entry.seed, entry.week, entry.generation, eraseOn));
+            if (eraseOn > entry.eraseOn) keep(new Entry(entry.seed, entry.week, eraseOn));
         }
     }
 
@@ -80,49 +115,76 @@ final class Keyring {
         for (Entry entry : List.copyOf(entries.values())) {
             if (entry.eraseOn > today) continue;
             vault.delete(Vault.Kind.PREKEY, entry.seed);
-            entries.remove(entry.seed);
+            entries.remove(entry.week);
         }
     }
 
-    /** A prekey for each of the coming weeks that outranks any other in {@code published}. Their secrets are synced. */
-    synchronized List<WeeklyPrekey> renew(Seed journalist, KeyDirectory published, int today) throws IOException {
+    /**
+     * A prekey for each of the coming weeks that outranks any other in {@code published}. A backup has no generation, so a
+     * desk that was restored raises it, and the desk that it was copied from notices.
+     */
+    synchronized List<WeeklyPrekey> renew(Seed journalist, KeyDirectory published, Today today) throws IOException {
         Roster roster = published.roster();
-        var prekeys = new ArrayList<WeeklyPrekey>();
-        for (int week = Days.week(today); prekeys.size() < WeeklyPrekey.WEEKS_AHEAD; week++) {
-            Entry own = newest(week);
+        int first = Days.week(today.network());
+        int end = first + WeeklyPrekey.WEEKS_AHEAD;
+        int known = vault.get(Vault.Kind.GENERATION, null, Encoding::number).orElse(-1);
+        int generation = Math.max(0, known);
+        for (int week = first; week < end; week++) {
             WeeklyPrekey theirs =
                     published.prekey(JournalistId.of(journalist), week).orElse(null);
-            boolean outranked = theirs != null
-                    && (own == null
-                            || (theirs.generation() >= own.generation
-                                    && !theirs.key().sameAs(own.key().publicKey())));
-            if (outranked) warnings.raise(StoredWarnings.Topic.FOREIGN_KEYS);
-            if (own == null || outranked) {
-                int generation = theirs == null ? 0 : Letter.after(theirs.generation());
-                own = keep(
-                        new Entry(Seed.generate(Platform.current().random()), week, generation, eraseOn(roster, week)));
-            }
-            prekeys.add(WeeklyPrekey.sign(
-                    roster.newsroom(),
-                    journalist,
-                    week,
-                    own.generation,
-                    own.key().publicKey()));
+            if (theirs == null || isOurs(theirs, known)) continue;
+            generation = Math.max(generation, Letter.after(theirs.generation()));
+        }
+        if (generation > Math.max(0, known)) warnings.raise(StoredWarnings.Topic.FOREIGN_KEYS);
+        if (generation != known) saveGeneration(generation);
+        makeKeysBefore(end, roster, today);
+
+        var prekeys = new ArrayList<WeeklyPrekey>();
+        for (int week = first; week < end; week++) {
+            // The chain has passed it, so its record was damaged, or erased under a wrong date.
+            if (!entries.containsKey(week)) keep(new Entry(randomSeed(), week, eraseOn(roster, week)));
+            EncryptionKey key = requireNonNull(entries.get(week)).key().publicKey();
+            prekeys.add(WeeklyPrekey.sign(roster.newsroom(), journalist, week, generation, key));
         }
         return prekeys;
     }
 
-    private @Nullable Entry newest(int week) {
-        return entries.values().stream()
-                .filter(entry -> entry.week == week)
-                .max(Comparator.comparingInt(Entry::generation))
-                .orElse(null);
+    /** Whether this copy of the desk published it, or has outranked it already. */
+    private boolean isOurs(WeeklyPrekey prekey, int generation) {
+        if (prekey.generation() != generation) return prekey.generation() < generation;
+        Entry own = entries.get(prekey.week());
+        return own != null && prekey.key().sameAs(own.key().publicKey());
     }
 
-    private Entry keep(Entry entry) throws IOException {
+    /** Also those of past weeks, which another copy may have published, if under any retention their letters could be left. */
+    private void makeKeysBefore(int end, Roster roster, Today today) throws IOException {
+        if (chain.week >= end) return;
+        int oldest = Days.week(today.earliest() - Roster.MAX_RETENTION_DAYS - 1);
+        var made = new ArrayList<Entry>();
+        Chain step = chain;
+        for (; step.week < end; step = step.next()) {
+            if (step.week >= oldest) made.add(new Entry(step.prekey(), step.week, eraseOn(roster, step.week)));
+        }
+        Chain next = step;
+        vault.transaction(() -> {
+            for (Entry entry : made) vault.put(Vault.Kind.PREKEY, entry.seed, entry::write);
+            vault.put(Vault.Kind.CHAIN, null, next::write);
+        });
+        chain = next;
+        made.forEach(entry -> entries.put(entry.week, entry));
+    }
+
+    private void saveGeneration(int generation) throws IOException {
+        vault.put(Vault.Kind.GENERATION, null, out -> out.u32(generation));
+    }
+
+    private void keep(Entry entry) throws IOException {
         vault.put(Vault.Kind.PREKEY, entry.seed, entry::write);
-        entries.put(entry.seed, entry);
-        return entry;
+        entries.put(entry.week, entry);
+    }
+
+    private static Seed randomSeed() {
+        return Seed.generate(Platform.current().random());
     }
 
     private static int eraseOn(Roster roster, int week) {

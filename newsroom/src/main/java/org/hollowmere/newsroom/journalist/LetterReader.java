@@ -91,6 +91,7 @@ final class LetterReader implements LogFetcher.Reader {
 
     @Override
     public Cursor cursorAt(Address host) {
+        if (inbox.hasDamagedLetters()) return Cursor.START;
         try {
             return desk.vault()
                     .get(Vault.Kind.CURSOR, host, SavedCursor::read)

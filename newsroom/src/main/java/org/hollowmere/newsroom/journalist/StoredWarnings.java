@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.journalist;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -54,7 +55,11 @@ public final class StoredWarnings {
     }
 
     public synchronized List<String> texts() {
-        return raised.values().stream().map(Warning::text).toList();
+        var texts = new ArrayList<String>();
+        raised.values().forEach(warning -> texts.add(warning.text()));
+        // This one need not be stored, since its cause is.
+        if (vault.countDamaged() > 0) texts.add(Text.of("warning_damaged", vault.countDamaged()));
+        return texts;
     }
 
     /** Call this once warnings have been printed, or sent in a page that a person asked for. */

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.journalist;
 
+import java.util.HexFormat;
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A journalist's records, each encrypted, in SQLite. Without the passphrase the file shows only how many records of
- * each kind there are, and their sizes. Any thread may use it.
+ * each kind there are, and their sizes. A record that is damaged is counted, left in the file, and otherwise
+ * taken to be absent. Any thread may use it.
  */
 final class Vault implements Closeable {
     private static final int VERSION = 2;
@@ -36,13 +39,16 @@ final class Vault implements Closeable {
             "CREATE TABLE records (kind TEXT NOT NULL, tag BLOB NOT NULL, value BLOB NOT NULL, PRIMARY KEY (kind, tag))");
     private static final Argon2id STRETCH = new Argon2id(3, 256);
     private static final int NONCE = 32;
-    private static final int PAGE = 64;
+    private static final int PAGE = 16;
 
     enum Kind {
         PROFILE,
         ROSTER,
         PEERS,
+        INVITATION,
         PREKEY,
+        CHAIN,
+        GENERATION,
         LETTER,
         SEEN,
         OUTBOX,
@@ -64,6 +70,13 @@ final class Vault implements Closeable {
 
     private record Row(byte[] tag, byte[] value) {}
 
+    private record Place(Kind kind, String tag) {
+        Place(Kind kind, byte[] tag) {
+            this(kind, HexFormat.of().formatHex(tag));
+        }
+    }
+
+    private final Set<Place> damaged = new HashSet<>();
     private final Database database;
     private final byte[] key;
     private final RandomGenerator random = Platform.current().random();
@@ -111,6 +124,11 @@ final class Vault implements Closeable {
         master = changed;
     }
 
+    /** Fails unless this version can read the file. It needs no passphrase. */
+    static void checkVersion(Path file) throws IOException {
+        Database.open(file, VERSION, SCHEMA).close();
+    }
+
     /** A name for {@code id} that means nothing without the passphrase. */
     byte[] tag(@Nullable Id id) {
         return Platform.current().crypto().hmac(key, Bytes.ascii("tag "), id == null ? new byte[0] : id.reveal());
@@ -126,30 +144,53 @@ final class Vault implements Closeable {
 
     synchronized <T> Optional<T> get(Kind kind, @Nullable Id id, Encoding.Reader<T> reader) throws IOException {
         byte[] tag = tag(id);
-        return database.first(
-                "SELECT value FROM records WHERE kind = ? AND tag = ?",
-                row -> Encoding.whole(open(kind, new Row(tag, row.getBytes(1))), reader),
-                kind.name(),
-                tag);
+        Optional<byte[]> record = database.first(
+                        "SELECT value FROM records WHERE kind = ? AND tag = ?",
+                        row -> new Row(tag, row.getBytes(1)),
+                        kind.name(),
+                        tag)
+                .flatMap(row -> open(kind, row));
+        try {
+            return record.isEmpty() ? Optional.empty() : Optional.of(Encoding.whole(record.get(), reader));
+        } catch (Malformed e) {
+            throw new IOException("a record is of an unknown form", e);
+        }
     }
 
     /** The visitor may change the vault. */
     synchronized void forEach(Kind kind, Visitor visitor) throws IOException {
         try {
             for (List<Row> page = page(kind, new byte[0]); !page.isEmpty(); page = page(kind, page.getLast().tag)) {
-                for (Row row : page) visitor.visit(new WireReader(open(kind, row)));
+                for (Row row : page) {
+                    Optional<byte[]> record = open(kind, row);
+                    if (record.isPresent()) visitor.visit(new WireReader(record.get()));
+                }
             }
         } catch (Malformed e) {
-            throw new IOException("a record is damaged", e);
+            throw new IOException("a record is of an unknown form", e);
         }
+    }
+
+    /** Of the records that have been read, and not replaced since. */
+    synchronized int countDamaged() {
+        return damaged.size();
+    }
+
+    synchronized boolean hasDamaged(Kind kind) {
+        return damaged.stream().anyMatch(place -> place.kind == kind);
+    }
+
+    synchronized boolean isDamaged(Kind kind, Id id) {
+        return !damaged.isEmpty() && damaged.contains(new Place(kind, tag(id)));
     }
 
     synchronized boolean hasAny(Kind kind) throws IOException {
         return database.number("SELECT EXISTS (SELECT 1 FROM records WHERE kind = ?)", kind.name()) == 1;
     }
 
-    synchronized void delete(Kind kind, Id id) throws IOException {
+    synchronized void delete(Kind kind, @Nullable Id id) throws IOException {
         database.update("DELETE FROM records WHERE kind = ? AND tag = ?", kind.name(), tag(id));
+        damaged.remove(new Place(kind, tag(id)));
     }
 
     synchronized void transaction(Database.Changes changes) throws IOException {
@@ -193,11 +234,17 @@ final class Vault implements Closeable {
 
     private void write(Kind kind, Row row) throws IOException {
         database.update("REPLACE INTO records VALUES (?, ?, ?)", kind.name(), row.tag, row.value);
+        damaged.remove(new Place(kind, row.tag));
     }
 
-    private byte[] open(Kind kind, Row row) throws Malformed {
-        var in = new WireReader(row.value);
-        return decrypt(recordKey(kind, row.tag, in.bytes(NONCE)), in.rest());
+    private Optional<byte[]> open(Kind kind, Row row) {
+        try {
+            var in = new WireReader(row.value);
+            return Optional.of(decrypt(recordKey(kind, row.tag, in.bytes(NONCE)), in.rest()));
+        } catch (Malformed _) {
+            damaged.add(new Place(kind, row.tag));
+            return Optional.empty();
+        }
     }
 
     /** Used once, and only for this place in the vault. */

@@ -21,6 +21,11 @@ public record BootstrapOptions(List<String> cards, boolean testnet, int upKbit) 
         return cards.stream().map(RouterInfo::revealText).toList();
     }
 
+    /** With no cards of its own, it has those that the installed program has now. */
+    public BootstrapOptions orPackaged() throws Problem {
+        return cards.isEmpty() ? by(cardsFrom(null)) : this;
+    }
+
     public BootstrapOptions by(List<String> otherCards) {
         return new BootstrapOptions(otherCards, testnet, upKbit);
     }

@@ -44,6 +44,15 @@ public final class Database implements Closeable {
         void make() throws IOException;
     }
 
+    /** The file is sound, and must not be thrown away. */
+    public static final class OtherVersion extends IOException {
+        private static final long serialVersionUID = 1;
+
+        OtherVersion() {
+            super("another version of Hollowmere made it");
+        }
+    }
+
     private static final int ZEROS = 64 << 10;
 
     private final Connection connection;
@@ -73,7 +82,9 @@ public final class Database implements Closeable {
         if (Files.exists(journal)) Platform.current().disk().settle(journal);
         var database = new Database(file);
         try {
-            if (database.number("PRAGMA user_version") != version) throw new IOException("it is damaged or foreign");
+            long found = database.number("PRAGMA user_version");
+            if (found == 0) throw new IOException("it is damaged or foreign");
+            if (found != version) throw new OtherVersion();
             for (String setting : SETTINGS) database.update(setting);
             return database;
         } catch (IOException e) {

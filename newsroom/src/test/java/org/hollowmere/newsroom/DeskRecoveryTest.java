@@ -1,0 +1,146 @@
+package org.hollowmere.newsroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.newsroom.FakeNewsroom.InMemory;
+import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.journalist.Backup;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.testing.Disks;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A desk that is lost, copied or damaged. */
+@Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
+class DeskRecoveryTest {
+    private static final InMemory FILE = InMemory.random("ledger", 1000);
+
+    @Test
+    void aBackupOpensTipsForWhichNoPrekeyHadBeenMadeYet(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            Backup.write(ada, root.resolve("backup"));
+            newsroom.admin.renew(90, 30);
+            newsroom.publish();
+            newsroom.network.daysAhead = 77;
+            newsroom.sync(ada);
+            newsroom.send(newsroom.newSource(), "eleven weeks later");
+
+            newsroom.network.daysAhead = 85;
+            for (String copy : List.of("first", "second")) {
+                Backup.restore(root.resolve("backup"), root.resolve(copy));
+                JournalistStore restored = newsroom.unlock(root.resolve(copy));
+                newsroom.sync(restored);
+                assertThat(FakeNewsroom.texts(restored)).contains("eleven weeks later");
+                assertThat(ada.inbox().threads()).isEmpty();
+                newsroom.send(newsroom.newSource(), "after the " + copy);
+            }
+            assertThat(newsroom.sync(ada)).contains(Text.of("warning_foreign_keys"));
+            assertThat(FakeNewsroom.texts(ada)).hasSize(3);
+        }
+    }
+
+    @Test
+    void aDamagedLetterCostsNothingElseAndIsFetchedAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "damaged", FILE);
+            newsroom.sync(ada);
+            ada.close();
+            change(root.resolve("Ada/desk.db"), "UPDATE records SET value = substr(value, 2) WHERE kind IN ('LETTER', 'LABELS', 'ROSTER')");
+
+            JournalistStore damaged = newsroom.unlock(root.resolve("Ada"));
+            assertThat(damaged.warnings().texts()).containsExactly(Text.of("warning_damaged", 2));
+            assertThat(root.resolve("Ada/attachments")).isNotEmptyDirectory();
+            Backup.write(damaged, root.resolve("backup"));
+            newsroom.sync(damaged);
+            assertThat(FakeNewsroom.attachment(damaged, source)).isEqualTo(FILE.bytes());
+            assertThat(damaged.warnings().texts()).isEmpty();
+        }
+    }
+
+    @Test
+    void aBackupWithOneWrongBitIsRefused(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip", FILE);
+            newsroom.sync(ada);
+            Path backup = root.resolve("backup");
+            Backup.write(ada, backup);
+            byte[] sound = Files.readAllBytes(backup);
+            // In the vault, in the attachment, and in the attachment's name in the ZIP's directory.
+            for (int place : List.of(5000, sound.length - 5000, sound.length - 30)) {
+                byte[] bytes = sound.clone();
+                bytes[place] ^= 1;
+                Files.write(backup, bytes);
+                assertThatThrownBy(() -> Backup.restore(backup, root.resolve("new")))
+                        .hasMessageStartingWith(Text.of("problem_backup_damaged", backup));
+            }
+            Files.write(backup, sound);
+            Backup.restore(backup, root.resolve("new"));
+        }
+    }
+
+    @Test
+    void aDeskOrBackupOfAnotherVersionIsNotCalledDamaged(@TempDir Path root) throws Exception {
+        Path folder = Files.createDirectory(root.resolve("old"));
+        change(folder.resolve("desk.db"), "PRAGMA user_version = 1");
+        assertThatThrownBy(() -> JournalistStore.unlock(folder, FakeNewsroom.PASSPHRASE))
+                .hasMessageStartingWith(Text.of("problem_other_version", folder));
+
+        Path backup = root.resolve("backup");
+        try (var zip = new ZipOutputStream(Files.newOutputStream(backup))) {
+            zip.putNextEntry(new ZipEntry("desk.db"));
+            Files.copy(folder.resolve("desk.db"), zip);
+        }
+        assertThatThrownBy(() -> Backup.restore(backup, root.resolve("new")))
+                .hasMessageStartingWith(Text.of("problem_other_version", backup));
+        assertThat(root.resolve("new/desk.db")).doesNotExist();
+    }
+
+    @Test
+    void theCopyThatAKilledBackupLeftIsErasedAtTheNextUnlock(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada").close();
+            Path copy = Files.copy(root.resolve("Ada/desk.db"), root.resolve("Ada/desk.db.backup"));
+            Path sameBlocks = Files.createLink(root.resolve("link"), copy);
+            newsroom.unlock(root.resolve("Ada"));
+            assertThat(copy).doesNotExist();
+            assertThat(Files.readAllBytes(sameBlocks)).containsOnly(0);
+        }
+    }
+
+    @Test
+    void anotherNewsroomsInvitationIsRefused(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            var other = Administration.create(root.resolve("other"), "The Other", 2, 30, 20_000).invite(List.of());
+            assertThatThrownBy(() -> ada.follow(other)).hasMessageStartingWith(Text.of("problem_other_newsroom"));
+        }
+    }
+
+    private static void change(Path vault, String sql) throws SQLException {
+        try (var disk = DriverManager.getConnection("jdbc:sqlite:" + vault);
+                var statement = disk.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+}
