@@ -167,12 +167,12 @@ class ConversationTest {
             assertThatThrownBy(() -> JournalistStore.unlock(root.resolve("new"), "wrong"))
                     .hasMessageContaining("not the pass");
             JournalistStore restored = newsroom.unlock(root.resolve("new"));
-            assertThat(newsroom.sync(restored))
-                    .containsExactly(Text.of("warning_foreign_keys"));
+            assertThat(newsroom.sync(restored)).containsExactly(Text.of("warning_foreign_keys"));
             newsroom.send(source, "after the restore");
             newsroom.sync(restored);
 
-            assertThat(FakeNewsroom.texts(restored)).containsExactly("secret-text", "after the backup", "after the restore");
+            assertThat(FakeNewsroom.texts(restored))
+                    .containsExactly("secret-text", "after the backup", "after the restore");
             assertThat(FakeNewsroom.attachment(restored, source)).isEqualTo(file.bytes());
             assertThat(Export.write(restored, source.thread().id(), root.resolve("out"))
                             .getLast()

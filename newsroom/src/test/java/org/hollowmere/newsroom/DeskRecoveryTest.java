@@ -5,21 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.core.wire.Id;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,7 +61,9 @@ class DeskRecoveryTest {
             newsroom.send(source, "damaged", FILE);
             newsroom.sync(ada);
             ada.close();
-            change(root.resolve("Ada/desk.db"), "UPDATE records SET value = substr(value, 2) WHERE kind IN ('LETTER', 'LABELS', 'ROSTER')");
+            change(
+                    root.resolve("Ada/desk.db"),
+                    "UPDATE records SET value = substr(value, 2) WHERE kind IN ('LETTER', 'LABELS', 'ROSTER')");
 
             JournalistStore damaged = newsroom.unlock(root.resolve("Ada"));
             assertThat(damaged.warnings().texts()).containsExactly(Text.of("warning_damaged", 2));
@@ -132,7 +130,8 @@ class DeskRecoveryTest {
     void anotherNewsroomsInvitationIsRefused(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            var other = Administration.create(root.resolve("other"), "The Other", 2, 30, 20_000).invite(List.of());
+            var other = Administration.create(root.resolve("other"), "The Other", 2, 30, 20_000)
+                    .invite(List.of());
             assertThatThrownBy(() -> ada.follow(other)).hasMessageStartingWith(Text.of("problem_other_newsroom"));
         }
     }

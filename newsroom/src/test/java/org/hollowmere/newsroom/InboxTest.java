@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom;
 
-import java.io.OutputStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -204,7 +204,9 @@ class InboxTest {
             SourceThread.Reply reply = session.read().replies().getFirst();
             OutputStream full = OutputStream.nullOutputStream();
             full.close();
-            assertThatThrownBy(() -> session.copyFile(reply, 1, full)).as("the source's own disk").isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> session.copyFile(reply, 1, full))
+                    .as("the source's own disk")
+                    .isInstanceOf(IOException.class);
             newsroom.stop(1);
             var bytes = new ByteArrayOutputStream();
             session.copyFile(reply, 1, bytes);

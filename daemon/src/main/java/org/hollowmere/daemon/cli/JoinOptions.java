@@ -40,8 +40,7 @@ final class JoinOptions {
 
     /** Merges the options given now over those that were used last time. */
     BootstrapOptions over(BootstrapOptions last) throws Problem {
-        List<String> cards =
-                bootstrap != null ? BootstrapOptions.cardsFrom(bootstrap) : last.cards();
+        List<String> cards = bootstrap != null ? BootstrapOptions.cardsFrom(bootstrap) : last.cards();
         boolean privately = testnet || (bootstrap == null && last.testnet());
         return new BootstrapOptions(cards, privately, requireNonNullElse(upKbit, last.upKbit()));
     }

@@ -1,16 +1,16 @@
 package org.hollowmere.daemon.cli;
 
-import org.hollowmere.node.UdpSocket;
-import org.hollowmere.core.netdb.record.RouterInfo;
-import org.hollowmere.core.crypto.SodiumCrypto;
-import org.hollowmere.core.crypto.Seed;
-import java.security.SecureRandom;
-import java.net.InetSocketAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
+import org.hollowmere.node.UdpSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -36,6 +36,7 @@ class JoinOptionsTest {
 
     private static String card(int host) {
         var endpoint = UdpSocket.endpointOf(new InetSocketAddress("192.0.2." + host, 7470));
-        return RouterInfo.introduction(Seed.generate(new SecureRandom()), endpoint, new SodiumCrypto()).revealText();
+        return RouterInfo.introduction(Seed.generate(new SecureRandom()), endpoint, new SodiumCrypto())
+                .revealText();
     }
 }

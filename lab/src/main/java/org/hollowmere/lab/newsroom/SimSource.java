@@ -1,7 +1,7 @@
 package org.hollowmere.lab.newsroom;
 
-import java.io.IOException;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.lab.newsroom.machine.SimProcess;

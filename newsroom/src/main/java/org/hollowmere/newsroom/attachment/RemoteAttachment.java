@@ -1,10 +1,10 @@
 package org.hollowmere.newsroom.attachment;
 
-import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;

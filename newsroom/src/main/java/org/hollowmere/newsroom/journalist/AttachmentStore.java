@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom.journalist;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -18,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Item;
@@ -143,7 +143,8 @@ public final class AttachmentStore {
             if (!has(files)) names.add(partOf(files));
         }
         try (var all = Files.list(folder)) {
-            for (Path file : all.filter(doomed).filter(file -> !names.contains(file)).toList()) Files.deleteIfExists(file);
+            for (Path file :
+                    all.filter(doomed).filter(file -> !names.contains(file)).toList()) Files.deleteIfExists(file);
         }
     }
 

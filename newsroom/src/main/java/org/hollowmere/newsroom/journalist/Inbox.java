@@ -209,7 +209,8 @@ public final class Inbox {
             }
         });
         index.remove(threads);
-        eraseUnlinkedFiles(entries.stream().map(Entry::files).filter(Objects::nonNull).toList());
+        eraseUnlinkedFiles(
+                entries.stream().map(Entry::files).filter(Objects::nonNull).toList());
     }
 
     /** While a letter is damaged, any file may be its own, so only those among {@code candidates} are erased. */

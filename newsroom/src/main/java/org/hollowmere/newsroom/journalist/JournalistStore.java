@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom.journalist;
 
-import org.hollowmere.newsroom.sql.Database;
-import java.util.Optional;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Set;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
@@ -23,6 +22,7 @@ import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.sql.Database;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;

@@ -1,34 +1,31 @@
 package org.hollowmere.newsroom.journalist;
 
-import org.hollowmere.newsroom.format.EncryptionKey;
-import org.hollowmere.newsroom.format.Today;
-import org.hollowmere.core.wire.Bytes;
 import static java.util.Objects.requireNonNull;
-import java.util.TreeMap;
-import java.util.NavigableMap;
+
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.DecryptionKey;
 import org.hollowmere.newsroom.format.Encoding;
+import org.hollowmere.newsroom.format.EncryptionKey;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
+import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
 import org.hollowmere.newsroom.platform.Platform;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The secrets of a journalist's prekeys: made ahead, and erased by date. They come from a KDF chain with one step a week,

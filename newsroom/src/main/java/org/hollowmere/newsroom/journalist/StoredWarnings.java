@@ -1,7 +1,7 @@
 package org.hollowmere.newsroom.journalist;
 
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
