@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.cli;
 
+import org.hollowmere.newsroom.format.Encoding;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -81,7 +82,7 @@ final class NewsroomCommand {
         try {
             admin.addJournalist(Journalist.parse(card));
         } catch (Malformed e) {
-            throw new Problem("That is not a journalist's card: " + e.getMessage() + ".", "Copy it again.");
+            throw new Problem("That is not a journalist's card: " + e.getMessage() + ".", Encoding.advice(e, "Copy it again."));
         }
         signed(admin);
     }

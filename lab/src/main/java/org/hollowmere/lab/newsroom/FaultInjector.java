@@ -31,6 +31,7 @@ final class FaultInjector {
         // With both of a machine's clocks wrong by the same amount, nothing on it could tell.
         if (isOfClock(fault) && slots.values().stream().map(Active::fault).anyMatch(FaultInjector::isOfClock)) return;
         slots.put(slot, new Active(fault, cause(fault)));
+        world.calm.onBegun(fault);
     }
 
     void end(int slot) throws IOException {
@@ -38,6 +39,7 @@ final class FaultInjector {
         if (active == null) return;
         world.log.note("fault", active.fault.getClass().getSimpleName() + " ends");
         active.undo.run();
+        world.calm.onEnded(active.fault);
         // Whoever mends a fault also starts a host that it has brought down.
         for (SimHost host : world.hosts) {
             if (slots.values().stream().noneMatch(other -> keepsDown(other.fault, host))) host.start();

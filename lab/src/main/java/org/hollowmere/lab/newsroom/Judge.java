@@ -27,6 +27,12 @@ final class Judge {
     /** Says that the statement before it may rest on one host's word. */
     private static final String QUALIFIED = "not every server could confirm it";
 
+    private static final Pattern OF_FILES = Pattern.compile("(could not be|have not been) fetched|No host has all of its files");
+
+    /** Failures that people cause, and whose reasons are checked apart. */
+    private static final Pattern NOT_A_FAULT = Pattern.compile(
+            "has been out of date|journalists is ready|not in the newsroom’s roster|have not been shown");
+
     /** Warnings that stay true after the faults have ended. */
     private static final Pattern LASTING = Pattern.compile("could not open|not one of this newsroom’s journalists");
 
@@ -87,6 +93,8 @@ final class Judge {
             boolean listed = truth.readers(person).ready().contains(person.name);
             checkReason(person, sentence, !listed);
         }
+        if (sentence.contains("keys in your name") && person instanceof SimJournalist journalist)
+            log.check(Rule.REASON, journalist.wasRestored, person.name, "is wrongly told: " + sentence);
         if (sentence.contains("Someone may be posing as it"))
             log.check(Rule.REASON, world.hasHostileHost(), person.name, sentence);
     }
@@ -108,8 +116,28 @@ final class Judge {
         checkWarnings(person, List.of(warning));
     }
 
-    void onFailure(Person person) {
+    void onFailure(Person person, String reason) {
         if (healed) log.check(Rule.RECOVERY, false, person.name, "fails after the faults have ended");
+        if (world.untrustedHosts(person) > 0) return;
+        if (world.calm.hasLastedSince(person.startedAt))
+            log.check(Rule.RECOVERY, NOT_A_FAULT.matcher(reason).find(), person.name, "fails with no fault: " + reason);
+        if (reason.contains("None of the newsroom’s servers can be reached"))
+            checkReason(person, reason, !world.calm.hostsHaveAnsweredSince(person.startedAt));
+    }
+
+    /** The desk has moved a thread with this tip out of the inbox. */
+    void onSetAside(SimJournalist journalist, String text) {
+        Mail tip = truth.byText(text);
+        log.check(Rule.COMPLETE, tip.deletionSent, journalist.name, "has " + tip + " set aside, and nobody deleted it");
+    }
+
+    /** The desk has just said that no host has all of the letter's files. */
+    void onFileSaidToBeLost(SimJournalist journalist, String text) {
+        Mail mail = truth.byText(text);
+        ItemId files = mail.files;
+        if (files == null || !truth.isOwed(mail) || mail.goodReceipts < 1) return;
+        boolean gone = mail.destroyedAt != Mail.NEVER || truth.isOnlyOnHostsUnknownTo(journalist, files);
+        log.check(Rule.REASON, gone, journalist.name, "is told that the file of " + mail + " is lost");
     }
 
     /** A source who was {@code warned} that only one host answers takes the risk that it is hostile. */
@@ -168,7 +196,7 @@ final class Judge {
                 : truth.readers(author).ready();
         author.shown.add(reply);
         if (copies > 0) onConfirmed(author, reply, copies);
-        else onFailure(author);
+        else onFailure(author, "no receipt");
     }
 
     void onNotConfirmed(Mail mail, Problem problem) {
@@ -248,7 +276,7 @@ final class Judge {
             log.check(Rule.INTACT, Arrays.equals(file, mail.file), reader.name, "has a wrong file for " + mail);
         } else if (truth.isOwed(mail)) {
             String story = "lacks the file of " + mail;
-            log.check(Rule.COMPLETE, !warnings.isEmpty(), reader.name, story + ", and is not warned");
+            log.check(Rule.COMPLETE, warnings.stream().anyMatch(OF_FILES.asPredicate()), reader.name, story + ", and is not warned");
             if (healed && !mail.destroyed) log.check(Rule.RECOVERY, false, reader.name, story);
         }
     }

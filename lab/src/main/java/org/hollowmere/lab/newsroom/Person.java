@@ -1,5 +1,6 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.newsroom.format.Invitation;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -90,8 +91,12 @@ abstract class Person {
     }
 
     HostGroup dial(SimProcess process) {
+        return dial(process, world.administrator.invitation());
+    }
+
+    HostGroup dial(SimProcess process, Invitation invitation) {
         var address = new Address(Bytes.random(process.random(), Id.SIZE));
-        hosts = new HostGroup(world.network.join(process, address), world.administrator.invitation());
+        hosts = new HostGroup(world.network.join(process, address), invitation);
         return hosts;
     }
 
@@ -113,7 +118,7 @@ abstract class Person {
     void onProblem(Problem problem) {
         told((problem.what() + " " + problem.hint())
                 .replace(machine.disk().folder().toString(), "their folder"));
-        world.judge.onFailure(this);
+        world.judge.onFailure(this, problem.what());
     }
 
     /** From here on, what they do is judged as a command of its own. */

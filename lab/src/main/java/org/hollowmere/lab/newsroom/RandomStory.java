@@ -1,5 +1,6 @@
 package org.hollowmere.lab.newsroom;
 
+import java.util.Collections;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -23,12 +24,13 @@ final class RandomStory {
 
     private final RandomGenerator random;
 
-    private RandomStory(long seed) {
-        random = new SeededRandom(seed).stream("newsroom story");
+    private RandomStory(long seed, String purpose) {
+        random = new SeededRandom(seed).stream(purpose);
     }
 
     static Story draw(long seed) {
-        return new RandomStory(seed).story(seed);
+        Story story = new RandomStory(seed, "newsroom story").story(seed);
+        return story.with(new RandomStory(seed, "episodes").withEpisodes(story.steps()));
     }
 
     private Story story(long seed) {
@@ -67,6 +69,37 @@ final class RandomStory {
             steps.add(random.nextInt(5) < 2 ? new Step.WaitForPeople() : new Step.Wait(logUniform(20, 90_000)));
         }
         return steps;
+    }
+
+    /** What takes several steps in the right order, and would hardly ever be drawn one step at a time. */
+    private List<Step> withEpisodes(List<Step> drawn) {
+        var steps = new ArrayList<>(drawn);
+        if (oneIn(4)) insert(steps, sharedFiles());
+        if (oneIn(4)) {
+            int journalist = anyone();
+            insert(steps, List.of(new Step.BackUpDesk(journalist), new Step.RestoreDesk(journalist), new Step.RestoreDesk(journalist)));
+        }
+        // The oldest host is removed each time, so none of the first remains.
+        if (oneIn(8)) insert(steps, Collections.nCopies(6, new Step.ChangeHosts(0)));
+        return steps;
+    }
+
+    private List<Step> sharedFiles() {
+        int source = anyone();
+        int journalist = anyone();
+        var steps = new ArrayList<Step>(List.of(new Step.InterruptedTip(source, fileBytes())));
+        if (random.nextBoolean()) steps.addAll(List.of(new Step.Fetch(journalist, 1), new Step.DeleteThread(journalist, source)));
+        steps.add(new Step.Tip(source, fileBytes(), 1, 0));
+        return steps;
+    }
+
+    /** In their order, with the story going on between them. */
+    private void insert(List<Step> steps, List<Step> episode) {
+        int place = random.nextInt(steps.size() / 2 + 1);
+        for (Step step : episode) {
+            steps.addAll(place, List.of(new Step.WaitForPeople(), step));
+            place = Math.min(steps.size(), place + 1 + logUniform(1, 24));
+        }
     }
 
     private Step conversation() {

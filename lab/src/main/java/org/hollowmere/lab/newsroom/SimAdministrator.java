@@ -31,7 +31,6 @@ final class SimAdministrator extends Person {
     private final Map<String, Integer> dismissals = new TreeMap<>();
     private @Nullable Invitation invitation;
     private @Nullable Roster roster;
-    private boolean hasRemovedHost;
     private int lastChangeOfHosts;
 
     SimAdministrator(World world) {
@@ -105,12 +104,8 @@ final class SimAdministrator extends Person {
     void changeHosts(int choice) {
         if (roster().terms().hosts().size() < 3) {
             change("adds a host", folder -> startHost(folder, folder.addHost()));
-        } else if (!hasRemovedHost) {
-            SimHost host = World.pick(world.hosts, choice);
-            // An invitation whose only remaining host is hostile leads nowhere, whatever the programs do.
-            boolean stillLeads = world.honestHosts().stream()
-                    .anyMatch(other -> other != host && invitation().hosts().contains(other.key.address()));
-            if (stillLeads) remove(host);
+        } else if (world.hosts.stream().noneMatch(host -> host.removed)) {
+            remove(World.pick(world.hosts, choice));
         }
     }
 
@@ -119,9 +114,10 @@ final class SimAdministrator extends Person {
             folder.removeHost(host.number);
             host.removedBy = folder.roster().terms().number();
             world.truth.onDiskLoss(host, () -> host.removed = true);
-            // Sources find the newsroom through any one host of its invitation.
-            if (hasRemovedHost) invitation = folder.invite(List.of());
-            hasRemovedHost = true;
+            // An invitation whose only remaining host is hostile leads nowhere, whatever the programs do.
+            if (world.honestHosts().stream().anyMatch(other -> invitation().hosts().contains(other.key.address()))) return;
+            world.log.count("invitations replaced");
+            invitation = folder.invite(List.of());
         });
     }
 
@@ -130,7 +126,10 @@ final class SimAdministrator extends Person {
             Administration folder = Administration.open(machine.disk().folder(), today());
             change.make(folder);
             Roster.Terms terms = folder.roster().terms();
-            if (!terms.hosts().equals(roster().terms().hosts())) lastChangeOfHosts = terms.number();
+            if (!terms.hosts().equals(roster().terms().hosts())) {
+                lastChangeOfHosts = terms.number();
+                world.calm.onInterruption();
+            }
             roster = folder.roster();
             publish(process);
         });

@@ -1,5 +1,13 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.newsroom.journalist.Backup;
+import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.lab.newsroom.machine.SimDisk;
+import static java.util.Objects.requireNonNullElse;
+import java.util.TreeMap;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,6 +45,12 @@ final class SimJournalist extends Person {
         void run(JournalistStore desk, HostSync hosts) throws Problem, IOException;
     }
 
+    /** A restored desk, and what the judge knew of the desk when the backup was made. */
+    private record Saved(SimDisk.Image disk, Set<Mail> shown, Set<Mail> erasing, Set<Mail> erased, Map<Mail, Long> fetchedAt) {}
+
+    /** What they have seen and then asked to delete. The hosts may be told much later. */
+    final Set<Mail> mayDelete = new HashSet<>();
+
     /** What the desk has shown, and has not been asked to delete. */
     final Set<Mail> shown = new HashSet<>();
 
@@ -59,6 +73,15 @@ final class SimJournalist extends Person {
     @Nullable
     Journalist card;
 
+    boolean wasRestored;
+
+    private final Set<String> filesSaidToBeLost = new HashSet<>();
+    private @Nullable Saved backup;
+    private int backupsBegun;
+
+    /** The last that the desk was given. */
+    private @Nullable Invitation given;
+
     SimJournalist(World world, String name) {
         super(world, name);
     }
@@ -80,8 +103,7 @@ final class SimJournalist extends Person {
                 world.judge.onDeskChecked(this, before, warnings);
                 warnings.forEach(this::told);
                 desk.warnings().onShown(warnings);
-                world.judge.onDeskShown(this, look(desk), warnings);
-                desk.inbox().onListed(desk.inbox().threads());
+                list(desk, warnings);
                 download(desk, hosts);
                 if (left > 1) pauseBetweenLooks();
             }
@@ -112,12 +134,73 @@ final class SimJournalist extends Person {
             SimSource source = choose(desk, choice);
             if (source == null) return;
             ThreadId id = source.keys.thread().id();
+            var before = Set.copyOf(mayDelete);
+            var wasShown = Set.copyOf(shown);
             List<Mail> thread = world.truth.onThreadDeletion(this, source.thread);
-            boolean confirmed = hosts.delete(List.of(id));
+            boolean confirmed;
+            try {
+                confirmed = hosts.delete(List.of(id));
+            } catch (Problem e) {
+                if (e.what().contains("nothing was deleted")) {
+                    mayDelete.retainAll(before);
+                    shown.addAll(wasShown);
+                    erasing.removeAll(wasShown);
+                }
+                throw e;
+            }
             told("Thread " + source.thread + ": " + HostSync.describeDeletion(confirmed));
-            world.judge.onDeskShown(this, look(desk), null);
+            list(desk, null);
             if (confirmed) world.judge.onThreadErased(this, thread);
         });
+    }
+
+    /** The backup is restored at once, on a disk that no fault reaches, to stand ready for {@link #restore}. */
+    void backUp() {
+        atDesk("makes a backup", (desk, _) -> {
+            Path folder = machine.disk().folder();
+            Path spare = Files.createDirectory(folder.resolveSibling(name + "-backup-" + ++backupsBegun));
+            Backup.write(desk, spare.resolve("file"));
+            Path restored = spare.resolve("desk");
+            Backup.restore(spare.resolve("file"), restored);
+            var files = new TreeMap<Path, byte[]>();
+            try (var all = Files.walk(restored)) {
+                for (Path file : all.filter(Files::isRegularFile).toList())
+                    files.put(folder.resolve(restored.relativize(file)), Files.readAllBytes(file));
+            }
+            backup = new Saved(new SimDisk.Image(files), Set.copyOf(shown), Set.copyOf(erasing), Set.copyOf(erased), Map.copyOf(fetchedAt));
+        });
+    }
+
+    void restore() throws IOException {
+        Saved saved = backup;
+        if (saved == null || !done().isDone()) return;
+        world.log.note(name, "loses their computer, and restores a backup");
+        world.log.count("desks restored");
+        machine.kill();
+        machine.disk().restore(saved.disk);
+        replace(shown, saved.shown);
+        replace(erasing, saved.erasing);
+        replace(erased, saved.erased);
+        fetchedAt.clear();
+        fetchedAt.putAll(saved.fetchedAt);
+        lastFullCheck = null;
+        given = null;
+        wasRestored = true;
+    }
+
+    private static void replace(Set<Mail> set, Set<Mail> contents) {
+        set.clear();
+        set.addAll(contents);
+    }
+
+    /** As {@code desk list} does. */
+    private void list(JournalistStore desk, @Nullable List<String> warnings) throws IOException {
+        world.judge.onDeskShown(this, look(desk), warnings);
+        for (ThreadSummary thread : desk.inbox().threads()) {
+            if (!thread.isSetAside()) continue;
+            for (StoredLetter stored : desk.inbox().letters(thread.id())) world.judge.onSetAside(this, stored.letter().text());
+        }
+        desk.inbox().onListed(desk.inbox().threads());
     }
 
     /** Someone who has been dismissed need not use a program that distrusts stale hosts. */
@@ -137,13 +220,17 @@ final class SimJournalist extends Person {
     private void download(JournalistStore desk, HostSync hosts) throws Problem, IOException {
         List<String> warnings = hosts.download(Upload.ProgressListener.NONE);
         warnings.forEach(this::told);
+        desk.warnings().onShown(warnings);
         for (StoredLetter stored : letters(desk)) {
             Letter letter = stored.letter();
             FilesLink link = letter.files();
             if (link == null) continue;
             ByteArrayOutputStream file = desk.attachments().has(link) ? new ByteArrayOutputStream() : null;
             if (file != null) desk.attachments().copy(letter, 0, file);
-            world.judge.onFileShown(this, letter.text(), file == null ? null : file.toByteArray(), warnings);
+            boolean lost = file == null && stored.marks().contains(StoredLetter.Mark.FILES_LOST);
+            if (lost && filesSaidToBeLost.add(letter.text())) world.judge.onFileSaidToBeLost(this, letter.text());
+            List<String> said = lost ? List.of(Text.of("desk_files_lost")) : warnings;
+            world.judge.onFileShown(this, letter.text(), file == null ? null : file.toByteArray(), said);
         }
     }
 
@@ -151,7 +238,10 @@ final class SimJournalist extends Person {
         if (card == null) return;
         start(what, process -> {
             try (JournalistStore desk = JournalistStore.unlock(machine.disk().folder(), PASSPHRASE)) {
-                work.run(desk, new HostSync(desk, dial(process)));
+                Invitation newest = world.administrator.invitation();
+                if (!newest.equals(requireNonNullElse(given, desk.profile().invitation()))) desk.follow(newest);
+                given = newest;
+                work.run(desk, new HostSync(desk, dial(process, desk.profile().invitation())));
             }
         });
     }

@@ -1,5 +1,8 @@
 package org.hollowmere.lab.newsroom;
 
+import org.hollowmere.newsroom.platform.Futures;
+import java.time.Duration;
+import java.io.InterruptedIOException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
@@ -14,6 +17,9 @@ import org.hollowmere.node.problem.Problem;
 
 /** Uses {@link SourceSession} as {@code hollowmere tip} does. */
 final class SimSource extends Person {
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final int POLLS = 600;
+
     final int thread;
     final SourceKeys keys;
 
@@ -39,6 +45,21 @@ final class SimSource extends Person {
             sending = tip;
             for (int left = step.tries(); left > 0 && !tip.isConfirmed(); left--) send(session, tip);
         });
+    }
+
+    /** Returns once the program has ended, or has been killed. */
+    void interruptTip(int fileBytes) throws InterruptedIOException {
+        if (!done().isDone()) return;
+        Mail earlier = sending;
+        tip(new Step.Tip(thread, fileBytes, 1, 0));
+        for (int left = POLLS; left > 0 && !done().isDone(); left--) {
+            Futures.sleep(POLL);
+            Mail tip = sending;
+            if (tip == null || tip == earlier || tip.letters.stream().allMatch(item -> world.truth.copies(item) == 0)) continue;
+            world.log.note(name, "is killed");
+            machine.kill();
+            return;
+        }
     }
 
     void readReplies(Step.ReadReplies step) {

@@ -8,6 +8,9 @@ sealed interface Step {
     /** A source sends a tip, and after a failure tries again, up to {@code tries} times in all. */
     record Tip(int source, int fileBytes, int tries, int writingSeconds) implements Step {}
 
+    /** A source's program is killed once a host has the letter. Their next tip with a file links to the same files. */
+    record InterruptedTip(int source, int fileBytes) implements Step {}
+
     /** With several {@code looks}, the page stays open between them. */
     record ReadReplies(int source, int looks, boolean thenDelete) implements Step {}
 
@@ -16,6 +19,11 @@ sealed interface Step {
     record Reply(int journalist, int thread, int fileBytes) implements Step {}
 
     record DeleteThread(int journalist, int thread) implements Step {}
+
+    record BackUpDesk(int journalist) implements Step {}
+
+    /** The journalist's computer is lost, if they have a backup, and a desk is made from that. */
+    record RestoreDesk(int journalist) implements Step {}
 
     record Hire() implements Step {}
 

@@ -87,11 +87,14 @@ final class StoryRun {
         SimAdministrator administrator = world.administrator;
         switch (step) {
             case Step.Tip tip -> source(tip.source()).tip(tip);
+            case Step.InterruptedTip(int who, int fileBytes) -> source(who).interruptTip(fileBytes);
             case Step.ReadReplies read -> source(read.source()).readReplies(read);
             case Step.Fetch(int who, int looks) -> journalist(who).fetch(looks);
             case Step.Reply(int who, int thread, int fileBytes) ->
                 journalist(who).reply(thread, fileBytes);
             case Step.DeleteThread(int who, int thread) -> journalist(who).deleteThread(thread);
+            case Step.BackUpDesk(int who) -> journalist(who).backUp();
+            case Step.RestoreDesk(int who) -> journalist(who).restore();
             case Step.Hire() -> {
                 if (world.journalists.size() < NAMES.size()) administrator.hire(List.of(newJournalist()));
             }
@@ -111,6 +114,7 @@ final class StoryRun {
             case Step.Skip(int hours) -> {
                 world.log.note("", hours + " hours pass");
                 world.scheduler.skip(Duration.ofHours(hours));
+                world.calm.onInterruption();
             }
         }
     }

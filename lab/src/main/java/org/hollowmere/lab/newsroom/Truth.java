@@ -43,7 +43,6 @@ final class Truth {
     private final Map<String, Long> removedSince = new TreeMap<>();
     private final Map<SimHost, Long> inEveryRosterSince = new HashMap<>();
     private final Set<ItemId> deletionsSent = new HashSet<>();
-    private final Map<Integer, Set<String>> deletingThread = new HashMap<>();
     private int diskLosses;
 
     Truth(World world) {
@@ -112,9 +111,11 @@ final class Truth {
         return new Readers(heldSince(readySince, person), heldSince(removedSince, person));
     }
 
-    /** Returns the letters of the thread that have been confirmed. Any that arrive meanwhile may be deleted too. */
+    /** Returns the letters of the thread that have been confirmed. Only those that were shown may be deleted. */
     List<Mail> onThreadDeletion(SimJournalist by, int thread) {
-        deletingThread.computeIfAbsent(thread, _ -> new HashSet<>()).add(by.name);
+        // Nobody is shown a former colleague's reply, and it goes with its thread.
+        by.mayDelete.addAll(all(mail -> mail.thread == thread
+                && (by.shown.contains(mail) || mail.author.equals(by.name) || world.administrator.hasDismissed(mail.author))));
         by.shown.stream().filter(mail -> mail.thread == thread).forEach(by.erasing::add);
         by.shown.removeIf(mail -> mail.thread == thread);
         return all(mail -> mail.thread == thread && isOwed(mail));
@@ -257,6 +258,8 @@ final class Truth {
         Mail mail = identify(from, item);
         if (mail == null) return;
         if (item.header().kind() == Item.Kind.FILES) {
+            if (!item.id().equals(mail.files) && !all(other -> item.id().equals(other.files) && !other.letters.isEmpty()).isEmpty())
+                world.log.count("letters that link to the files of another");
             mail.files = item.id();
             mail.filesExpire = item.header().expires();
         }
@@ -295,7 +298,7 @@ final class Truth {
         deletionsSent.add(item);
         for (Mail mail : all(each -> each.letters.contains(item) || item.equals(each.files))) {
             boolean asked = mail.deletionAllowed
-                    || deletingThread.getOrDefault(mail.thread, Set.of()).contains(from.name());
+                    || world.journalists.stream().anyMatch(each -> each.machine == from && each.mayDelete.contains(mail));
             if (isOwed(mail)) world.log.check(Rule.KEPT, asked, from.name(), "deletes " + mail + " unasked");
             mail.deletionSent = true;
         }

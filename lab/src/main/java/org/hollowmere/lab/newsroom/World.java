@@ -17,6 +17,7 @@ final class World {
     final Scheduler scheduler;
     final SimNetwork network;
     final Log log;
+    final Calm calm;
     final Truth truth;
     final Judge judge;
     final SimAdministrator administrator;
@@ -44,6 +45,7 @@ final class World {
         random = new SeededRandom(story.seed());
         scheduler = new Scheduler(random.stream("scheduler"));
         log = new Log(scheduler);
+        calm = new Calm(scheduler);
         truth = new Truth(this);
         judge = new Judge(this);
         network = new SimNetwork(scheduler, story.line(), random.stream("network"), truth::onRequest);

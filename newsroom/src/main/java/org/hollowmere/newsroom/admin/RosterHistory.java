@@ -33,7 +33,7 @@ public record RosterHistory(List<Roster> newestFirst) {
         } catch (IOException e) {
             throw Problem.cannot("read the roster " + file, e, "It is the file `roster` in the newsroom's folder.");
         } catch (Malformed e) {
-            throw new Problem(file + " is not a roster: " + e.getMessage() + ".", "Copy it again.");
+            throw new Problem(file + " is not a roster: " + e.getMessage() + ".", Encoding.advice(e, "Copy it again."));
         }
     }
 

@@ -18,8 +18,10 @@ import org.hollowmere.core.wire.WireWriter;
 
 /** The field types that this format adds to those of {@link WireReader}. */
 public final class Encoding {
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
     public static final int MAX_NAME_BYTES = 80;
+
+    private static final String OTHER_VERSION = "another version of Hollowmere made it";
 
     @FunctionalInterface
     public interface Reader<T> {
@@ -41,7 +43,12 @@ public final class Encoding {
     }
 
     public static void version(WireReader in) throws Malformed {
-        if (in.u8() != VERSION) throw new Malformed("it is of a version that this program does not know");
+        if (in.u8() != VERSION) throw new Malformed(OTHER_VERSION);
+    }
+
+    /** What to do about a file that does not parse. One of another version is not damaged. */
+    public static String advice(Malformed failure, String ifDamaged) {
+        return OTHER_VERSION.equals(failure.getMessage()) ? "Use it with the version that made it." : ifDamaged;
     }
 
     /** A u32 that fits an int. */

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * synced. Any thread may use it.
  */
 public final class HostStore implements Closeable {
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
     private static final List<String> SCHEMA = List.of(
             // The log of changes. `moved` is the day of the last chunk, and `paid` the multiple of the base effort that
             // the proof has. A tombstone keeps its proof, but has no size and no body. `fetched` says

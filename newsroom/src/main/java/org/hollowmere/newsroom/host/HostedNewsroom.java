@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.host;
 
+import org.hollowmere.newsroom.sql.Database;
+import org.hollowmere.newsroom.format.Encoding;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -31,6 +33,11 @@ public final class HostedNewsroom {
                 host.start(network);
             });
             return host;
+        } catch (Database.OtherVersion e) {
+            throw Problem.cannot(
+                    "use the newsroom's mail in " + folder,
+                    e,
+                    "It is not damaged, and has been left as it is. Run that version until every desk has fetched it.");
         } catch (IOException e) {
             throw Problem.cannot(
                     "use the newsroom's mail in " + folder,
@@ -49,7 +56,7 @@ public final class HostedNewsroom {
         } catch (IOException e) {
             throw Problem.cannot("read the host key " + file, e, hint);
         } catch (Malformed e) {
-            throw new Problem(file + " is not a host key: " + e.getMessage() + ".", hint);
+            throw new Problem(file + " is not a host key: " + e.getMessage() + ".", Encoding.advice(e, hint));
         }
     }
 }

@@ -45,4 +45,10 @@ class TypingTest {
             assertThatThrownBy(() -> Invitation.parse(cut)).isInstanceOf(Malformed.class);
         }
     }
+
+    @Test
+    void aHostKeyOfTheFirstVersionIsNotCalledTruncated() {
+        String old = Encoding.armour("hollowmere:host-secret:", new byte[] {1, 0});
+        assertThatThrownBy(() -> HostKey.parse(old)).hasMessageContaining("another version");
+    }
 }

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.sql;
 
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.InvocationHandler;
@@ -42,6 +44,12 @@ class DatabaseTest {
             assertThat(synced.getFirst()).hasSizeGreaterThan(4096).containsOnly(0);
             assertThat(database.number("SELECT count(*) FROM t")).isEqualTo(1);
         }
+    }
+
+    @Test
+    void aFileOfAnotherVersionIsNotCalledDamaged(@TempDir Path folder) throws IOException {
+        Database.open(folder.resolve("a.db"), 1, List.of()).close();
+        assertThatThrownBy(() -> Database.open(folder.resolve("a.db"), 2, List.of())).isInstanceOf(Database.OtherVersion.class);
     }
 
     private static <T> T proxy(Class<T> type, InvocationHandler handler) {

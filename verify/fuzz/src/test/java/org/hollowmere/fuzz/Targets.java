@@ -1,5 +1,6 @@
 package org.hollowmere.fuzz;
 
+import org.hollowmere.newsroom.journalist.LetterCostTarget;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.hollowmere.core.garlic.GarlicTarget;
@@ -30,6 +31,7 @@ enum Targets {
     CARDS(RouterInfoTarget::new),
     FRAMES(FrameTarget::new),
     GARLIC(GarlicTarget::new),
+    LETTER_COST(LetterCostTarget::new),
     LINK(LinkTarget::new),
     LINK_SEQUENCES(LinkSequenceTarget::new),
     NETWORK(NetworkTarget::new),
