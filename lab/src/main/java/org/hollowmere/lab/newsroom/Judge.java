@@ -34,7 +34,7 @@ final class Judge {
             "has been out of date|journalists is ready|not in the newsroom’s roster|have not been shown");
 
     /** Warnings that stay true after the faults have ended. */
-    private static final Pattern LASTING = Pattern.compile("could not open|not one of this newsroom’s journalists");
+    private static final Pattern LASTING = Pattern.compile("could not open|none has all the files|expired before two hosts|not one of this newsroom’s journalists");
 
     /** What no reader can know. These are counted, and do not fail a seed. */
     private static final String DESTROYED = "counted apart: faults had destroyed the only honest copy";
@@ -190,11 +190,12 @@ final class Judge {
                 "is told that " + stored + " tips are stored, not " + least);
     }
 
-    void onReplySent(SimJournalist author, Mail reply, int copies) {
+    void onReplySent(SimJournalist author, Mail reply, int copies, List<String> warnings) {
         reply.readers = world.untrustedHosts(author) > 0
                 ? List.of()
                 : truth.readers(author).ready();
-        author.shown.add(reply);
+        if (warnings.stream().noneMatch(warning -> warning.contains("failed to store your own copy")))
+ author.shown.add(reply);
         if (copies > 0) onConfirmed(author, reply, copies);
         else onFailure(author, "no receipt");
     }

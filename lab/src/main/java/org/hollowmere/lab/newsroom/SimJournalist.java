@@ -121,7 +121,7 @@ final class SimJournalist extends Person {
                 int copies = hosts.reply(
                         source.keys.thread().id(), reply.text, InMemoryFile.of(reply), Upload.ProgressListener.NONE);
                 told(reply + " " + HostSync.describeReceipts(copies));
-                world.judge.onReplySent(this, reply, copies);
+                world.judge.onReplySent(this, reply, copies, desk.warnings().texts());
             } catch (Problem e) {
                 world.judge.onNotConfirmed(reply, e);
                 throw e;

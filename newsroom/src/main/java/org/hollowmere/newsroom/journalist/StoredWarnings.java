@@ -25,6 +25,7 @@ public final class StoredWarnings {
         FOREIGN_KEYS,
         UNOPENED,
         NEVER_CONFIRMED,
+        REPLY_NOT_KEPT,
         FILES_LOST
     }
 
@@ -78,6 +79,15 @@ public final class StoredWarnings {
     /** Call this before the change after which its cause could not be noticed again. */
     void raise(Topic topic) throws IOException {
         raise(topic, "");
+    }
+
+    /** For a warning about the disk itself. If that refuses this too, it lasts until the desk is locked. */
+    void raiseIfPossible(Topic topic) {
+        try {
+            raise(topic);
+        } catch (IOException _) {
+            // It is in memory.
+        }
     }
 
     synchronized void raise(Topic topic, String detail) throws IOException {
