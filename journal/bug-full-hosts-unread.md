@@ -2,9 +2,11 @@
 
     Findings: G9
     Status: fixed
-    Test: HiddenTipsTest
+    Test: HiddenTipsTest, UnjudgedStoriesTest
 
 Each week a desk offers one new prekey, and a check failed if no host stored it. So with full or read-only hosts it fetched nothing, and
 said that none could be reached.
 
 The check now goes on, and warns that no host has stored the desk's newest keys. It cost nothing.
+
+The fault search now checks "None of the newsroom's servers can be reached", and found a sibling: `newsroom publish` said that of hosts with full disks. Hosts that answer that their storage has failed are now reported as such.

@@ -13,3 +13,6 @@ letter still links to.
 That alone was not enough: the later letter may still be waiting on the hosts. So a tombstone of files is sent only after a fetch that read
 every host's log to its end. The cost is that, while a host is down, the others keep a deleted thread's files. Its letters, which hold the
 keys to them, are erased at once, and the inbox warns until all is gone.
+
+A source no longer shares the files of a confirmed tip, so two letters share them only after a lost receipt. If such a source sends again in the seconds between a desk's fetch and its tombstone, the files that the journalist has just
+deleted still go. The desk then says that no host has them, where it used to say nothing.

@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -360,6 +361,22 @@ class DeskSafetyTest {
                             .contains("no room");
                 assertThat(ask(site, "POST", "send" + form)).contains("no room", "unsaved-words</textarea>");
             }
+        }
+    }
+
+    @Test
+    void aTipWhoseFilesAloneWereErasedIsNotLeftWithoutAWord(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip", FakeNewsroom.InMemory.random("ledger", 1000));
+            newsroom.connect(ada).sync();
+            Letter tip = ada.inbox().letters(source.thread().id()).getFirst().letter();
+            assertThat(newsroom.dial().delete(requireNonNull(tip.files()).tombstone()))
+                    .isTrue();
+            assertThat(newsroom.sync(ada))
+                    .containsExactly(Text.of(
+                            "warning_files_lost", 1, source.thread().id().name()));
         }
     }
 

@@ -1,6 +1,5 @@
 package org.hollowmere.daemon.cli;
 
-import org.hollowmere.newsroom.format.Encoding;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterHistory;
 import org.hollowmere.newsroom.format.Days;
+import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
@@ -82,7 +82,8 @@ final class NewsroomCommand {
         try {
             admin.addJournalist(Journalist.parse(card));
         } catch (Malformed e) {
-            throw new Problem("That is not a journalist's card: " + e.getMessage() + ".", Encoding.advice(e, "Copy it again."));
+            throw new Problem(
+                    "That is not a journalist's card: " + e.getMessage() + ".", Encoding.advice(e, "Copy it again."));
         }
         signed(admin);
     }

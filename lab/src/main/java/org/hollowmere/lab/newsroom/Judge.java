@@ -27,14 +27,16 @@ final class Judge {
     /** Says that the statement before it may rest on one host's word. */
     private static final String QUALIFIED = "not every server could confirm it";
 
-    private static final Pattern OF_FILES = Pattern.compile("(could not be|have not been) fetched|No host has all of its files");
+    private static final Pattern OF_FILES =
+            Pattern.compile("(could not be|have not been) fetched|No host has all of its files");
 
     /** Failures that people cause, and whose reasons are checked apart. */
     private static final Pattern NOT_A_FAULT = Pattern.compile(
             "has been out of date|journalists is ready|not in the newsroom’s roster|have not been shown");
 
     /** Warnings that stay true after the faults have ended. */
-    private static final Pattern LASTING = Pattern.compile("could not open|none has all the files|expired before two hosts|not one of this newsroom’s journalists");
+    private static final Pattern LASTING = Pattern.compile(
+            "could not open|No host has all the files|expired before two hosts|not one of this newsroom’s journalists");
 
     /** What no reader can know. These are counted, and do not fail a seed. */
     private static final String DESTROYED = "counted apart: faults had destroyed the only honest copy";
@@ -195,7 +197,7 @@ final class Judge {
                 ? List.of()
                 : truth.readers(author).ready();
         if (warnings.stream().noneMatch(warning -> warning.contains("failed to store your own copy")))
- author.shown.add(reply);
+            author.shown.add(reply);
         if (copies > 0) onConfirmed(author, reply, copies);
         else onFailure(author, "no receipt");
     }
@@ -277,7 +279,11 @@ final class Judge {
             log.check(Rule.INTACT, Arrays.equals(file, mail.file), reader.name, "has a wrong file for " + mail);
         } else if (truth.isOwed(mail)) {
             String story = "lacks the file of " + mail;
-            log.check(Rule.COMPLETE, warnings.stream().anyMatch(OF_FILES.asPredicate()), reader.name, story + ", and is not warned");
+            log.check(
+                    Rule.COMPLETE,
+                    warnings.stream().anyMatch(OF_FILES.asPredicate()),
+                    reader.name,
+                    story + ", and is not warned");
             if (healed && !mail.destroyed) log.check(Rule.RECOVERY, false, reader.name, story);
         }
     }

@@ -1,6 +1,5 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.newsroom.format.Invitation;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -15,6 +14,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
+import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.rpc.HostGroup;

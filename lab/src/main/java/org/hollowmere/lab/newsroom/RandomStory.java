@@ -1,8 +1,8 @@
 package org.hollowmere.lab.newsroom;
 
-import java.util.Collections;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -77,7 +77,12 @@ final class RandomStory {
         if (oneIn(4)) insert(steps, sharedFiles());
         if (oneIn(4)) {
             int journalist = anyone();
-            insert(steps, List.of(new Step.BackUpDesk(journalist), new Step.RestoreDesk(journalist), new Step.RestoreDesk(journalist)));
+            insert(
+                    steps,
+                    List.of(
+                            new Step.BackUpDesk(journalist),
+                            new Step.RestoreDesk(journalist),
+                            new Step.RestoreDesk(journalist)));
         }
         // The oldest host is removed each time, so none of the first remains.
         if (oneIn(8)) insert(steps, Collections.nCopies(6, new Step.ChangeHosts(0)));
@@ -88,7 +93,8 @@ final class RandomStory {
         int source = anyone();
         int journalist = anyone();
         var steps = new ArrayList<Step>(List.of(new Step.InterruptedTip(source, fileBytes())));
-        if (random.nextBoolean()) steps.addAll(List.of(new Step.Fetch(journalist, 1), new Step.DeleteThread(journalist, source)));
+        if (random.nextBoolean())
+            steps.addAll(List.of(new Step.Fetch(journalist, 1), new Step.DeleteThread(journalist, source)));
         steps.add(new Step.Tip(source, fileBytes(), 1, 0));
         return steps;
     }

@@ -115,7 +115,8 @@ final class SimAdministrator extends Person {
             host.removedBy = folder.roster().terms().number();
             world.truth.onDiskLoss(host, () -> host.removed = true);
             // An invitation whose only remaining host is hostile leads nowhere, whatever the programs do.
-            if (world.honestHosts().stream().anyMatch(other -> invitation().hosts().contains(other.key.address()))) return;
+            if (world.honestHosts().stream()
+                    .anyMatch(other -> invitation().hosts().contains(other.key.address()))) return;
             world.log.count("invitations replaced");
             invitation = folder.invite(List.of());
         });

@@ -1,27 +1,27 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.newsroom.text.Text;
-import org.hollowmere.newsroom.journalist.Backup;
-import org.hollowmere.newsroom.format.Invitation;
-import org.hollowmere.lab.newsroom.machine.SimDisk;
 import static java.util.Objects.requireNonNullElse;
-import java.util.TreeMap;
-import java.nio.file.Path;
-import java.nio.file.Files;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.lab.newsroom.machine.SimDisk;
 import org.hollowmere.newsroom.format.Credential;
 import org.hollowmere.newsroom.format.FilesLink;
+import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.ThreadId;
+import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;
@@ -33,6 +33,7 @@ import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,8 @@ final class SimJournalist extends Person {
     }
 
     /** A restored desk, and what the judge knew of the desk when the backup was made. */
-    private record Saved(SimDisk.Image disk, Set<Mail> shown, Set<Mail> erasing, Set<Mail> erased, Map<Mail, Long> fetchedAt) {}
+    private record Saved(
+            SimDisk.Image disk, Set<Mail> shown, Set<Mail> erasing, Set<Mail> erased, Map<Mail, Long> fetchedAt) {}
 
     /** What they have seen and then asked to delete. The hosts may be told much later. */
     final Set<Mail> mayDelete = new HashSet<>();
@@ -167,7 +169,12 @@ final class SimJournalist extends Person {
                 for (Path file : all.filter(Files::isRegularFile).toList())
                     files.put(folder.resolve(restored.relativize(file)), Files.readAllBytes(file));
             }
-            backup = new Saved(new SimDisk.Image(files), Set.copyOf(shown), Set.copyOf(erasing), Set.copyOf(erased), Map.copyOf(fetchedAt));
+            backup = new Saved(
+                    new SimDisk.Image(files),
+                    Set.copyOf(shown),
+                    Set.copyOf(erasing),
+                    Set.copyOf(erased),
+                    Map.copyOf(fetchedAt));
         });
     }
 
@@ -198,7 +205,8 @@ final class SimJournalist extends Person {
         world.judge.onDeskShown(this, look(desk), warnings);
         for (ThreadSummary thread : desk.inbox().threads()) {
             if (!thread.isSetAside()) continue;
-            for (StoredLetter stored : desk.inbox().letters(thread.id())) world.judge.onSetAside(this, stored.letter().text());
+            for (StoredLetter stored : desk.inbox().letters(thread.id()))
+                world.judge.onSetAside(this, stored.letter().text());
         }
         desk.inbox().onListed(desk.inbox().threads());
     }

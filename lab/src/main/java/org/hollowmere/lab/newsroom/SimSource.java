@@ -1,14 +1,14 @@
 package org.hollowmere.lab.newsroom;
 
-import org.hollowmere.newsroom.platform.Futures;
-import java.time.Duration;
-import java.io.InterruptedIOException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.List;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
@@ -55,7 +55,8 @@ final class SimSource extends Person {
         for (int left = POLLS; left > 0 && !done().isDone(); left--) {
             Futures.sleep(POLL);
             Mail tip = sending;
-            if (tip == null || tip == earlier || tip.letters.stream().allMatch(item -> world.truth.copies(item) == 0)) continue;
+            if (tip == null || tip == earlier || tip.letters.stream().allMatch(item -> world.truth.copies(item) == 0))
+                continue;
             world.log.note(name, "is killed");
             machine.kill();
             return;

@@ -115,7 +115,9 @@ final class Truth {
     List<Mail> onThreadDeletion(SimJournalist by, int thread) {
         // Nobody is shown a former colleague's reply, and it goes with its thread.
         by.mayDelete.addAll(all(mail -> mail.thread == thread
-                && (by.shown.contains(mail) || mail.author.equals(by.name) || world.administrator.hasDismissed(mail.author))));
+                && (by.shown.contains(mail)
+                        || mail.author.equals(by.name)
+                        || world.administrator.hasDismissed(mail.author))));
         by.shown.stream().filter(mail -> mail.thread == thread).forEach(by.erasing::add);
         by.shown.removeIf(mail -> mail.thread == thread);
         return all(mail -> mail.thread == thread && isOwed(mail));
@@ -258,8 +260,9 @@ final class Truth {
         Mail mail = identify(from, item);
         if (mail == null) return;
         if (item.header().kind() == Item.Kind.FILES) {
-            if (!item.id().equals(mail.files) && !all(other -> item.id().equals(other.files) && !other.letters.isEmpty()).isEmpty())
-                world.log.count("letters that link to the files of another");
+            if (!item.id().equals(mail.files)
+                    && !all(other -> item.id().equals(other.files) && !other.letters.isEmpty())
+                            .isEmpty()) world.log.count("letters that link to the files of another");
             mail.files = item.id();
             mail.filesExpire = item.header().expires();
         }
@@ -298,8 +301,12 @@ final class Truth {
         deletionsSent.add(item);
         for (Mail mail : all(each -> each.letters.contains(item) || item.equals(each.files))) {
             boolean asked = mail.deletionAllowed
-                    || world.journalists.stream().anyMatch(each -> each.machine == from && each.mayDelete.contains(mail));
-            if (isOwed(mail)) world.log.check(Rule.KEPT, asked, from.name(), "deletes " + mail + " unasked");
+                    || world.journalists.stream()
+                            .anyMatch(each -> each.machine == from && each.mayDelete.contains(mail));
+            // Files are kept for the sake of a letter that links to them, while there is one.
+            boolean orphaned = item.equals(mail.files) && mail.letters.stream().allMatch(letter -> copies(letter) == 0);
+            if (isOwed(mail) && !orphaned)
+                world.log.check(Rule.KEPT, asked, from.name(), "deletes " + mail + " unasked");
             mail.deletionSent = true;
         }
     }

@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom.host;
 
-import org.hollowmere.newsroom.sql.Database;
-import org.hollowmere.newsroom.format.Encoding;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -9,9 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.rpc.StreamNetwork;
 import org.hollowmere.newsroom.rpc.StreamServer;
+import org.hollowmere.newsroom.sql.Database;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;

@@ -103,6 +103,10 @@ final class Broadcast<T> {
     private Problem whyNone() {
         boolean forged = failures.values().stream().anyMatch(HostClient.BadResponse.class::isInstance);
         if (forged) return Text.problem("forged");
+        boolean failing = failures.values().stream()
+                .anyMatch(failure -> failure instanceof HostClient.Refusal refusal
+                        && refusal.why == Response.Refusal.STORAGE_FAILED);
+        if (failing) return Text.problem("hosts_failing");
         return Text.problem(hosts.network().isOffline() ? "no_network" : "no_hosts");
     }
 }

@@ -1,9 +1,9 @@
 package org.hollowmere.newsroom.sql;
 
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
@@ -49,7 +49,8 @@ class DatabaseTest {
     @Test
     void aFileOfAnotherVersionIsNotCalledDamaged(@TempDir Path folder) throws IOException {
         Database.open(folder.resolve("a.db"), 1, List.of()).close();
-        assertThatThrownBy(() -> Database.open(folder.resolve("a.db"), 2, List.of())).isInstanceOf(Database.OtherVersion.class);
+        assertThatThrownBy(() -> Database.open(folder.resolve("a.db"), 2, List.of()))
+                .isInstanceOf(Database.OtherVersion.class);
     }
 
     private static <T> T proxy(Class<T> type, InvocationHandler handler) {
