@@ -1,6 +1,5 @@
 package org.hollowmere.fuzz;
 
-import org.hollowmere.newsroom.journalist.LetterCostTarget;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.hollowmere.core.garlic.GarlicTarget;
@@ -20,6 +19,7 @@ import org.hollowmere.daemon.bytes.ByteStreamTarget;
 import org.hollowmere.daemon.sam.SamTarget;
 import org.hollowmere.daemon.socks.SocksTarget;
 import org.hollowmere.newsroom.NewsroomTarget;
+import org.hollowmere.newsroom.journalist.LetterCostTarget;
 
 /** Every target. Its corpus is in {@code fuzz/corpus}, under its name. */
 @SuppressWarnings("ImmutableEnumChecker") // A constructor has no state.
