@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -71,6 +72,18 @@ class CommandsIT {
                 .matches(reply -> reply.text("from").equals("Ada Lindqvist")
                         && reply.text("text").equals("needle-reply"));
         assertThat(home).isEmptyDirectory();
+        assertATerminalIsAskedBeforeSendingUnchecked(invitation);
+    }
+
+    /** {@code script} gives the command a terminal, at which nothing is typed. */
+    private static void assertATerminalIsAskedBeforeSendingUnchecked(Path invitation) throws Exception {
+        String send = "HOLLOWMERE_PHRASE= '%s' tip send '%s' --message hello --testnet --bootstrap '%s'"
+                .formatted(LocalRouter.launcher(), invitation, NEWSROOM.file("bootstrap"));
+        try (Run terminal = Run.program("script", "-qec", send, "/dev/null")) {
+            Run.Result result = terminal.finish();
+            assertThat(result.out()).contains("Send now all the same?", "Nothing was sent");
+            assertThat(result.exitCode()).isNotZero();
+        }
     }
 
     private static void assertNothingReadable(Path root, String phrase) throws Exception {

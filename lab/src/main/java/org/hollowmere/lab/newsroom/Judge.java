@@ -36,7 +36,7 @@ final class Judge {
 
     /** Warnings that stay true after the faults have ended. */
     private static final Pattern LASTING = Pattern.compile(
-            "could not open|No host has all the files|expired before two hosts|not one of this newsroom’s journalists");
+            "could not open|may have lost|No host has all the files|expired before two hosts|not one of this newsroom’s journalists");
 
     /** What no reader can know. These are counted, and do not fail a seed. */
     private static final String DESTROYED = "counted apart: faults had destroyed the only honest copy";
@@ -105,7 +105,8 @@ final class Judge {
     void onDeskChecked(SimJournalist journalist, HostRuns before, List<String> warnings) {
         boolean warned = warnings.stream().anyMatch(warning -> warning.contains(MAY_HAVE_LOST));
         HostRuns last = journalist.lastFullCheck;
-        if (warned && !journalist.seesLossWarning && last != null) {
+        // After the faults nothing keeps a warning that has been shown, so it must have a new cause.
+        if (warned && (healed || !journalist.seesLossWarning) && last != null) {
             String story = "is warned of a loss, though at most one host has had a break";
             log.check(Rule.REASON, last.twoHaveHadABreak(world), journalist.name, story);
         }
