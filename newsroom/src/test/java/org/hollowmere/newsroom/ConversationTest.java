@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.SourceKeys;
@@ -32,6 +34,30 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
 class ConversationTest {
+    @Test
+    void aReplyThatIsWrittenAsTheWeekChangesOpensForAColleague(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            SourceKeys source = newsroom.newSource();
+            newsroom.admin.renew(90, 90);
+            newsroom.publish();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            // A sleep of ten weeks, just after the prekeys of nine were fetched. Ben has been at his desk meanwhile.
+            var first = new AtomicBoolean(true);
+            newsroom.network.tap = (_, _, request) -> {
+                if (!(newsroom.parse(request) instanceof Request.PutDirectory) || !first.getAndSet(false)) return;
+                newsroom.network.daysAhead = 70;
+                assertThatCode(() -> newsroom.sync(ben)).doesNotThrowAnyException();
+            };
+
+            newsroom.connect(ada).reply(source.thread().id(), "reply");
+            newsroom.sync(ben);
+            assertThat(FakeNewsroom.texts(ben)).containsExactly("tip", "reply");
+        }
+    }
+
     @Test
     void twoJournalistsAnswerASourceWhoStoresNothing(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {

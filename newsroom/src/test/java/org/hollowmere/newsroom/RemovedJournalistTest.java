@@ -2,6 +2,7 @@ package org.hollowmere.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,11 +21,13 @@ import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once a removal has been published, no tip is sealed or offered to that journalist. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -175,6 +178,38 @@ class RemovedJournalistTest {
             var thread = new SourceSession(hosts, hosts.viewDirectory(1), source).read();
             assertThat(thread.warnings()).isEmpty();
             assertThat(thread.replies()).hasSize(1);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("S31: a host with an old disk believes a host that was removed since")
+    void aRemovedHostCannotReleaseAProvisionalTipToThem(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ben = hireAdaAndBen(newsroom);
+            newsroom.stop(1);
+            Disks.copy(newsroom.disk(1), root.resolve("old"));
+            newsroom.start(1);
+            newsroom.stop(2);
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.admin.removeHost(2);
+            removeBen(newsroom);
+            newsroom.awaitCaughtUp();
+            newsroom.stop(3);
+            newsroom.stop(1);
+            Disks.wipe(newsroom.disk(1));
+            Disks.copy(root.resolve("old"), newsroom.disk(1));
+            newsroom.start(1);
+            HostGroup hosts = newsroom.dial();
+            var visit = new SourceSession(hosts, hosts.viewDirectory(1), newsroom.newSource());
+            visit.allowProvisional(true);
+            visit.send("tip", List.of(), QUIET);
+
+            newsroom.start(2);
+            Polling.await(
+                    "host 1 to trust it",
+                    () -> newsroom.dial().viewDirectory(0).hostsCaughtUp().size() == 2);
+            var _ = catchThrowable(() -> newsroom.sync(ben));
+            assertThat(FakeNewsroom.texts(ben)).isEmpty();
         }
     }
 

@@ -10,9 +10,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
@@ -95,6 +97,29 @@ class SendingAgainTest {
             newsroom.awaitCaughtUp();
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+        }
+    }
+
+    @Test
+    void aTipThatMayHaveArrivedKeepsTheKeyOfItsFilesHoweverLateItIsRepeated(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            for (int host = 1; host <= 2; host++) {
+                newsroom.tamper(
+                        host,
+                        (request, honest) -> request instanceof Request.Put put
+                                        && put.item().header().kind() == Item.Kind.LETTER
+                                ? new Response.Refused(Response.Refusal.STORAGE_FAILED)
+                                : honest);
+            }
+            assertThatThrownBy(() -> visit.send("tip", List.of(FILE), QUIET)).hasMessageContaining("may have arrived");
+            for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
+            newsroom.network.daysAhead = ResumeNote.LIFETIME_DAYS;
+
+            assertThat(visit.send("tip", List.of(FILE), QUIET).copies()).isEqualTo(2);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
         }
     }
 

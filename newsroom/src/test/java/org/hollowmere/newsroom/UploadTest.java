@@ -143,6 +143,29 @@ class UploadTest {
     }
 
     @Test
+    void aSecondHostIsGivenTimeToCopyALastChunkThatWasSlowToCome(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            Timeouts usual = newsroom.network.timeouts;
+            List<Address> hosts = newsroom.invitation.hosts();
+            newsroom.network.tap = (from, _, request) -> {
+                Request asked = newsroom.parse(request);
+                // Longer than a host may go without progress, and then long enough for a hasty source to send it again.
+                if (asked instanceof Request.PutChunk && chunksSent.incrementAndGet() == 1)
+                    Futures.sleep(usual.straggler().plus(usual.retry()));
+                if (asked instanceof Request.GetChunk && hosts.contains(from))
+                    Futures.sleep(usual.retry().multipliedBy(5));
+            };
+            var acknowledged = new AtomicLong();
+            newsroom.network.acknowledged = _ -> acknowledged.incrementAndGet();
+
+            assertThat(newsroom.send(newsroom.newSource(), "", FakeNewsroom.InMemory.random("a", 100)))
+                    .isEqualTo(2);
+            assertThat(chunksSent).hasValue(1);
+        }
+    }
+
+    @Test
     void aSourceWhoseOwnLineIsDownIsToldSo(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");

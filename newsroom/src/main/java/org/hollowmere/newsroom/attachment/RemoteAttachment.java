@@ -7,13 +7,13 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.rpc.Download;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.text.Text;
@@ -38,20 +38,13 @@ public final class RemoteAttachment {
      */
     public static void copy(HostGroup hosts, Letter letter, int index, OutputStream out) throws Problem, IOException {
         var file = new RemoteAttachment(letter, index);
-        for (long before = -1; file.position > before; ) {
-            before = file.position;
-            for (Address address : hosts.responsiveFirst()) {
-                if (file.position == file.end) return;
-                try (HostClient host = hosts.connect(address)) {
-                    file.copyFrom(host, hosts.newsroom(), out);
-                } catch (UncheckedIOException e) {
-                    throw requireNonNull(e.getCause());
-                } catch (IOException _) {
-                    // The next host goes on from there.
-                }
-            }
+        if (file.position == file.end) return;
+        try {
+            if (!new Download(hosts).run(host -> file.copyFrom(host, hosts.newsroom(), out), () -> file.position))
+                throw Text.problem("file_not_fetched");
+        } catch (UncheckedIOException e) {
+            throw requireNonNull(e.getCause());
         }
-        if (file.position < file.end) throw Text.problem("file_not_fetched");
     }
 
     private void copyFrom(HostClient host, NewsroomId newsroom, OutputStream out) throws IOException {

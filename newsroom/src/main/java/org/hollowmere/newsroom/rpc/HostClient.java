@@ -73,6 +73,7 @@ public final class HostClient implements AutoCloseable {
     private BooleanSupplier outOfTime = () -> false;
     private Supplier<Duration> responseTimeout;
     private @Nullable Supplier<Duration> stallTimeout;
+    private int chunksReceived;
 
     public HostClient(RpcTransport network, NewsroomId newsroom, Address address) {
         this.newsroom = newsroom;
@@ -89,7 +90,15 @@ public final class HostClient implements AutoCloseable {
     /** Once this long has passed, no further response is waited for. */
     void endAfter(Duration turn) {
         long startedAt = Platform.current().nanoTime();
-        outOfTime = () -> Futures.hasPassed(turn, startedAt);
+        endWhen(() -> Futures.hasPassed(turn, startedAt));
+    }
+
+    void endWhen(BooleanSupplier turnIsOver) {
+        outOfTime = turnIsOver;
+    }
+
+    int chunksReceived() {
+        return chunksReceived;
     }
 
     /** Asked anew before each wait for a response. */
@@ -152,6 +161,7 @@ public final class HostClient implements AutoCloseable {
         pipeline(from, to, i -> new Request.GetChunk(id, i), (i, response) -> {
             byte[] chunk = as(Response.Chunk.class, response).sealed();
             if (!item.manifest().matches(i, chunk)) throw new BadResponse("a chunk was altered");
+            chunksReceived++;
             onChunk.accept(i, chunk);
         });
     }
