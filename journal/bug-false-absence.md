@@ -11,7 +11,7 @@ the third was added refuses the old roster. The judge had looked at the disks wh
 **Seed 7709108.** Every disk had been lost. A source read the old roster, a desk then gave the hosts the newer one and replied, and the source was told that the reply's author was no longer a journalist. A visit that finds such a reply now asks for the roster
 again, and reads again if it is newer. Any reason that rests on a directory which was not cross-checked now says so, and the judge excuses no other.
 
-**Seed 7702873.** It passes since [the refused chunk](bug-refused-chunk.md) was mended.
+**Seed 7702873.** A host showed no warning, and lacked a reply. Shrunk, it is [the refused chunk](bug-refused-chunk.md): the reply had a file, and the peer lost the time while that was being copied. It fails again with only that cure taken out.
 
 **A sibling.** `HostGroup.missingAmong` took a refusal for a failing disk to mean that the host lacked the files.
 

@@ -14,7 +14,9 @@ theirs over. A host that answers is removed only by itself, and only when all th
 
 **Options that lost.** Hosts could go on copying from a removed host. But removing a hostile host is how one ends its hold on the others, and a restart would forget the debt.
 
-**What remains.** A host's key carries a roster, which that host gives to the others when it starts. So starting a host that was added from an old copy of the folder bypasses these checks; the guide says to publish first. A host that does not answer for 30 s
+**A sibling.** A host's key carries a roster, which that host gave to the others when it started, past all these checks. It now does so only if that roster differs from theirs by nothing but added hosts, or once someone else has shown it that roster.
+
+**What remains.** A host that does not answer for 30 s
 is taken to be dead, and is removed. Desks are then warned if it may have had the only copy of something.
 
 **Cost.** One more round trip for `publish`, up to 30 s more to remove a dead host, and up to 60 s of waiting for each host that is removed. The file `roster` grows by a roster with each change, up to 256.

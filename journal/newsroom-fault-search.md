@@ -65,7 +65,7 @@ The judge was wrong too: it took a letter that a killed desk had already fetched
 served it; it drew stories whose invitation named only a hostile host; it took a host's removal for finished before the others had the roster; and it missed that a
 prekey had been lost and published again while a tip was being sent. Each of these narrowed the judge after a seed had failed, so they deserve a second reader.
 
-Every cure but the two new sentences has a story in `RegressionStoriesTest` that fails without it. The doubled tip and the colleague's reply share a row with one, and have none of their own.
+Every cure but the two new sentences has a story in `RegressionStoriesTest` that fails without it. The doubled tip has its test in `SendingAgainTest`, and the colleague's reply in `ConversationTest`.
 
 ## The last search
 

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.admin.Administration;
@@ -92,6 +94,56 @@ class PublicationTest {
             newsroom.admin.removeHost(2);
             assertThat(publish(newsroom, newsroom.admin)).hasSize(1);
         }
+    }
+
+    @Test
+    void startingAHostFromASpareFolderDoesNotBringBackAJournalist(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
+            Disks.copy(root.resolve("admin"), root.resolve("spare"));
+            newsroom.admin.removeJournalist("Ben");
+            publish(newsroom, newsroom.admin);
+            Administration spare = Administration.open(root.resolve("spare"), Days.of(newsroom.network.now()));
+            spare.renew(35, 30);
+            Files.copy(spare.hostFile(spare.addHost()), newsroom.admin.hostFile(3));
+            startAndAwaitIntroduction(newsroom, 3);
+
+            assertThatThrownBy(() -> publish(newsroom, spare)).hasMessageContaining("It would add Ben");
+            assertThat(newsroom.dial().directory(0).roster().terms().journalists())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void startingTheirSuccessorsDropsNoHosts(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip", InMemory.random("a", 600_000));
+            List<Response.Listing.Entry> items = newsroom.itemsAt(1);
+            for (int old = 1; old <= 2; old++) {
+                newsroom.admin.removeHost(old);
+                startAndAwaitIntroduction(newsroom, newsroom.admin.addHost());
+            }
+            assertThat(newsroom.dial().directory(0).roster().terms().hosts()).isEqualTo(newsroom.invitation.hosts());
+
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(2);
+            newsroom.stop(1);
+            newsroom.stop(2);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.itemsAt(4)).containsExactlyInAnyOrderElementsOf(items);
+        }
+    }
+
+    /** A host that is refused introduces itself at once, and announces again when that has failed or succeeded. */
+    private static void startAndAwaitIntroduction(FakeNewsroom newsroom, int host) throws Exception {
+        Address address = newsroom.key(host).address();
+        var announcements = new ConcurrentHashMap<Address, Integer>();
+        newsroom.network.tap = (from, to, request) -> {
+            if (from.equals(address) && newsroom.parse(request) instanceof Request.Changed)
+                announcements.merge(to, 1, Integer::sum);
+        };
+        newsroom.start(host);
+        Polling.await("its second try", () -> announcements.values().stream().anyMatch(count -> count > 1));
     }
 
     private static Set<Address> publish(FakeNewsroom newsroom, Administration folder) throws Problem {

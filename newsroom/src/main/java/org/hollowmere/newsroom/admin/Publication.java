@@ -4,9 +4,10 @@ import java.io.InterruptedIOException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
@@ -17,6 +18,7 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.platform.Platform;
+import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.DirectoryView;
@@ -44,7 +46,7 @@ public final class Publication {
     private final RpcTransport network;
     private final boolean abandon;
     private final Conflict conflict;
-    private final Map<Address, Boolean> answering = new HashMap<>();
+    private final Set<Address> silent = new HashSet<>();
 
     /** With {@code abandon}, hosts are removed whatever they alone may hold. */
     public Publication(RosterHistory history, RpcTransport network, boolean abandon, Conflict conflict) {
@@ -57,11 +59,12 @@ public final class Publication {
 
     /** Returns the hosts that have the newest roster. */
     public Set<Address> run() throws Problem {
-        HostGroup hosts = groupOf(newest.terms().hosts());
-        checkInDate(newest, hosts);
+        HostGroup named = groupOf(newest.terms().hosts());
+        checkInDate(newest, named);
+        HostGroup hosts = groupOf(rosterInUse(named).terms().hosts());
         for (long movedAt = Platform.current().nanoTime(); ; ) {
             DirectoryView view = hosts.viewDirectory(0);
-            checkOwn(view);
+            checkOwn(view.answers().values());
             if (abandon || isSafe(newest, view))
                 return give(newest, groupOf(newest.terms().hosts()));
             Optional<Roster> step = nextStep(view, Days.of(hosts.now()));
@@ -101,10 +104,31 @@ public final class Publication {
                         + ". Check the date on the computer that signs, and run `hollowmere newsroom renew` there.");
     }
 
+    /** A host that has just been added shows the roster in its key, which may be newer, but it is stale until that is in use. */
+    private Roster rosterInUse(HostGroup hosts) throws Problem {
+        var answers = new ArrayList<>(ask(hosts));
+        checkOwn(answers);
+        if (answers.stream().allMatch(Publication::isStale)) {
+            int today = Days.of(hosts.now());
+            List<Address> earlier = history.newestFirst().stream()
+                    .filter(roster -> roster.terms().expires() > today)
+                    .flatMap(roster -> without(roster.terms().hosts(), hosts.addresses()).stream())
+                    .distinct()
+                    .toList();
+            answers.addAll(tryAsk(earlier));
+        }
+        return answers.stream()
+                .max(Comparator.<Response.Published, Boolean>comparing(answer -> !isStale(answer))
+                        .thenComparing(Publication::numberOf))
+                .orElseThrow()
+                .directory()
+                .roster();
+    }
+
     /** Two copies of a folder can each have signed a roster of the highest number. */
-    private void checkOwn(DirectoryView view) throws Problem {
-        int highest = view.rosterNumber();
-        for (Response.Published answer : view.answers().values()) {
+    private void checkOwn(Collection<Response.Published> answers) throws Problem {
+        int highest = answers.stream().mapToInt(Publication::numberOf).max().orElse(0);
+        for (Response.Published answer : answers) {
             Roster theirs = answer.directory().roster();
             if (theirs.terms().number() < highest || history.includes(theirs)) continue;
             throw new Problem(
@@ -149,15 +173,29 @@ public final class Publication {
     }
 
     private boolean answers(Address host) {
-        return answering.computeIfAbsent(host, _ -> {
-            try {
-                return !groupOf(List.of(host))
-                        .askAll(client -> client.ask(new Request.GetDirectory(0, 0)))
-                        .isEmpty();
-            } catch (Problem _) {
-                return false;
-            }
-        });
+        return !silent.contains(host) && !tryAsk(List.of(host)).isEmpty();
+    }
+
+    private Collection<Response.Published> tryAsk(List<Address> hosts) {
+        try {
+            return hosts.isEmpty() ? List.of() : ask(groupOf(hosts));
+        } catch (Problem _) {
+            silent.addAll(hosts);
+            return List.of();
+        }
+    }
+
+    private static Collection<Response.Published> ask(HostGroup hosts) throws Problem {
+        return hosts.askAll(host -> host.ask(new Request.GetDirectory(0, 0), Response.Published.class))
+                .values();
+    }
+
+    private static boolean isStale(Response.Published answer) {
+        return answer.freshness() == Freshness.STALE;
+    }
+
+    private static int numberOf(Response.Published answer) {
+        return answer.directory().roster().terms().number();
     }
 
     private Problem notCopied(Roster theirs) {

@@ -37,6 +37,7 @@ final class StoragePolicy {
     private final Runnable onChange;
     private final RateMeter arrivals = new RateMeter(ARRIVALS_SPAN.toMillis());
     private volatile KeyDirectory directory;
+    private volatile boolean rosterPublished;
     private volatile boolean refusedForSpace;
 
     StoragePolicy(HostStore store, HostKey key, long quota, Runnable onChange) throws IOException {
@@ -45,7 +46,9 @@ final class StoragePolicy {
         this.quota = quota;
         this.onChange = onChange;
         var given = new KeyDirectory(key.roster(), List.of());
-        directory = store.directory().orElse(given).merge(given);
+        Optional<KeyDirectory> stored = store.directory();
+        directory = stored.orElse(given).merge(given);
+        rosterPublished = stored.filter(this::hasOurRoster).isPresent();
     }
 
     HostStore store() {
@@ -54,6 +57,11 @@ final class StoragePolicy {
 
     KeyDirectory directory() {
         return directory;
+    }
+
+    /** False while the roster is the one in this host's key, and nobody else has shown it. */
+    boolean isRosterPublished() {
+        return rosterPublished;
     }
 
     /** Changes with the roster and the prekeys, whose numbers only rise. */
@@ -83,8 +91,10 @@ final class StoragePolicy {
         // A clock that stays behind must not make the directory grow until it cannot be read.
         if (merged.prekeys().size() > KeyDirectory.MAX_PREKEYS) merged = merged.weeks(thisWeek, KeyDirectory.MAX_WEEKS);
         byte[] bytes = Encoding.bytesOf(merged::write);
-        if (Arrays.equals(bytes, Encoding.bytesOf(directory::write))) return;
+        boolean publishes = !rosterPublished && hasOurRoster(offered);
+        if (!publishes && Arrays.equals(bytes, Encoding.bytesOf(directory::write))) return;
         store.saveDirectory(bytes);
+        rosterPublished |= publishes;
         directory = merged;
         onChange.run();
     }
@@ -167,6 +177,11 @@ final class StoragePolicy {
     Response absent(ItemId id) throws IOException {
         boolean deleted = store.state(id).filter(HostStore.State::deleted).isPresent();
         return new Response.Refused(deleted ? Response.Refusal.DELETED : Response.Refusal.NOT_HELD);
+    }
+
+    /** Or a newer one. */
+    private boolean hasOurRoster(KeyDirectory other) {
+        return other.roster().terms().number() >= directory.roster().terms().number();
     }
 
     private boolean hasGoodDate(Item.Header header, boolean fromHost, Today today) {
