@@ -119,7 +119,7 @@ public final class Publication {
         }
         return answers.stream()
                 .max(Comparator.<Response.Published, Boolean>comparing(answer -> !isStale(answer))
-                        .thenComparing(Publication::numberOf))
+                        .thenComparingInt(Publication::numberOf))
                 .orElseThrow()
                 .directory()
                 .roster();
