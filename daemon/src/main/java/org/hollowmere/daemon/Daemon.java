@@ -193,7 +193,7 @@ public final class Daemon implements AutoCloseable {
         byte[] savedPeers = directory.savedPeers();
         InetSocketAddress listen = settings.listen();
         Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
-        RouterConfig config = config(settings, internet);
+        RouterConfig config = config(settings, internet).withMaxGuards(settings.maxGuards());
         try {
             UdpSocket socket = UdpSocket.bind(listen);
             parts.push(socket);

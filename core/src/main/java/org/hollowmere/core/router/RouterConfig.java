@@ -1,5 +1,6 @@
 package org.hollowmere.core.router;
 
+import org.hollowmere.core.tunnel.path.GuardSet;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.wire.Endpoint;
@@ -12,8 +13,9 @@ import org.hollowmere.core.wire.Internet;
  * @param upKbit the limit on its sending rate, or {@link #NO_LIMIT}; in both cases it measures its uplink's capacity
  * @param maxTunnels the limit on its own destinations' tunnels; each destination needs four
  * @param client whether it only dials out: it issues no router info, and so is never listed, relays nothing, answers no
- *     requests, and adds no guards under load
+ *     requests, and adds no guards when its own refuse it
  * @param server whether a client-only router hosts a service, for which it keeps peer backups and does add guards
+ * @param maxGuards how many guards its destinations may use under load; whoever floods one can bring them all into use
  */
 public record RouterConfig(
         Endpoint endpoint,
@@ -22,9 +24,12 @@ public record RouterConfig(
         int upKbit,
         int maxTunnels,
         boolean client,
-        boolean server) {
+        boolean server,
+        int maxGuards) {
     public static final int NO_LIMIT = Links.NO_LIMIT;
     public static final int DEFAULT_MAX_TUNNELS = 256;
+    public static final int DEFAULT_MAX_GUARDS = GuardSet.IN_USE;
+    public static final int MOST_GUARDS = GuardSet.MAX_IN_USE;
 
     /** An ordinary router, which relays if it is reachable. */
     public RouterConfig(Endpoint endpoint, Internet internet, FloodfillPolicy floodfill, int upKbit, int maxTunnels) {
@@ -38,7 +43,7 @@ public record RouterConfig(
             int upKbit,
             int maxTunnels,
             boolean client) {
-        this(endpoint, internet, floodfill, upKbit, maxTunnels, client, false);
+        this(endpoint, internet, floodfill, upKbit, maxTunnels, client, false, DEFAULT_MAX_GUARDS);
     }
 
     /**
@@ -50,7 +55,11 @@ public record RouterConfig(
 
     /** A client-only router at a lasting address. No other router has a reason to dial it, so it has no record of any. */
     public static RouterConfig hiddenServer(Endpoint endpoint, Internet internet, int upKbit, int maxTunnels) {
-        return new RouterConfig(endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true, true);
+        return new RouterConfig(endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true, true, DEFAULT_MAX_GUARDS);
+    }
+
+    public RouterConfig withMaxGuards(int count) {
+        return new RouterConfig(endpoint, internet, floodfill, upKbit, maxTunnels, client, server, count);
     }
 
     /** Whether it is a person's own, which comes and goes, and must leave no trace of that with others. */

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.cli;
 
+import org.hollowmere.core.router.RouterConfig;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.hollowmere.core.crypto.Address;
@@ -39,6 +40,16 @@ final class Converters {
         public Integer convert(String text) {
             if (text.matches("[01]?[0-9]|2[0-3]")) return Integer.valueOf(text);
             throw new TypeConversionException("'" + text + "' is not an hour from 0 to 23");
+        }
+    }
+
+    static final class Guards implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            int count = new Positive().convert(text);
+            if (count >= RouterConfig.DEFAULT_MAX_GUARDS && count <= RouterConfig.MOST_GUARDS) return count;
+            throw new TypeConversionException("'%s' is not a whole number from %d to %d"
+                    .formatted(text, RouterConfig.DEFAULT_MAX_GUARDS, RouterConfig.MOST_GUARDS));
         }
     }
 

@@ -22,6 +22,7 @@ public record Settings(
         FloodfillPolicy floodfill,
         int upKbit,
         int maxTunnels,
+        int maxGuards,
         int mailQuotaMib,
         AppSettings apps) {
     public static final int DEFAULT_MAIL_QUOTA_MIB = 2048;
@@ -46,6 +47,7 @@ public record Settings(
                 FloodfillPolicy.of(floodfill),
                 upKbit,
                 RouterConfig.DEFAULT_MAX_TUNNELS,
+                RouterConfig.DEFAULT_MAX_GUARDS,
                 DEFAULT_MAIL_QUOTA_MIB,
                 AppSettings.NONE);
     }

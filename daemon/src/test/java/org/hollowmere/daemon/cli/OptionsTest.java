@@ -24,6 +24,7 @@ class OptionsTest {
                 floodfill = true
                 up-kbit = 500
                 max-tunnels = 40
+                max-guards = 12
                 """);
 
         Settings settings = parse("router", "--up-kbit", "700", "--config", file.toString());
@@ -34,6 +35,7 @@ class OptionsTest {
         assertThat(settings.testnet()).isFalse();
         assertThat(settings.upKbit()).isEqualTo(700);
         assertThat(settings.maxTunnels()).isEqualTo(40);
+        assertThat(settings.maxGuards()).isEqualTo(12);
     }
 
     @ParameterizedTest

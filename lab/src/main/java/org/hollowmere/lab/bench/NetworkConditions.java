@@ -80,6 +80,7 @@ final class NetworkConditions {
         int index = router.index();
         int tunnels = Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * router.destinations());
         sharedState.set(index, Column.HOST, share.hosts().hostOf(index));
+        sharedState.set(index, Column.MAX_GUARDS, router.maxGuards());
         sharedState.set(index, Column.REGION, router.region());
         sharedState.set(index, Column.FLOODFILL, router.floodfill() ? 1 : 0);
         describe(index, router.line());

@@ -57,6 +57,7 @@ public final class RouterProcess {
                         ? (int) sharedState.get(router, Column.UP_KBIT)
                         : RouterConfig.NO_LIMIT,
                 (int) sharedState.get(router, Column.MAX_TUNNELS),
+                (int) sharedState.get(router, Column.MAX_GUARDS),
                 Settings.DEFAULT_MAIL_QUOTA_MIB,
                 AppSettings.NONE);
     }

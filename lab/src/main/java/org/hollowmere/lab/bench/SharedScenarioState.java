@@ -48,6 +48,7 @@ final class SharedScenarioState implements Names {
         TOLD,
         MTU,
         MAX_TUNNELS,
+        MAX_GUARDS,
         HOT_DESTINATION,
         MAY_BETRAY,
         BETRAYALS,

@@ -1,5 +1,6 @@
 package org.hollowmere.lab.scenario;
 
+import org.hollowmere.core.router.RouterConfig;
 import java.util.List;
 import org.hollowmere.core.crypto.Seed;
 
@@ -20,6 +21,11 @@ public record PlannedRouter(
         int firstDestination,
         int destinations,
         List<Introduction> bootstrap) {
+
+    /** The operator of a hot destination knows that it is popular. */
+    public int maxGuards() {
+        return hot && !Boolean.getBoolean("four") ? RouterConfig.MOST_GUARDS : RouterConfig.DEFAULT_MAX_GUARDS;
+    }
 
     /** A line of a bootstrap list: a floodfill, with the identity that it had when the list was made. */
     public record Introduction(int router, Seed identity) {}

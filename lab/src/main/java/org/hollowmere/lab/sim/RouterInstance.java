@@ -110,7 +110,7 @@ final class RouterInstance {
                 Internet.PUBLIC,
                 FloodfillPolicy.of(planned.floodfill()),
                 planned.line().told() ? planned.line().upKbit() : RouterConfig.NO_LIMIT,
-                Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * planned.destinations()));
+                Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * planned.destinations())).withMaxGuards(planned.maxGuards());
     }
 
     private PacketSink network(Socket socket) {

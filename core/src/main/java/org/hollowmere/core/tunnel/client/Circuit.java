@@ -223,6 +223,7 @@ public final class Circuit {
                     onRefused(hop, BAN_SHEDDING_MILLIS);
                     return;
                 }
+                if (hop == 0) guard.onAccepted();
                 if (accepted.shedding()) ban(hop, BAN_SHEDDING_MILLIS);
                 byte[] shared = crypto.agree(secrets.get(hop), accepted.ephemeral());
                 ciphers.add(new HopCipher(crypto, buildKeys.get(hop), shared, rateClass));
@@ -263,6 +264,7 @@ public final class Circuit {
     private void onRefused(int hop, long millis) {
         // Being refused a large tunnel is no reason to leave a guard.
         if (hop > 0 || rateClass == RateClass.CHAT) ban(hop, millis);
+        if (hop == 0 && rateClass == RateClass.CHAT) guard.onRefused();
         fail(TunnelObserver.BuildResult.REFUSED);
     }
 

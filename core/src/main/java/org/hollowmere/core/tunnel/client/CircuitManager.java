@@ -104,9 +104,14 @@ public final class CircuitManager {
         return guards.saved();
     }
 
-    /** See {@link GuardSet#ignoreLoad}. */
+    /** See {@link GuardSet#keepToFirst}. */
     public void keepToFirstGuards() {
-        guards.ignoreLoad();
+        guards.keepToFirst();
+    }
+
+    /** See {@link GuardSet#allowUnderLoad}. */
+    public void allowGuardsUnderLoad(int count) {
+        guards.allowUnderLoad(count);
     }
 
     public void restoreGuards(SavedGuards saved) {

@@ -15,12 +15,18 @@ public final class Guard {
     /** A guard is distrusted after this many tunnels in a row were built through it but carried nothing. */
     private static final int MAX_STRIKES = 3;
 
+    /** Longer than anyone can keep the honest relays full unnoticed. */
+    private static final long MAX_REFUSING_MILLIS = 86_400_000;
+
     private static final double FAILURES_HALVE_IN_MILLIS = 3_600_000;
     private static final double MAX_FAILURES = 16;
     /** With this, a guard's failure count stays level if one build in three fails. */
     private static final double FORGIVEN_PER_SUCCESS = 0.5;
 
     final RelayList.Entry relay;
+    /** Whether it was drawn in this run, from a {@linkplain RelayList#isProvisional provisional} list. */
+    final boolean provisional;
+
     private final Environment env;
     private final Links links;
     private final Timer retry;
@@ -30,13 +36,15 @@ public final class Guard {
     /** On the network's clock. */
     private long refusingSince = SavedGuards.NOT;
 
+    private boolean stoppedRelaying;
     private long backoffUntil = Long.MIN_VALUE;
     private long distrustedUntil = Long.MIN_VALUE;
     private int strikes;
     private double failures;
     private long failuresAt;
 
-    Guard(RelayList.Entry relay, Environment env, Links links) {
+    Guard(RelayList.Entry relay, boolean provisional, Environment env, Links links) {
+        this.provisional = provisional;
         this.relay = relay;
         this.env = env;
         this.links = links;
@@ -46,7 +54,7 @@ public final class Guard {
 
     /** One that was down is not waited for, but is probed at once, and has its place back if it answers. */
     static Guard restored(SavedGuards.Member saved, Environment env, Links links) {
-        var guard = new Guard(saved.relay(), env, links);
+        var guard = new Guard(saved.relay(), false, env, links);
         guard.refusingSince = saved.refusingSince();
         if (saved.downSince() != SavedGuards.NOT) {
             guard.down = true;
@@ -95,6 +103,22 @@ public final class Guard {
     /** Avoids the guard for a while, after a refused build or a failed dial. */
     public void backOff(long millis) {
         backoffUntil = Math.max(backoffUntil, env.now() + millis);
+    }
+
+    /** It has itself refused a tunnel of the smallest class. */
+    public void onRefused() {
+        if (refusingSince == SavedGuards.NOT) refusingSince = env.time().now();
+        stoppedRelaying = env.time().now() - refusingSince >= MAX_REFUSING_MILLIS;
+    }
+
+    public void onAccepted() {
+        refusingSince = SavedGuards.NOT;
+        stoppedRelaying = false;
+    }
+
+    /** Whether it answers, but has refused every build for so long that it must not keep others out. */
+    boolean hasStoppedRelaying() {
+        return stoppedRelaying;
     }
 
     /**

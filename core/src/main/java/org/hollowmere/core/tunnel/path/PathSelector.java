@@ -74,6 +74,10 @@ public final class PathSelector {
                         .noneMatch(entry -> entry.contact().id().equals(relay.id()));
     }
 
+    boolean isProvisional() {
+        return relays.isProvisional();
+    }
+
     boolean isListed(Contact relay) {
         return relays.candidates().stream()
                 .map(RelayList.Entry::contact)

@@ -114,7 +114,7 @@ public final class RelayRoles {
     List<RelayList.Entry> guardsAmong(RelayList relays) {
         List<RelayList.Entry> preferred = inRole(relays.guardCandidates(), Role.GUARD);
         long working = subnetsOf(preferred.stream()
-                .filter(relay -> !reputation.isBanned(relay.contact().id()))
+                .filter(relay -> !reputation.seemsDead(relay.contact().id()))
                 .toList());
         return working >= MIN_TO_DRAW_FROM ? preferred : inRole(relays.candidates(), Role.GUARD);
     }
@@ -161,8 +161,9 @@ public final class RelayRoles {
     }
 
     /**
-     * The members of the subnets that work, each judged by its best member. Leaves out those that are banned, but never
-     * more than half: then the fault is more likely our own.
+     * The members of the subnets that work, each judged by its best member. Leaves out those that seem dead, but never
+     * more than half: then the fault is more likely our own. One that refuses builds counts, or whoever filled the
+     * relays could move the bounds past our guards.
      */
     private List<RelayList.Entry> working(RelayList relays) {
         var bySubnet = new LinkedHashMap<Long, List<RelayList.Entry>>();
@@ -181,7 +182,7 @@ public final class RelayRoles {
                 .sorted(Comparator.comparing(Subnet::best, order))
                 .toList();
         long working = longestWorkingFirst.stream()
-                .filter(subnet -> !reputation.isBanned(subnet.best))
+                .filter(subnet -> !reputation.seemsDead(subnet.best))
                 .count();
         long counted = Math.max(working, Math.max(MIN_COUNTED, Math.ceilDiv(longestWorkingFirst.size(), 2)));
         return longestWorkingFirst.stream()

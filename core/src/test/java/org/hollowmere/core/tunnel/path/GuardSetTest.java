@@ -27,10 +27,9 @@ class GuardSetTest {
     private final Environment env =
             new Environment(new SodiumCrypto(), new SplittableRandom(Seeds.of(1)), timers, bystander);
     private final List<RelayList.Entry> relays = new ArrayList<>();
-    private final GuardSet guards = new GuardSet(
-            env,
-            bystander.links,
-            new PathSelector(env.random(), Internet.PUBLIC, () -> relays, new Reputation(timers)));
+    private final PathSelector selector =
+            new PathSelector(env.random(), Internet.PUBLIC, () -> relays, new Reputation(timers));
+    private final GuardSet guards = new GuardSet(env, bystander.links, selector);
 
     @BeforeEach
     void listRelays() {
@@ -42,16 +41,61 @@ class GuardSetTest {
     }
 
     @Test
-    void ignoringLoadItDrawsAFifthGuardOnlyWhenAllFourRefuse() {
-        guards.ignoreLoad();
-        for (int refusing = 0; refusing < 4; refusing++) {
-            guards.choose(RateClass.HOT, 16, _ -> 0);
-            Guard guard = Objects.requireNonNull(guards.choose(RateClass.CHAT, 16, _ -> 0));
-            assertThat(guards.saved().sample()).hasSize(4);
-            guard.backOff(20_000);
-        }
-        assertThat(guards.choose(RateClass.CHAT, 16, _ -> 0)).isNotNull();
-        assertThat(guards.saved().sample()).hasSize(5);
+    void refusalsBringInNoGuardForAVisitor() {
+        guards.keepToFirst();
+        assertThat(triedWhileAllRefuse()).isEqualTo(4);
+    }
+
+    @Test
+    void refusalsBringInTwoGuardsForAnyOtherRouter() {
+        assertThat(triedWhileAllRefuse()).isEqualTo(6);
+    }
+
+    @Test
+    void loadBringsInOnlyAsManyGuardsAsTheOperatorAllows() {
+        for (RateClass rateClass : RateClass.ALL) guards.choose(rateClass, 16, _ -> 0);
+        assertThat(guards.saved().sample()).hasSize(4);
+
+        guards.allowUnderLoad(9);
+        for (RateClass rateClass : RateClass.ALL) guards.choose(rateClass, 16, _ -> 0);
+        assertThat(guards.saved().sample()).hasSize(9);
+    }
+
+    @Test
+    void aGuardThatHasRefusedEveryBuildForADayGivesUpItsPlace() {
+        guards.keepToFirst();
+        triedWhileAllRefuse();
+        List<SavedGuards.Member> dayOld = guards.saved().sample().stream()
+                .map(guard -> new SavedGuards.Member(guard.relay(), SavedGuards.NOT, guard.refusingSince() - 86_400_000))
+                .toList();
+        var restarted = new GuardSet(env, bystander.links, selector);
+        restarted.keepToFirst();
+        restarted.restore(new SavedGuards(dayOld, 0));
+        Objects.requireNonNull(restarted.choose(RateClass.CHAT, 2, _ -> 0)).onRefused();
+        restarted.choose(RateClass.CHAT, 2, _ -> 0);
+        assertThat(restarted.saved().sample()).hasSize(5);
+    }
+
+    @Test
+    void aSecondDrawDropsNoSavedGuard() {
+        guards.choose(RateClass.CHAT, 2, _ -> 0);
+        SavedGuards saved = guards.saved();
+        var withoutThem = new RelayList() {
+            @Override
+            public List<Entry> candidates() {
+                return relays;
+            }
+
+            @Override
+            public List<Entry> guardCandidates() {
+                return relays.stream().filter(relay -> !saved.contacts().contains(relay.contact())).toList();
+            }
+        };
+        var restarted = new GuardSet(
+                env, bystander.links, new PathSelector(env.random(), Internet.PUBLIC, withoutThem, new Reputation(timers)));
+        restarted.restore(saved);
+        restarted.dropProvisional();
+        assertThat(restarted.saved()).isEqualTo(saved);
     }
 
     /** A far end that dies in silence is blamed on the guards, and a small network has no others. */
@@ -79,5 +123,15 @@ class GuardSetTest {
             Objects.requireNonNull(guard).onTunnelCarriedNothing();
         }
         assertThat(guards.saved().sample()).hasSizeLessThan(12);
+    }
+
+    private int triedWhileAllRefuse() {
+        for (int build = 0; build < 50; build++) {
+            guards.choose(RateClass.HOT, 16, _ -> 0);
+            Guard guard = Objects.requireNonNull(guards.choose(RateClass.CHAT, 16, _ -> 0));
+            guard.onRefused();
+            guard.backOff(20_000);
+        }
+        return guards.saved().sample().size();
     }
 }
