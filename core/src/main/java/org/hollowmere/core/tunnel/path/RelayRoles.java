@@ -38,11 +38,11 @@ public final class RelayRoles {
     /** With this many working relays in a role, and as many to spare, the bounds stay where they usually are. */
     private static final int ENOUGH_IN_ROLE = 6;
 
-    /**
-     * The fewest subnets to count, our own included: two in each role, and two as the margin. With one fewer, routers
-     * that were refused by different relays would disagree about the roles.
-     */
-    private static final int MIN_COUNTED = 6;
+    /** With fewer subnets than this there are not two in each role and two as the margin. */
+    private static final int SCARCE_BELOW = 6;
+
+    /** Up to this many subnets may always be taken for dead, since half of a small network may hold most of its relays. */
+    private static final int MAY_BE_DEAD = 12;
 
     private static final int MIN_TO_DRAW_FROM = 3;
 
@@ -58,6 +58,11 @@ public final class RelayRoles {
 
     /** Halfway between the bounds, by count. A tunnel is kept until its guard or far end is on the wrong side of it. */
     private long midpoint = USUAL_BOUND;
+
+    private boolean scarce;
+
+    /** True for a relay that is one of only two that are no far ends. It has no other middle hop. */
+    private boolean farEndsAreMiddles;
 
     /** Empty while the bounds are the usual ones: a network that large has guards enough without its floodfills. */
     private Set<RouterId> possibleGuards = Set.of();
@@ -82,6 +87,9 @@ public final class RelayRoles {
         guardsBelow = boundLeaving(positions, inRole, withMargin);
         farEndsFrom = boundLeaving(positions, withMargin, inRole);
         widenNarrowRoles(capacities);
+        scarce = count < SCARCE_BELOW;
+        farEndsAreMiddles = capacities.headMap(farEndsFrom).size() == 2
+                && relays.self().filter(self -> position(self.contact()) < farEndsFrom).isPresent();
         long halfway = boundLeaving(positions, Math.ceilDiv(inRole + withMargin, 2), (inRole + withMargin) / 2);
         midpoint = Math.clamp(halfway, guardsBelow, farEndsFrom);
         assert guardsBelow <= farEndsFrom : "no relay may be both a guard and a far end";
@@ -97,10 +105,18 @@ public final class RelayRoles {
         return guardsBelow == USUAL_BOUND && farEndsFrom == USUAL_BOUND;
     }
 
+    /**
+     * Whether so few relays work that a middle hop must be allowed as a recipient too. It then learns the tunnel's guard,
+     * which is one of two in any case, but not whose tunnel it is.
+     */
+    public boolean areScarce() {
+        return scarce;
+    }
+
     public boolean allow(Contact relay, Role role) {
         return switch (role) {
             case GUARD -> position(relay) < guardsBelow;
-            case MIDDLE -> position(relay) < farEndsFrom;
+            case MIDDLE -> position(relay) < farEndsFrom || farEndsAreMiddles;
             case FAR_END -> position(relay) >= farEndsFrom;
         };
     }
@@ -184,7 +200,9 @@ public final class RelayRoles {
         long working = longestWorkingFirst.stream()
                 .filter(subnet -> !reputation.seemsDead(subnet.best))
                 .count();
-        long counted = Math.max(working, Math.max(MIN_COUNTED, Math.ceilDiv(longestWorkingFirst.size(), 2)));
+        int fewest = Onion.HOPS + (relays.self().isPresent() ? 1 : 0);
+        int listed = longestWorkingFirst.size();
+        long counted = Math.max(Math.max(working, fewest), listed - Math.max(listed / 2, MAY_BE_DEAD));
         return longestWorkingFirst.stream()
                 .limit(counted)
                 .flatMap(subnet -> subnet.members.stream())
