@@ -22,7 +22,7 @@ class FailoverTest {
     @ValueSource(ints = {0, 1, 2})
     void aStalledTunnelIsAvoidedAtOnceAndSoonReplaced(int hop) {
         Tunnel.Outbound tunnel = alice.tunnels().outbound().getFirst();
-        Contact relay = pathOf(tunnel).get(hop);
+        Contact relay = pathOf(alice, tunnel).get(hop);
         network.run(6_000);
         network.cutOff.add(relay.endpoint());
         // What makes an owner suspect a tunnel. One that worked a moment ago is not sent an echo as well.
@@ -40,22 +40,18 @@ class FailoverTest {
                 .isLessThan(2_500);
     }
 
-    /** It has two tries, since a tunnel that happened to work a moment ago is sent no echo. */
-    @Test
-    void suspicionAloneFindsAStallInAnIdleTunnel() {
-        long soonest = Long.MAX_VALUE;
-        for (int tries = 0; tries < 2; tries++) {
-            network.run(6_000);
-            Tunnel.Outbound tunnel = alice.tunnels().outbound().getFirst();
-            network.cutOff.add(pathOf(tunnel).getLast().endpoint());
-            tunnel.suspect();
-            long since = network.now();
-            network.runUntil(tunnel::isStalled);
-            soonest = Math.min(soonest, network.now() - since);
-            network.cutOff.clear();
-            network.run(6_000);
-        }
-        assertThat(soonest).isLessThan(700);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void suspicionAloneFindsAStallInATunnelThatHasBeenIdle(int hop) {
+        App quiet = network.relays.getLast().hostUnpublished();
+        network.run(20_000);
+        network.runUntil(() -> network.now() - quiet.lastSentAt > 6_000); // One that has just worked is sent no echo.
+        Tunnel.Outbound tunnel = quiet.tunnels().outbound().getFirst();
+        network.cutOff.add(pathOf(quiet, tunnel).get(hop).endpoint());
+        tunnel.suspect();
+        long since = network.now();
+        network.runUntil(tunnel::isStalled);
+        assertThat(network.now() - since).isLessThan(700);
     }
 
     @Test
@@ -72,8 +68,8 @@ class FailoverTest {
         assertThat(alice.paths).hasSize(builds);
     }
 
-    private List<Contact> pathOf(Tunnel.Outbound tunnel) {
-        return alice.paths.stream()
+    private static List<Contact> pathOf(App app, Tunnel.Outbound tunnel) {
+        return app.paths.stream()
                 .filter(path -> tunnel.hasGuard(path.get(0))
                         && tunnel.hasInnerHop(path.get(1))
                         && tunnel.endpoint().id().equals(path.get(2).id()))

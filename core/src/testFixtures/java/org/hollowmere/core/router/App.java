@@ -1,5 +1,6 @@
 package org.hollowmere.core.router;
 
+import org.hollowmere.core.tunnel.client.TraceTag;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     final List<Outcome> failures = new ArrayList<>();
     final Set<Stream> openStreams = new LinkedHashSet<>();
     int answersFromCache;
+    long lastSentAt;
 
     private final VirtualNetwork network;
     private @Nullable Destination destination;
@@ -103,6 +105,11 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     @Override
     public void onBuildStarted(int tunnel, boolean inbound, List<Contact> hops) {
         paths.add(hops);
+    }
+
+    @Override
+    public void onSent(int tunnel, Contact to, boolean toGateway, int length, TraceTag tag) {
+        lastSentAt = network.now();
     }
 
     @Override

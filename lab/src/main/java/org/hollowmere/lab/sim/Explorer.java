@@ -154,7 +154,7 @@ record Explorer(boolean standInCrypto) {
             this.console = console;
         }
 
-        /** The last result is that of the plan that was kept. In the others, only promise 4 may be missed. */
+        /** The last result is that of the plan that was kept. The others leave fewer than six relays, and are judged too. */
         void add(long seed, List<Result> results) {
             boolean fails = false;
             for (int i = 1; i < results.size(); i++) {
@@ -162,7 +162,7 @@ record Explorer(boolean standInCrypto) {
                 redrawn++;
                 if (result.problems().isEmpty()) continue;
                 if (result.otherProblems.isEmpty()) redrawnMisses++;
-                else fails = true;
+                fails = true;
                 console.printf(
                         "Redrawn for too few relays, seed %d: %s%n  %s%n",
                         seed, result.problems().getFirst(), replay(seed, i));

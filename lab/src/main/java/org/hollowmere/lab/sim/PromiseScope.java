@@ -11,9 +11,9 @@ import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.PlannedRouter;
 
 /**
- * Promise 4 is made for networks of twelve reachable routers or more, so that half of one is six. The checker counts a
- * router as up even if it is behind NAT, cut off, hostile or has never known a live key, so the search reports
- * separately the plans that leave fewer.
+ * Hollowmere is made for networks of twelve reachable routers or more, so that half of one is six. The checker counts a
+ * router as up even if it is behind NAT, cut off, hostile or has never known a live key, so a seed draws until
+ * it has a plan that leaves as many. Those that leave fewer are run and judged too.
  */
 final class PromiseScope {
     static final int MIN_REACHABLE = 12;
