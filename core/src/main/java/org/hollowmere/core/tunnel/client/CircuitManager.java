@@ -47,6 +47,7 @@ public final class CircuitManager {
      */
     private final TokenBucket tries;
 
+    private final BuildPriority priority;
     private final Reputation reputation;
     private final PathSelector selector;
     private final GuardSet guards;
@@ -64,6 +65,7 @@ public final class CircuitManager {
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
         tries = new TokenBucket(env.timers(), 2, 240);
+        priority = new BuildPriority(env.timers());
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation);
         guards = new GuardSet(env, links, selector);
@@ -186,6 +188,10 @@ public final class CircuitManager {
     void forget(Circuit circuit) {
         all.remove(circuit);
         byId.remove(circuit.id);
+    }
+
+    BuildPriority priority() {
+        return priority;
     }
 
     GuardSet guards() {
