@@ -24,7 +24,7 @@ public record PlannedRouter(
 
     /** The operator of a hot destination knows that it is popular. */
     public int maxGuards() {
-        return hot && !Boolean.getBoolean("four") ? RouterConfig.MOST_GUARDS : RouterConfig.DEFAULT_MAX_GUARDS;
+        return hot ? RouterConfig.MOST_GUARDS : RouterConfig.DEFAULT_MAX_GUARDS;
     }
 
     /** A line of a bootstrap list: a floodfill, with the identity that it had when the list was made. */

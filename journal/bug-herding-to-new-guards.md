@@ -1,0 +1,23 @@
+# Refusals and junk drove a router to new guards
+
+    Findings: V5
+    Status: fixed
+    Test: HerdingTest, GuardSetTest
+
+This also covers findings 11 and S28 of docs/review.md.
+
+**How it showed.** With sixty honest relays full and three hostile ones accepting, 11 of 20 sources had a tunnel of three hostile hops within 45 s. They tried up to 18 guards.
+
+**Causes.** A guard that refused was passed over, and another drawn. Relays that refused were also left out when the roles were placed, which moved the bounds past the guards. On any router but a source's,
+a flood did the same by asking for more and larger tunnels. And the second draw, after a provisional list, dropped saved guards.
+
+**Fix.** The first four live guards hold their places, whatever they refuse or cannot carry. A router that is not a source or a desk tries two more while none of the four is usable. Refusals move no bound. Load brings in
+more guards only up to `--max-guards`, which is 4. The second draw drops only floodfills that were drawn from the provisional list in this run.
+
+So that four guards which answer but never relay cannot lock a desk out, one that has refused every build for a day loses its place. That time is saved.
+
+**Cost.** A router whose guards are all full waits for them. A very popular address must set `--max-guards`, or has only four lines to receive on; the lab sets it for hot destinations.
+
+**What is left.** A source whose first draw has a hostile guard is still caught when only hostile relays have room, and each new start is a new draw.
+
+**Rerun.** The review's test, in virtual time. Not run on real processes. `GuardSetTest`'s case for a fifth guard asserted the old rule, and now asserts that there is none.
