@@ -1,8 +1,8 @@
 package org.hollowmere.core.router;
 
-import org.hollowmere.core.tunnel.path.GuardSet;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
+import org.hollowmere.core.tunnel.path.GuardSet;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 
@@ -55,7 +55,8 @@ public record RouterConfig(
 
     /** A client-only router at a lasting address. No other router has a reason to dial it, so it has no record of any. */
     public static RouterConfig hiddenServer(Endpoint endpoint, Internet internet, int upKbit, int maxTunnels) {
-        return new RouterConfig(endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true, true, DEFAULT_MAX_GUARDS);
+        return new RouterConfig(
+                endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true, true, DEFAULT_MAX_GUARDS);
     }
 
     public RouterConfig withMaxGuards(int count) {

@@ -1,6 +1,5 @@
 package org.hollowmere.core.router;
 
-import org.hollowmere.core.tunnel.client.TraceTag;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.client.Tunnels;
 import org.jspecify.annotations.Nullable;
 

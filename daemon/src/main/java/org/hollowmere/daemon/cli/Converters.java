@@ -1,9 +1,9 @@
 package org.hollowmere.daemon.cli;
 
-import org.hollowmere.core.router.RouterConfig;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Malformed;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;

@@ -1,8 +1,8 @@
 package org.hollowmere.lab.scenario;
 
-import org.hollowmere.core.router.RouterConfig;
 import java.util.List;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.router.RouterConfig;
 
 /**
  * One router of a plan. Destinations are numbered across the whole network, and it hosts a contiguous range of them.

@@ -106,11 +106,12 @@ final class RouterInstance {
 
     static RouterConfig config(PlannedRouter planned, Addresses addresses) {
         return new RouterConfig(
-                addresses.listensOn(planned),
-                Internet.PUBLIC,
-                FloodfillPolicy.of(planned.floodfill()),
-                planned.line().told() ? planned.line().upKbit() : RouterConfig.NO_LIMIT,
-                Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * planned.destinations())).withMaxGuards(planned.maxGuards());
+                        addresses.listensOn(planned),
+                        Internet.PUBLIC,
+                        FloodfillPolicy.of(planned.floodfill()),
+                        planned.line().told() ? planned.line().upKbit() : RouterConfig.NO_LIMIT,
+                        Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * planned.destinations()))
+                .withMaxGuards(planned.maxGuards());
     }
 
     private PacketSink network(Socket socket) {

@@ -24,8 +24,8 @@ public final class ApiTarget implements Target {
 
     public ApiTarget() throws IOException, Problem {
         var listen = new InetSocketAddress(LocalPorts.LOOPBACK, 0);
-        daemon = Daemon.start(
-                new Settings(data, listen, null, true, false, FloodfillPolicy.ALWAYS, 8_000, 32, 4, 1, AppSettings.NONE));
+        daemon = Daemon.start(new Settings(
+                data, listen, null, true, false, FloodfillPolicy.ALWAYS, 8_000, 32, 4, 1, AppSettings.NONE));
     }
 
     @Override

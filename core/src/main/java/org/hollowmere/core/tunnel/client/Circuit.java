@@ -143,7 +143,8 @@ public final class Circuit {
     }
 
     boolean hasInnerHop(Contact router) {
-        return hasGuard(router) || (!circuits.roles().areScarce() && circuits.roles().countsAs(hops.get(1), router));
+        return hasGuard(router)
+                || (!circuits.roles().areScarce() && circuits.roles().countsAs(hops.get(1), router));
     }
 
     boolean hasGuard(Contact router) {

@@ -89,7 +89,9 @@ public final class RelayRoles {
         widenNarrowRoles(capacities);
         scarce = count < SCARCE_BELOW;
         farEndsAreMiddles = capacities.headMap(farEndsFrom).size() == 2
-                && relays.self().filter(self -> position(self.contact()) < farEndsFrom).isPresent();
+                && relays.self()
+                        .filter(self -> position(self.contact()) < farEndsFrom)
+                        .isPresent();
         long halfway = boundLeaving(positions, Math.ceilDiv(inRole + withMargin, 2), (inRole + withMargin) / 2);
         midpoint = Math.clamp(halfway, guardsBelow, farEndsFrom);
         assert guardsBelow <= farEndsFrom : "no relay may be both a guard and a far end";

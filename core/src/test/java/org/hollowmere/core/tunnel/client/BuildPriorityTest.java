@@ -25,6 +25,8 @@ class BuildPriorityTest {
         assertThat(apps).allMatch(app -> app.paths.size() == 2);
 
         network.run(5_000);
-        assertThat(apps).allMatch(app -> app.tunnels().outbound().size() == 2 && app.tunnels().inbound().size() == 2);
+        assertThat(apps)
+                .allMatch(app -> app.tunnels().outbound().size() == 2
+                        && app.tunnels().inbound().size() == 2);
     }
 }

@@ -66,7 +66,8 @@ class GuardSetTest {
         guards.keepToFirst();
         triedWhileAllRefuse();
         List<SavedGuards.Member> dayOld = guards.saved().sample().stream()
-                .map(guard -> new SavedGuards.Member(guard.relay(), SavedGuards.NOT, guard.refusingSince() - 86_400_000))
+                .map(guard ->
+                        new SavedGuards.Member(guard.relay(), SavedGuards.NOT, guard.refusingSince() - 86_400_000))
                 .toList();
         var restarted = new GuardSet(env, bystander.links, selector);
         restarted.keepToFirst();
@@ -88,11 +89,15 @@ class GuardSetTest {
 
             @Override
             public List<Entry> guardCandidates() {
-                return relays.stream().filter(relay -> !saved.contacts().contains(relay.contact())).toList();
+                return relays.stream()
+                        .filter(relay -> !saved.contacts().contains(relay.contact()))
+                        .toList();
             }
         };
         var restarted = new GuardSet(
-                env, bystander.links, new PathSelector(env.random(), Internet.PUBLIC, withoutThem, new Reputation(timers)));
+                env,
+                bystander.links,
+                new PathSelector(env.random(), Internet.PUBLIC, withoutThem, new Reputation(timers)));
         restarted.restore(saved);
         restarted.dropProvisional();
         assertThat(restarted.saved()).isEqualTo(saved);
