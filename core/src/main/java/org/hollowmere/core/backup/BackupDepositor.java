@@ -133,7 +133,9 @@ final class BackupDepositor {
             PeerList list = lists.bestFor(idOf(holder), signersAtOthersThan(holder));
             boolean namesHolder = list.names(idOf(holder));
             if (!due && !namesHolder) continue;
-            holder.send(BackupFormat.withList(BackupFormat.DEPOSIT, list));
+            // The first is repeated until it has paid for the holder's offers.
+            int copies = last == null ? Math.ceilDiv(BackupOffers.FULL_PRICE, list.toBytes().length) : 1;
+            for (int i = 0; i < copies; i++) holder.send(BackupFormat.withList(BackupFormat.DEPOSIT, list));
             deposits.put(holder, new Deposit(env.now() + RENEW_MILLIS, namesHolder, list.signer()));
         }
     }

@@ -15,6 +15,13 @@ import org.hollowmere.core.wire.Endpoint;
  */
 final class BackupOffers {
     static final long OFFER_FOR_MILLIS = 300_000;
+    private static final int IP_AND_UDP_HEADERS = 28;
+
+    /**
+     * The bytes of deposits that pay for all of a holder's offers. As in QUIC, it sends an address that may have changed
+     * hands at most three times what it got from it.
+     */
+    static final int FULL_PRICE = (int) (OFFER_FOR_MILLIS / RestartTimers.BACKUP_OFFER_INTERVAL) * (BackupFormat.SMALL_SIZE + IP_AND_UDP_HEADERS) / 3;
 
     private final Timers timers;
     private final Links links;
@@ -25,9 +32,9 @@ final class BackupOffers {
         this.links = links;
     }
 
-    void start(Endpoint to, LongSupplier token) {
+    void start(Endpoint to, AddressCookies cookies, long forMillis) {
         stop(to);
-        offer(to, token, timers.now() + OFFER_FOR_MILLIS);
+        offer(to, cookies, timers.now() + forMillis);
     }
 
     void stop(Endpoint to) {
@@ -35,10 +42,10 @@ final class BackupOffers {
         if (timer != null) timer.cancel();
     }
 
-    private void offer(Endpoint to, LongSupplier token, long until) {
+    private void offer(Endpoint to, AddressCookies cookies, long until) {
         next.remove(to);
         if (timers.now() >= until) return;
-        links.sendUnlinked(to, BackupFormat.withToken(BackupFormat.OFFER, token.getAsLong()));
-        next.put(to, timers.after(RestartTimers.BACKUP_OFFER_INTERVAL, () -> offer(to, token, until)));
+        links.sendUnlinked(to, BackupFormat.withToken(BackupFormat.OFFER, cookies.issue(to)));
+        next.put(to, timers.after(RestartTimers.BACKUP_OFFER_INTERVAL, () -> offer(to, cookies, until)));
     }
 }

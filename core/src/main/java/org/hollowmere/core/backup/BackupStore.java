@@ -21,10 +21,6 @@ import org.hollowmere.core.wire.Internet;
  * address that deposited it. A list is kept while its link lives, and is offered for a while if the link fails.
  */
 final class BackupStore {
-    /**
-     * Limits amplification: anyone who has seen the link's packets can forge a request, and the answer is 40 times its
-     * size.
-     */
     private static final long MIN_ANSWER_GAP_MILLIS = 1_000;
 
     private static final int MAX_ANSWERS_PER_SECOND = 8;
@@ -38,12 +34,14 @@ final class BackupStore {
 
     static final int MAX_PER_SUBNET = 39;
 
-    private record Deposit(Link link, PeerList list) {}
+    /** @param paid the bytes deposited on the link, up to {@link BackupOffers#FULL_PRICE} */
+    private record Deposit(Link link, PeerList list, int paid) {}
 
     private final Environment env;
     private final Internet internet;
     private final Links links;
     private final BackupOffers offers;
+    private final AddressCookies cookies;
     private final TokenBucket answers;
     private final ExpiringMap<Endpoint, Boolean> answered;
     private final byte[] quotaSecret;
@@ -57,6 +55,7 @@ final class BackupStore {
         offers = new BackupOffers(env.timers(), links);
         answers = new TokenBucket(env.timers(), MAX_ANSWERS_PER_SECOND, 2 * MAX_ANSWERS_PER_SECOND);
         answered = new ExpiringMap<>(env.timers(), MIN_ANSWER_GAP_MILLIS, 3 * MAX_ANSWERS_PER_SECOND);
+        cookies = new AddressCookies(env);
         quotaSecret = env.randomKey();
     }
 
@@ -66,31 +65,47 @@ final class BackupStore {
         offers.stop(link.endpoint());
         Deposit held = byLinkId.get(link.id());
         if (held != null) {
-            if (held.link == link) byLinkId.put(link.id(), new Deposit(link, list));
+            if (held.link == link) keep(link, list, held.paid);
         } else if (hasRoomFor(subnetOf(link))) {
-            byLinkId.put(link.id(), new Deposit(link, list));
+            keep(link, list, 0);
             countBySubnet.merge(subnetOf(link), 1, Integer::sum);
         }
     }
 
+    private void keep(Link link, PeerList list, int paidBefore) {
+        int paid = Math.min(paidBefore + list.toBytes().length, BackupOffers.FULL_PRICE);
+        byLinkId.put(link.id(), new Deposit(link, list, paid));
+    }
+
     /**
-     * Returns false if the request names no deposit of that address. If such a request could use up the rate limit, an
-     * attacker could measure that to learn whose guard we are.
+     * A request with the id of the address's link gets a cookie, and one with the cookie gets the list. Returns false for
+     * any other. If that could use up the rate limit, an attacker could measure it to learn whose guard we are.
      */
-    boolean onRequest(Endpoint from, long linkId) {
-        Deposit deposit = byLinkId.get(linkId);
-        if (deposit == null || !deposit.link.endpoint().equals(from)) return false;
-        if (!answered.has(from) && answers.take()) {
-            answered.put(from, true);
-            links.sendUnlinked(from, BackupFormat.withList(BackupFormat.BACKUP, deposit.list));
+    boolean onRequest(Endpoint from, long token) {
+        if (cookies.isValid(from, token)) {
+            byLinkId.values().stream()
+                    .filter(deposit -> deposit.link.endpoint().equals(from))
+                    .reduce((_, later) -> later)
+                    .ifPresent(this::answer);
+            return true;
         }
+        Deposit deposit = byLinkId.get(token);
+        if (deposit == null || !deposit.link.endpoint().equals(from)) return false;
+        links.sendUnlinked(from, BackupFormat.withToken(BackupFormat.OFFER, cookies.issue(from)));
         return true;
+    }
+
+    private void answer(Deposit deposit) {
+        Endpoint to = deposit.link.endpoint();
+        if (answered.has(to) || !answers.take()) return;
+        answered.put(to, true);
+        links.sendUnlinked(to, BackupFormat.withList(BackupFormat.BACKUP, deposit.list));
     }
 
     void onClosed(Link link, boolean failed) {
         Deposit deposit = byLinkId.get(link.id());
         if (deposit == null || deposit.link != link) return;
-        if (failed) offers.start(link.endpoint(), link::id);
+        if (failed) offers.start(link.endpoint(), cookies, BackupOffers.OFFER_FOR_MILLIS * deposit.paid / BackupOffers.FULL_PRICE);
         env.timers().after(failed ? BackupOffers.OFFER_FOR_MILLIS : 0, () -> {
             byLinkId.remove(link.id());
             countBySubnet.computeIfPresent(subnetOf(link), (_, count) -> count == 1 ? null : count - 1);

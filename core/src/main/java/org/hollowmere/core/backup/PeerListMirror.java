@@ -12,10 +12,9 @@ import org.hollowmere.core.wire.WireWriter;
 /**
  * Gives a relay's own peer lists to a router whose holders have all died or cannot get through its
  * NAT. This is done only in a small network, where routers share their bootstrap peers, so that one's lists serve
- * another and do not identify it. A stateless cookie validates the asker's address first, as in DTLS.
+ * another and do not identify it. A cookie validates the asker's address first.
  */
 final class PeerListMirror {
-    private static final long COOKIE_MILLIS = 60_000;
     private static final long MIN_ANSWER_GAP_MILLIS = 2_000;
     private static final int MAX_ANSWERS_PER_SECOND = 4;
     private static final int MAX_BURST = 16;
@@ -25,7 +24,7 @@ final class PeerListMirror {
     private final BackupSource source;
     private final PeerLists lists;
     private final BackupOffers offers;
-    private final byte[] cookieSecret;
+    private final AddressCookies cookies;
     private final TokenBucket answers;
     private final ExpiringMap<Endpoint, Boolean> answered;
 
@@ -35,7 +34,7 @@ final class PeerListMirror {
         this.source = source;
         this.lists = lists;
         offers = new BackupOffers(env.timers(), links);
-        cookieSecret = env.randomKey();
+        cookies = new AddressCookies(env);
         answers = new TokenBucket(env.timers(), MAX_ANSWERS_PER_SECOND, MAX_BURST);
         answered = new ExpiringMap<>(env.timers(), MIN_ANSWER_GAP_MILLIS, 2 * MAX_BURST);
     }
@@ -48,13 +47,12 @@ final class PeerListMirror {
     void onRequest(Endpoint from, byte[] request, int length) {
         if (!isServing() || answered.has(from)) return;
         long token = Links.idIn(request);
-        long cookie = cookie(from);
-        if (token != cookie) {
+        if (!cookies.isValid(from, token)) {
             // Someone who knows neither a link of ours nor a signer gets no sign that a router runs here.
             boolean known = links.has(token, from)
                     || lists.all().stream()
                             .anyMatch(list -> BackupFormat.names(request, length, list.signer(), env.crypto()));
-            if (known) links.sendUnlinked(from, BackupFormat.withToken(BackupFormat.OFFER, cookie));
+            if (known) links.sendUnlinked(from, BackupFormat.withToken(BackupFormat.OFFER, cookies.issue(from)));
         } else if (answers.take()) {
             answered.put(from, true);
             for (PeerList list : lists.all())
@@ -63,12 +61,6 @@ final class PeerListMirror {
     }
 
     void offerTo(Collection<Endpoint> addresses) {
-        for (Endpoint address : addresses) offers.start(address, () -> cookie(address));
-    }
-
-    private long cookie(Endpoint asker) {
-        byte[] input =
-                asker.write(new WireWriter().i64(env.now() / COOKIE_MILLIS)).toBytes();
-        return Bytes.i64(env.crypto().hmac(cookieSecret, input), 0);
+        for (Endpoint address : addresses) offers.start(address, cookies, BackupOffers.OFFER_FOR_MILLIS);
     }
 }

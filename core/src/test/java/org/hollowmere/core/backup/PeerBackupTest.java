@@ -1,5 +1,6 @@
 package org.hollowmere.core.backup;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -165,21 +166,17 @@ class PeerBackupTest {
                 .hasSizeGreaterThan(5);
     }
 
+    /** The holder has no bootstrap peers, and so no lists of its own that it would send as a mirror. */
     @Test
     void aBackupGoesOnlyToItsOwnerAndAtMostOnceASecond() {
-        Machine owner = network.relays.getFirst();
-        owner.host(keys);
-        network.run(30_000);
+        var owner = new Intruder(network);
+        Machine holder = network.join(List.of());
+        Link link = deposit(owner, holder, List.of());
         List<VirtualNetwork.Packet> packets = network.capture();
-        network.run(5_000);
-        List<VirtualNetwork.Packet> overheard = packets.stream()
-                .filter(packet -> packet.to().equals(owner.endpoint))
-                .toList();
         for (int i = 0; i < 10; i++) {
-            for (VirtualNetwork.Packet packet : overheard) {
-                byte[] request = request(Links.idIn(packet.bytes()));
-                send(attacker, packet.from(), request);
-                send(owner.endpoint, packet.from(), request);
+            for (Endpoint asker : List.of(attacker, owner.endpoint)) {
+                send(asker, holder.endpoint, request(link.id()));
+                for (byte[] sent : sentTo(owner.endpoint, packets)) send(asker, holder.endpoint, request(Links.idIn(sent)));
             }
             network.run(50);
         }
@@ -190,6 +187,50 @@ class PeerBackupTest {
                 .allMatch(packet -> packet.to().equals(owner.endpoint))
                 .extracting(VirtualNetwork.Packet::from)
                 .doesNotHaveDuplicates();
+    }
+
+    /** It deposits the longest list, leaves the address, and then forges requests from it with all that it has learnt. */
+    @Test
+    void whoeverHasLeftAnAddressCannotAimListsAtIt() {
+        var tenant = new Intruder(network);
+        Endpoint holder = network.relays.getFirst().endpoint;
+        Link link = deposit(tenant, network.relays.getFirst(), Collections.nCopies(PeerList.MAX_PEERS, network.relays.getLast().contact()));
+        List<VirtualNetwork.Packet> seen = network.capture();
+        send(tenant.endpoint, holder, request(link.id()));
+        network.run(100);
+        network.evict(tenant.endpoint);
+        network.run(10_000);
+        List<VirtualNetwork.Packet> packets = network.capture();
+        List<VirtualNetwork.Packet> learnt =
+                seen.stream().filter(packet -> packet.sentAt() < network.now() - 10_000).toList();
+        for (int second = 0; second < 60; second++) {
+            send(tenant.endpoint, holder, request(link.id()));
+            returnCookies(learnt);
+            network.run(1_000);
+        }
+        assertThat(sentTo(tenant.endpoint, packets)).isNotEmpty().noneMatch(bytes -> bytes[0] == BackupFormat.BACKUP);
+    }
+
+    @Test
+    void offersAreAtMostThreeTimesWhatWasDeposited() {
+        var tenant = new Intruder(network);
+        deposit(tenant, network.relays.getFirst(), List.of());
+        network.evict(tenant.endpoint);
+        List<VirtualNetwork.Packet> packets = network.capture();
+        network.run(BackupOffers.OFFER_FOR_MILLIS + 120_000);
+        assertThat(sentTo(tenant.endpoint, packets))
+                .filteredOn(bytes -> bytes[0] == BackupFormat.OFFER)
+                .hasSizeBetween(1, 7); // Of 53 bytes each, for a list of 106.
+    }
+
+    private Link deposit(Intruder depositor, Machine holder, List<Contact> peers) {
+        Link link = depositor.dial(holder);
+        link.hold();
+        network.run(500);
+        PeerList list = PeerList.sign(network.crypto.signer(keys.reveal()), 0, 0, peers);
+        link.send(BackupFormat.withList(BackupFormat.DEPOSIT, list));
+        network.run(500);
+        return link;
     }
 
     @Test
@@ -342,10 +383,20 @@ class PeerBackupTest {
         List<VirtualNetwork.Packet> packets = network.capture();
         send(source, holder, request(0));
         strangers.forEach((stranger, link) -> send(stranger, holder, request(link.id())));
-        network.run(500);
+        network.run(100);
+        returnCookies(packets);
+        network.run(400);
         return packets.stream()
                 .filter(packet -> packet.bytes()[0] == BackupFormat.BACKUP && strangers.containsKey(packet.to()))
                 .count();
+    }
+
+    /** Answers every offer among these packets, as a stranded router would. */
+    private void returnCookies(List<VirtualNetwork.Packet> packets) {
+        for (VirtualNetwork.Packet packet : List.copyOf(packets)) {
+            if (packet.bytes()[0] == BackupFormat.OFFER)
+                send(packet.to(), packet.from(), request(Links.idIn(packet.bytes())));
+        }
     }
 
     private static byte[] request(long linkId) {
