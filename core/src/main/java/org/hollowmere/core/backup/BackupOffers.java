@@ -2,7 +2,6 @@ package org.hollowmere.core.backup;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timer;
@@ -21,7 +20,9 @@ final class BackupOffers {
      * The bytes of deposits that pay for all of a holder's offers. As in QUIC, it sends an address that may have changed
      * hands at most three times what it got from it.
      */
-    static final int FULL_PRICE = (int) (OFFER_FOR_MILLIS / RestartTimers.BACKUP_OFFER_INTERVAL) * (BackupFormat.SMALL_SIZE + IP_AND_UDP_HEADERS) / 3;
+    static final int FULL_PRICE = (int) (OFFER_FOR_MILLIS / RestartTimers.BACKUP_OFFER_INTERVAL)
+            * (BackupFormat.SMALL_SIZE + IP_AND_UDP_HEADERS)
+            / 3;
 
     private final Timers timers;
     private final Links links;

@@ -105,7 +105,9 @@ final class BackupStore {
     void onClosed(Link link, boolean failed) {
         Deposit deposit = byLinkId.get(link.id());
         if (deposit == null || deposit.link != link) return;
-        if (failed) offers.start(link.endpoint(), cookies, BackupOffers.OFFER_FOR_MILLIS * deposit.paid / BackupOffers.FULL_PRICE);
+        if (failed)
+            offers.start(
+                    link.endpoint(), cookies, BackupOffers.OFFER_FOR_MILLIS * deposit.paid / BackupOffers.FULL_PRICE);
         env.timers().after(failed ? BackupOffers.OFFER_FOR_MILLIS : 0, () -> {
             byLinkId.remove(link.id());
             countBySubnet.computeIfPresent(subnetOf(link), (_, count) -> count == 1 ? null : count - 1);

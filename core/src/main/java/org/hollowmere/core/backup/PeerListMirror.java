@@ -5,9 +5,7 @@ import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.time.ExpiringMap;
-import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
-import org.hollowmere.core.wire.WireWriter;
 
 /**
  * Gives a relay's own peer lists to a router whose holders have all died or cannot get through its

@@ -1,10 +1,10 @@
 package org.hollowmere.core.backup;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -176,7 +176,8 @@ class PeerBackupTest {
         for (int i = 0; i < 10; i++) {
             for (Endpoint asker : List.of(attacker, owner.endpoint)) {
                 send(asker, holder.endpoint, request(link.id()));
-                for (byte[] sent : sentTo(owner.endpoint, packets)) send(asker, holder.endpoint, request(Links.idIn(sent)));
+                for (byte[] sent : sentTo(owner.endpoint, packets))
+                    send(asker, holder.endpoint, request(Links.idIn(sent)));
             }
             network.run(50);
         }
@@ -194,15 +195,19 @@ class PeerBackupTest {
     void whoeverHasLeftAnAddressCannotAimListsAtIt() {
         var tenant = new Intruder(network);
         Endpoint holder = network.relays.getFirst().endpoint;
-        Link link = deposit(tenant, network.relays.getFirst(), Collections.nCopies(PeerList.MAX_PEERS, network.relays.getLast().contact()));
+        Link link = deposit(
+                tenant,
+                network.relays.getFirst(),
+                Collections.nCopies(PeerList.MAX_PEERS, network.relays.getLast().contact()));
         List<VirtualNetwork.Packet> seen = network.capture();
         send(tenant.endpoint, holder, request(link.id()));
         network.run(100);
         network.evict(tenant.endpoint);
         network.run(10_000);
         List<VirtualNetwork.Packet> packets = network.capture();
-        List<VirtualNetwork.Packet> learnt =
-                seen.stream().filter(packet -> packet.sentAt() < network.now() - 10_000).toList();
+        List<VirtualNetwork.Packet> learnt = seen.stream()
+                .filter(packet -> packet.sentAt() < network.now() - 10_000)
+                .toList();
         for (int second = 0; second < 60; second++) {
             send(tenant.endpoint, holder, request(link.id()));
             returnCookies(learnt);
