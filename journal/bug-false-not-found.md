@@ -30,4 +30,4 @@ after a publication, and during a partition of over ten minutes, until either si
 **Cost.** For 45 s after a network forms or many floodfills change, a message to an absent address is retried instead of failing at once.
 `lookup` says `timeout` for a minute after an owner has left.
 
-**Rerun.** RERUN2
+**Rerun.** `record floodfills`, twice on real processes: no false `not_found`. `chaos --routers 2000 --seed 813` was not run again.

@@ -11,6 +11,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
+import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,10 @@ public final class UdpSocket implements PacketSink, Closeable {
     /** A packet that the kernel will not take is counted and dropped; links repair that like any other loss. */
     @Override
     public void send(Endpoint to, byte[] bytes, int length) {
+        if (DialBack.is(bytes, length)) {
+            if (!sendFromNewPort(channel, to, ByteBuffer.wrap(bytes, 0, length))) unsent++;
+            return;
+        }
         if (batches != null && channel.isOpen()) {
             batches.send(to, bytes, length);
             return;
@@ -91,6 +96,18 @@ public final class UdpSocket implements PacketSink, Closeable {
             if (channel.send(out.clear().put(bytes, 0, length).flip(), addressOf(to)) == 0) unsent++;
         } catch (IOException | UnsupportedAddressTypeException _) {
             unsent++;
+        }
+    }
+
+    /** Sends from the same address as {@code beside}. False if the packet could not be sent. */
+    public static boolean sendFromNewPort(DatagramChannel beside, Endpoint to, ByteBuffer packet) {
+        try {
+            var own = new InetSocketAddress(((InetSocketAddress) beside.getLocalAddress()).getAddress(), 0);
+            try (DatagramChannel once = open(own)) {
+                return once.bind(own).send(packet, addressOf(to)) > 0;
+            }
+        } catch (IOException | UnsupportedAddressTypeException _) {
+            return false;
         }
     }
 

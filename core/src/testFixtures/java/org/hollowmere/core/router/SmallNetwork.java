@@ -96,7 +96,8 @@ final class SmallNetwork {
         if (split && from.port() % 2 != to.port() % 2) return;
         packets.add(() -> {
             Router router = routers.get(to);
-            if (router != null) router.receive(from, packet, packet.length);
+            if (router != null)
+                router.receive(VirtualNetwork.sourceOf(from, packet, packet.length), packet, packet.length);
         });
     }
 

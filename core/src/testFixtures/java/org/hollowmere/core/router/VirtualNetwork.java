@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.MemoizingCrypto;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Endpoint;
@@ -24,6 +25,7 @@ public final class VirtualNetwork {
     public static final long EPOCH = 1_800_000_000_000L;
     private static final int TICK_MILLIS = 5;
     private static final int DELAY_MILLIS = 25;
+    private static final int NEW_PORT = 1_023;
 
     public final Crypto crypto = new MemoizingCrypto();
     public final SplittableRandom random = new SplittableRandom(Seeds.of(1));
@@ -123,9 +125,14 @@ public final class VirtualNetwork {
     }
 
     public void send(Endpoint from, Endpoint to, byte[] bytes, int length) {
-        var packet = new Packet(now, from, to, Arrays.copyOf(bytes, length));
+        var packet = new Packet(now, sourceOf(from, bytes, length), to, Arrays.copyOf(bytes, length));
         tap.accept(packet);
         if (!cutOff.contains(from) && !cutOff.contains(to)) inFlight.add(packet);
+    }
+
+    /** The source address with which a driver sends this packet. */
+    public static Endpoint sourceOf(Endpoint router, byte[] bytes, int length) {
+        return DialBack.is(bytes, length) ? new Endpoint(router.high(), router.low(), NEW_PORT) : router;
     }
 
     public long now() {

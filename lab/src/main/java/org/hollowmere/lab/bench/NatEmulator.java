@@ -2,6 +2,7 @@ package org.hollowmere.lab.bench;
 
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
+import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.WireWriter;
@@ -41,6 +42,8 @@ final class NatEmulator {
 
     /** A copy of an outgoing packet, as it must go to the receiver's real socket. */
     byte[] wrap(long now, Endpoint to, byte[] packet, int length) {
+        // It leaves from a new port, so its receiver takes it for a packet from outside the scenario.
+        if (DialBack.is(packet, length)) return Arrays.copyOf(packet, length);
         roam(now);
         int port = table == null ? sharedState.endpoint(router).port() : table.map(now, to);
         if (!hasTrailer(sharedState.router(to))) return Arrays.copyOf(packet, length);

@@ -12,6 +12,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.link.PacketSink;
@@ -142,6 +143,10 @@ final class PeerPool implements AutoCloseable {
         }
 
         private void send(DatagramChannel channel, Endpoint to, byte[] bytes, int length) {
+            if (DialBack.is(bytes, length)) {
+                UdpSocket.sendFromNewPort(channel, to, ByteBuffer.wrap(bytes, 0, length));
+                return;
+            }
             try {
                 var address = new InetSocketAddress(InetAddress.getByAddress(to.revealAddress()), to.port());
                 channel.send(out.clear().put(bytes, 0, length).flip(), address);

@@ -2,6 +2,7 @@ package org.hollowmere.lab.sim;
 
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
+import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.lab.line.NatTable;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine's place on the network: its line, its NAT, and the packets that are about to reach it. */
 final class Socket {
+    /** Nobody sends to it, so no NAT has a mapping for it. */
+    private static final int NEW_PORT = 1_023;
+
     private final int router;
     private final Line line;
     private final Addresses addresses;
@@ -51,7 +55,8 @@ final class Socket {
         if (leavesAt < 0) return leavesAt != Shaper.QUEUE_FULL;
         int receiver = addresses.owner(to);
         if (receiver < 0) return true;
-        Endpoint source = translate(now, to);
+        Endpoint source =
+                DialBack.is(bytes, length) ? new Endpoint(0, publicEndpoint.low(), NEW_PORT) : translate(now, to);
         double journey = wires.journey(router, receiver, random);
         if (journey == Wires.LOST) return true;
         Packet packet = packetQueue.blank();

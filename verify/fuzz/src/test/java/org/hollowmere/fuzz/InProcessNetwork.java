@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.RouterInfo;
@@ -72,7 +73,9 @@ public final class InProcessNetwork {
     }
 
     public PacketSink lineFrom(Endpoint from) {
-        return (to, packet, length) -> inFlight.add(new Packet(from, to, Arrays.copyOf(packet, length)));
+        var newPort = new Endpoint(from.high(), from.low(), from.port() + 1);
+        return (to, packet, length) -> inFlight.add(
+                new Packet(DialBack.is(packet, length) ? newPort : from, to, Arrays.copyOf(packet, length)));
     }
 
     /** A new destination on this router, once it is ready. */

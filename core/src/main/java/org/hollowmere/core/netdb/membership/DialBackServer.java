@@ -1,84 +1,110 @@
 package org.hollowmere.core.netdb.membership;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
-import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.flow.TokenBucket;
+import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.link.Link;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.netdb.record.NetDbFrame;
+import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
 /**
- * A floodfill's part in {@link ReachabilityCheck}: it asks other routers to dial the one under test. A dial counts only
- * from a router that the subject has not sent to, and a new network has few of those. So the first routers to join wait
- * for later ones, and are not asked to dial anyone meanwhile.
+ * Serves other routers' {@link ReachabilityCheck}s. A router that is asked for a dial-back sends one itself, and asks
+ * two <i>diallers</i> to. They learn the address of a router that may just have started, so nobody can volunteer: they
+ * are drawn by subnet from the registered relays and the floodfills.
  */
-final class DialBackServer {
+public final class DialBackServer {
     private static final int DIALLERS = 2;
-    private static final long REMEMBER_MILLIS = 20_000;
-    private static final int MAX_REMEMBERED = 16;
     private static final int MAX_QUEUED = 64;
 
-    private record Waiting(Contact subject, int diallersMissing) {}
+    /** More than a dial-back and its IP and UDP headers, so that probes amplify nothing. */
+    private static final int PROBE_BYTES = 64;
+
+    /** Each dial-back costs a socket, and each dialler may cost a handshake. */
+    private static final int PER_SECOND = 100;
+
+    private static final int PER_SECOND_FOR_A_SUBNET = 4;
+    private static final int BURST_FOR_A_SUBNET = 32;
 
     private final Environment env;
+    private final Internet internet;
+    private final Links links;
+    private final PacketSink network;
     private final FloodfillTable table;
-    private final ExpiringMap<Endpoint, Link> recentAskers;
-    private final ExpiringMap<Endpoint, Boolean> tested;
-    private final ExpiringMap<Endpoint, Waiting> waiting;
+    private final Registrations registrations;
+    private final TokenBucket work;
+    private final ExpiringMap<Long, TokenBucket> workBySubnet;
 
-    DialBackServer(Environment env, FloodfillTable table) {
+    public DialBackServer(
+            Environment env,
+            Internet internet,
+            Links links,
+            PacketSink network,
+            FloodfillTable table,
+            Registrations registrations) {
         this.env = env;
+        this.internet = internet;
+        this.links = links;
+        this.network = network;
         this.table = table;
-        recentAskers = new ExpiringMap<>(env.timers(), REMEMBER_MILLIS, MAX_REMEMBERED);
-        tested = new ExpiringMap<>(env.timers(), REMEMBER_MILLIS, MAX_REMEMBERED);
-        waiting = new ExpiringMap<>(env.timers(), REMEMBER_MILLIS, DIALLERS + 1);
+        this.registrations = registrations;
+        work = new TokenBucket(env.timers(), PER_SECOND, PER_SECOND);
+        workBySubnet = new ExpiringMap<>(env.timers(), 10_000, 256);
     }
 
-    void onAsker(Link link) {
-        recentAskers.put(link.endpoint(), link);
-    }
-
-    void arrange(Contact subject, Link subjectLink) {
-        waiting.keys().stream().filter(this::isFloodfill).forEach(waiting::remove);
-        Map<Boolean, List<Link>> free = recentAskers.values().stream()
-                .filter(link ->
-                        link.isAlive() && !link.endpoint().equals(subject.endpoint()) && !waiting.has(link.endpoint()))
-                .collect(Collectors.partitioningBy(link -> isFloodfill(link.endpoint())));
-        // The subject may already have contacted a floodfill from its bootstrap list, so other routers are preferred.
-        List<Link> likelyStrangers = requireNonNull(free.get(false));
-        for (Link dialler : env.sample(likelyStrangers, DIALLERS)) askToDial(dialler, subject);
-        if (likelyStrangers.size() < DIALLERS) {
-            for (Link dialler : env.sample(requireNonNull(free.get(true)), 2 * DIALLERS)) askToDial(dialler, subject);
-        }
-        if (tested.has(subject.endpoint())) return;
-        tested.put(subject.endpoint(), true);
-        serveWaiting(subjectLink);
-        if (likelyStrangers.size() < DIALLERS) {
-            waiting.put(subject.endpoint(), new Waiting(subject, DIALLERS - likelyStrangers.size()));
+    void arrange(Link subject, long token) {
+        if (!mayWorkFor(subject)) return;
+        dialBack(subject.endpoint(), token);
+        for (RouterInfo dialler : diallersFor(subject.endpoint())) {
+            Link link = links.dialPrompted(dialler.contact().withoutZeroRttKey());
+            if (link != null && link.hasRoomBelow(MAX_QUEUED)) link.send(probe(subject.endpoint(), token));
         }
     }
 
-    private boolean isFloodfill(Endpoint router) {
-        return table.at(table.position(router)) != null;
+    public void onProbe(Link from, WireReader in) throws Malformed {
+        if (in.remaining() < PROBE_BYTES) throw new Malformed("short probe");
+        Endpoint subject = Endpoint.read(in);
+        long token = in.i64();
+        if (from.isProven() && internet.mayDial(subject) && mayWorkFor(from)) dialBack(subject, token);
     }
 
-    private void serveWaiting(Link newcomer) {
-        for (Waiting next : waiting.values()) {
-            askToDial(newcomer, next.subject);
-            if (next.diallersMissing == 1) waiting.remove(next.subject.endpoint());
-            else waiting.put(next.subject.endpoint(), new Waiting(next.subject, next.diallersMissing - 1));
-        }
+    static byte[] probe(Endpoint subject, long token) {
+        byte[] body = subject.write(new WireWriter()).i64(token).toBytes();
+        return NetDbFrame.of(NetDbFrame.PROBE, Arrays.copyOf(body, PROBE_BYTES));
     }
 
-    static void askToDial(Link dialler, Contact subject) {
-        if (dialler.hasRoomBelow(MAX_QUEUED)) {
-            dialler.send(subject.write(new WireWriter().u8(NetDbFrame.PROBE)).toBytes());
-        }
+    /** Relays first, since the subject has probably sent to the floodfills of a small table. */
+    private List<RouterInfo> diallersFor(Endpoint subject) {
+        Stream<RouterInfo> relays =
+                registrations.draw(DIALLERS + 1).stream().limit(Math.min(DIALLERS + 1, registrations.subnetCount()));
+        return Stream.concat(relays, table.any(DIALLERS + 2, env).stream())
+                .filter(dialler -> table.subnet(dialler) != table.subnet(subject)
+                        && !dialler.id().equals(links.id()))
+                .distinct()
+                .limit(DIALLERS)
+                .toList();
+    }
+
+    private boolean mayWorkFor(Link asker) {
+        long subnet = internet.subnet(asker.endpoint());
+        TokenBucket own = workBySubnet.get(subnet);
+        if (own == null) own = new TokenBucket(env.timers(), PER_SECOND_FOR_A_SUBNET, BURST_FOR_A_SUBNET);
+        workBySubnet.put(subnet, own);
+        return own.take() && work.take();
+    }
+
+    private void dialBack(Endpoint subject, long token) {
+        byte[] packet = DialBack.packet(token);
+        network.send(subject, packet, packet.length);
     }
 }

@@ -16,7 +16,6 @@ import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timer;
-import org.hollowmere.core.time.Timers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +36,6 @@ final class InitialSync {
     private static final long COLD_START_MILLIS = 1_500;
 
     private static final long SKIP_SILENT_MILLIS = 4_000;
-    private static final long WAIT_FOR_DIAL_BACK_MILLIS = 1_500;
 
     /** A question that has had neither an answer nor a timeout. */
     private record Pending(int slice, long subnet) {}
@@ -59,7 +57,6 @@ final class InitialSync {
     private @Nullable TableVotes votes;
 
     private boolean provisional;
-    private long dialBackDueAt = Timers.NEVER;
 
     /** @param listener must pass each answer on to {@link #onAnswer} */
     InitialSync(
@@ -230,13 +227,8 @@ final class InitialSync {
             @Override
             public void onAnswer(Contact from, MembershipSync.Question question, MembershipSync.Answer answer) {
                 overdue.cancel();
-                Runnable apply = () -> {
-                    pending.remove(asked);
-                    listener.onAnswer(from, question, answer);
-                };
-                long wait = millisToHold(answer);
-                if (wait > 0) env.timers().after(wait, apply);
-                else apply.run();
+                pending.remove(asked);
+                listener.onAnswer(from, question, answer);
             }
 
             @Override
@@ -253,17 +245,6 @@ final class InitialSync {
         if (isAgreed()) return;
         if (!silent.has(peer.id())) askSoon();
         silent.put(peer.id(), true);
-    }
-
-    /**
-     * Only a dial from a router that we have not sent to shows that we are reachable. In a small network, acting on the
-     * first answers would make us contact every router, so those answers are held until the dial-back is due.
-     */
-    private long millisToHold(MembershipSync.Answer slice) {
-        boolean small = slice.floodfillCount() * SLICES < FloodfillTable.SMALL;
-        if (hasTable() || !slice.caughtUp() || !localInfo.wasNeverTested() || !small) return 0;
-        dialBackDueAt = Math.min(dialBackDueAt, env.now() + WAIT_FOR_DIAL_BACK_MILLIS);
-        return dialBackDueAt - env.now();
     }
 
     private long age() {

@@ -33,6 +33,7 @@ public final class MembershipServer {
             FloodfillTable table,
             MembershipGossip gossip,
             Registrations registrations,
+            DialBackServer dialBacks,
             LocalRouterInfo localInfo,
             PeerRpc peerRpc,
             MembershipSync.RouterInfoReader routerInfoReader,
@@ -40,23 +41,22 @@ public final class MembershipServer {
         this.table = table;
         this.gossip = gossip;
         this.registrations = registrations;
+        this.dialBacks = dialBacks;
         this.localInfo = localInfo;
         this.peerRpc = peerRpc;
         this.routerInfoReader = routerInfoReader;
         Timers timers = env.timers();
-        dialBacks = new DialBackServer(env, table);
         routerInfosServed =
                 new TokenBucket(timers, upKbit / 4.0, Math.max(2_000, upKbit)); // About a third of the uplink.
     }
 
-    public void onSync(Link link, MembershipSync.Question question, Consumer<byte[]> answer) throws Malformed {
+    public void onSync(Link link, long callId, MembershipSync.Question question, Consumer<byte[]> answer) throws Malformed {
         if (!link.isProven() || !link.hasRoomBelow(MAX_QUEUED) || !routerInfosServed.has()) return;
         RouterInfo asker = question.routerInfo().length == 0 ? null : readOwnRouterInfo(link, question.routerInfo());
         if (asker != null) {
             gossip.onAnnounced(asker);
-            if (question.wantsProbe()) dialBacks.arrange(asker.contact(), link);
+            if (question.wantsProbe()) dialBacks.arrange(link, callId);
         }
-        if (asker == null || !asker.isFloodfill() || table.isSmall()) dialBacks.onAsker(link);
         var buckets = new LinkedHashMap<Integer, List<RouterInfo>>();
         int routerInfos = 0;
         for (int i = 0; i < question.digests().length && routerInfos < MembershipSync.MAX_FLOODFILLS; i++) {

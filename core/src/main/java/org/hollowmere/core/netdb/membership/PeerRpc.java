@@ -42,8 +42,9 @@ public sealed class PeerRpc permits ProxiedRpc {
         this.links = links;
     }
 
-    void call(Contact to, int type, byte[] question, Caller caller) {
-        call(type == NetDbFrame.PING ? links.dialPrompted(to) : links.dial(to), type, question, caller);
+    /** Returns the call's id. */
+    long call(Contact to, int type, byte[] question, Caller caller) {
+        return call(type == NetDbFrame.PING ? links.dialPrompted(to) : links.dial(to), type, question, caller);
     }
 
     /** Calls on a new link, since an existing one may be silent only because our own address has changed. */
@@ -51,8 +52,10 @@ public sealed class PeerRpc permits ProxiedRpc {
         call(links.dialApart(to), type, question, caller);
     }
 
-    private void call(@Nullable Link link, int type, byte[] question, Caller caller) {
-        call(link, type, env.random().nextLong(), question, caller);
+    private long call(@Nullable Link link, int type, byte[] question, Caller caller) {
+        long id = env.random().nextLong();
+        call(link, type, id, question, caller);
+        return id;
     }
 
     final void call(@Nullable Link link, int type, long id, byte[] question, Caller caller) {

@@ -1,52 +1,60 @@
 package org.hollowmere.core.netdb.membership;
 
-import org.hollowmere.core.link.Link;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.hollowmere.core.flow.TokenBucket;
+import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
 
 /**
- * Finds out whether others can dial this router, by dial-backs as in libp2p's AutoNAT. A NAT admits peers that we have
- * recently sent to, so only a link from any other router, a <i>stranger</i>, counts. Floodfills arrange the dial-backs.
+ * Finds out whether others can dial this router, as in libp2p's AutoNAT v2. It asks peers to arrange a {@link
+ * DialBack}, which comes from a new port, so that neither this run's NAT mappings nor an earlier run's admit it.
  *
- * <p>At first a NAT may still have the mappings of our previous run. A visit is then conclusive only if the visitor says
- * that it has had no link with our address. Otherwise it upholds the previous run's result. A router that has lost that
- * result is <i>provisionally</i> reachable until the mappings have expired, since a small network may need it at once.
+ * <p>Some NATs admit any port of an address that we have sent to. So a dial-back should come from a <i>stranger</i>, a
+ * subnet that we have not sent to. A small network has too few of those, and there any new port will do.
  */
 public final class ReachabilityCheck {
     /** Longer than the lifetime of a NAT's mapping. */
-    static final long CONTACT_MILLIS = 150_000;
+    private static final long CONTACT_MILLIS = 150_000;
 
     private static final long VERDICT_AFTER_MILLIS = 45_000;
     private static final long RETEST_EVERY_MILLIS = 900_000;
     private static final int MAX_TRACKED = 4096;
 
-    private final ExpiringMap<Endpoint, Boolean> contacted;
-    private final ExpiringMap<Endpoint, Boolean> strangers;
-    /** After a provisional result, the routers that we have heard of, and whether each has reached us. */
-    private final ExpiringMap<Endpoint, Boolean> reachedUs;
+    /** Requests count only once they are answered, so a router that is paused or cut off concludes nothing. */
+    private static final int FAILURES_TO_CONCLUDE = 4;
+
+    /** Every relay is tested again and again, and none should be lost to a few dead or hostile diallers. */
+    private static final int FAILURES_TO_OVERTURN = 8;
 
     private final Timers timers;
-    private final Timer phase;
-    private final long oldMappingsExpireAt;
+    private final Internet internet;
+    private final ExpiringMap<Endpoint, Boolean> contacted;
+    private final ExpiringMap<Long, Boolean> tokens;
+    /** Each request shows our address to two more routers. */
+    private final TokenBucket requests;
+
+    private final Timer rest;
     private Reachability verdict = Reachability.UNKNOWN;
     private Reachability lastVerdict;
-    private int knownRouters;
     private boolean tracking = true;
     private boolean testing = true;
-    private boolean provisional;
-    private boolean sparesStrangers;
-    private boolean presumed;
+    private long firstAnsweredAt = Timers.NEVER;
+    private int answered;
+    private boolean admitsNewPorts;
 
-    public ReachabilityCheck(Timers timers, Reachability lastRun) {
-        contacted = new ExpiringMap<>(timers, CONTACT_MILLIS, MAX_TRACKED);
-        strangers = new ExpiringMap<>(timers, 5_000, 256);
-        reachedUs = new ExpiringMap<>(timers, CONTACT_MILLIS + VERDICT_AFTER_MILLIS, 256);
-        phase = timers.timer(this::nextPhase);
-        lastVerdict = lastRun;
+    public ReachabilityCheck(Timers timers, Internet internet, Reachability lastRun) {
         this.timers = timers;
-        oldMappingsExpireAt = timers.now() + CONTACT_MILLIS;
+        this.internet = internet;
+        contacted = new ExpiringMap<>(timers, CONTACT_MILLIS, MAX_TRACKED);
+        tokens = new ExpiringMap<>(timers, 20_000, 16);
+        requests = new TokenBucket(timers, 0.5, 3);
+        rest = timers.timer(this::prepareNextTest);
+        lastVerdict = lastRun;
     }
 
     public Reachability verdict() {
@@ -58,98 +66,64 @@ public final class ReachabilityCheck {
         return lastVerdict;
     }
 
-    public Reachability verdictToSave() {
-        return provisional ? Reachability.UNKNOWN : lastVerdict;
-    }
-
     public void onSending(Endpoint to) {
         if (tracking) contacted.put(to, true);
     }
 
-    public void onPacket(Endpoint from) {
-        if (sparesStrangers) reachedUs.put(from, true);
-        if (testing && !contacted.has(from)) strangers.put(from, true);
+    boolean takeRequest() {
+        return testing && requests.take();
     }
 
-    /** The operator says that the router is reachable. That is believed if there are too few strangers to check it. */
-    public void presumeReachable() {
-        presumed = true;
+    /** Only those whom the request has reached know its token, so a former neighbour cannot forge a dial-back. */
+    void onRequested(long token) {
+        tokens.put(token, true);
     }
 
-    /** Called for each request to dial another router. After a provisional result, strangers are too scarce to use up. */
-    boolean mayDial(Endpoint subject) {
-        if (sparesStrangers && !reachedUs.has(subject)) reachedUs.put(subject, false);
-        return !sparesStrangers;
+    void onRequestAnswered() {
+        if (!testing) return;
+        firstAnsweredAt = Math.min(firstAnsweredAt, timers.now());
+        answered++;
     }
 
-    boolean wantsProbe() {
-        return testing;
-    }
-
-    /** The timeout starts only once there is a floodfill to arrange dial-backs. */
-    public void onProbeArranged(int knownRouters) {
-        this.knownRouters = knownRouters;
-        if (testing && !phase.isSet()) phase.after(VERDICT_AFTER_MILLIS);
-    }
-
-    /**
-     * Returns whether the router now counts as reachable because of this link.
-     *
-     * @param newToPeer whether the peer says that it has had no link with our address
-     */
-    public boolean onVisit(Link link, boolean newToPeer) {
-        if (!testing || link.dialled() != null || !link.isProven() || !strangers.has(link.endpoint())) return false;
-        if (newToPeer || timers.now() >= oldMappingsExpireAt || wasReachable()) {
-            conclude(Reachability.REACHABLE);
-        } else if (lastVerdict == Reachability.UNKNOWN) {
-            provisional = true;
-            sparesStrangers = true;
-            verdict = Reachability.REACHABLE;
-            lastVerdict = verdict;
-            phase.after(oldMappingsExpireAt + VERDICT_AFTER_MILLIS - timers.now());
-        } else {
-            return false;
-        }
+    /** Returns whether it was one that the test is waiting for. */
+    public boolean onDialBack(Endpoint from, long token) {
+        if (!testing || !tokens.has(token) || contacted.has(from)) return false;
+        admitsNewPorts = true;
+        if (!contactedSubnets().contains(internet.subnet(from))) conclude(Reachability.REACHABLE);
         return true;
     }
 
-    private boolean wasReachable() {
-        return presumed || verdictToSave() == Reachability.REACHABLE;
+    /** Ends the test if it can. Called after each dial-back and each round of gossip, once there is a table. */
+    public void judge(int knownSubnets) {
+        if (!testing) return;
+        int failures = lastVerdict == Reachability.REACHABLE ? FAILURES_TO_OVERTURN : FAILURES_TO_CONCLUDE;
+        if (admitsNewPorts && 2 * contactedSubnets().size() >= knownSubnets) {
+            conclude(Reachability.REACHABLE);
+        } else if (answered > failures && timers.now() - firstAnsweredAt >= VERDICT_AFTER_MILLIS) {
+            conclude(Reachability.BEHIND_NAT);
+        }
     }
 
-    private void nextPhase() {
-        if (testing) {
-            // A small network may have no strangers left, and then a timeout does not overturn an earlier result.
-            boolean fewStrangers = 2 * contacted.size() >= knownRouters;
-            // A provisional one is overturned if a router that we declined to dial has never reached us.
-            boolean stands =
-                    wasReachable() || (provisional && !reachedUs.values().contains(false));
-            if (fewStrangers && !stands) {
-                // The check continues, since peers become strangers again.
-                provisional = false;
-                verdict = Reachability.BEHIND_NAT;
-                lastVerdict = verdict;
-                phase.after(VERDICT_AFTER_MILLIS);
-            } else {
-                conclude(fewStrangers ? Reachability.REACHABLE : Reachability.BEHIND_NAT);
-                phase.after(RETEST_EVERY_MILLIS);
-            }
-        } else if (!tracking) {
-            tracking = true;
-            phase.after(CONTACT_MILLIS);
-        } else {
-            testing = true;
-        }
+    private Set<Long> contactedSubnets() {
+        return contacted.keys().stream().map(internet::subnet).collect(Collectors.toSet());
     }
 
     private void conclude(Reachability found) {
         verdict = found;
         lastVerdict = found;
-        provisional = false;
-        sparesStrangers = false;
         tracking = false;
         testing = false;
-        phase.cancel();
+        admitsNewPorts = false;
+        answered = 0;
+        firstAnsweredAt = Timers.NEVER;
         contacted.keys().forEach(contacted::remove);
+        rest.after(RETEST_EVERY_MILLIS);
+    }
+
+    /** A router can move, so every result is tested again, once it is known whom the NAT may be admitting. */
+    private void prepareNextTest() {
+        testing = tracking;
+        tracking = true;
+        if (!testing) rest.after(CONTACT_MILLIS);
     }
 }

@@ -44,13 +44,14 @@ final class SyncClient {
 
     private void send(
             Contact peer, int firstBucket, int[] digests, boolean wantsRelays, boolean mayProbe, Listener listener) {
-        boolean probe = mayProbe && localInfo.wantsProbe();
+        boolean probe = mayProbe && localInfo.takeProbeRequest();
         var question = new MembershipSync.Question(
                 firstBucket, digests, wantsRelays, probe, localInfo.routerInfoToShow(probe));
         Contact plain = peer.withoutZeroRttKey();
-        peerRpc.call(plain, NetDbFrame.SYNC, question.toBytes(), new PeerRpc.Caller() {
+        long id = peerRpc.call(plain, NetDbFrame.SYNC, question.toBytes(), new PeerRpc.Caller() {
             @Override
             public void onAnswer(WireReader in) throws Malformed {
+                if (probe) localInfo.reachability().onRequestAnswered();
                 listener.onAnswer(plain, question, MembershipSync.Answer.read(in, reader));
             }
 
@@ -59,5 +60,6 @@ final class SyncClient {
                 listener.onFailure(plain);
             }
         });
+        if (probe) localInfo.reachability().onRequested(id);
     }
 }

@@ -19,7 +19,7 @@ public final class NetDbFrame {
     public static final int RETURN = 16;
     /** A relay's router info. */
     public static final int REGISTER = 17;
-    /** Asks the receiver to dial a router that is testing whether it is reachable. */
+    /** Asks the receiver to send a dial-back to a router that is testing whether it is reachable. */
     public static final int PROBE = 18;
     /** Tells a cache node that this replica has no recent renewal of a popular key. */
     public static final int QUIET = 19;
@@ -31,8 +31,6 @@ public final class NetDbFrame {
      * One replica's answer to {@link #ATTEST}, or all the answers that a replica has collected, sent to a cache node.
      */
     public static final int DENIALS = 22;
-    /** What {@link #PROBE} asks for. It says whether the sender has recently had a link with the receiver's address. */
-    public static final int DIAL_BACK = 23;
     /** Asks the receiver to make a {@link #SIGNED_CALL} to another router, and to pass the answer back. */
     public static final int FORWARD = 24;
     /** A ping or a sync on behalf of another router, whose answer must be signed. */

@@ -1,19 +1,16 @@
 package org.hollowmere.core.netdb.membership;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.link.ZeroRttKey;
 import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.netdb.record.AliasSlot;
 import org.hollowmere.core.netdb.record.LeaseRecord;
-import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.NetDbRequest;
 import org.hollowmere.core.netdb.record.ReturnAddress;
 import org.hollowmere.core.router.Intruder;
@@ -25,9 +22,6 @@ import org.hollowmere.core.tunnel.relay.HostileOwner;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.WireReader;
-import org.hollowmere.core.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,32 +86,18 @@ class AmplificationTest {
             for (int i = 0; i < 20; i++) {
                 var call = new SignedCall(network.random.nextLong(), NetDbFrame.PING, new byte[0]);
                 byte[] request = call.requestFor(bystander());
-                requireNonNull(caller.links.dial(router.contact()))
+                caller.dial(router)
                         .send(PeerRpc.frame(NetDbFrame.FORWARD, call.id(), request));
             }
         });
     }
 
-    /** A probe is taken only on a link that the router dialled, which a build can arrange. */
     @Test
     void probes() throws Malformed {
-        var prober = new Intruder(network) {
-            @Nullable
-            Link dialledByRouter;
-
-            @Override
-            protected void onFrame(Link link, int type, WireReader body) {
-                dialledByRouter = link;
-            }
-        };
-        new HostileOwner(network, router).request(new Contact(prober.links.id(), prober.endpoint, null));
+        var prober = new Intruder(network);
         assertNoGain("probes", prober, () -> {
-            network.runUntil(() -> prober.dialledByRouter != null);
-            byte[] probe = bystander()
-                    .withoutZeroRttKey()
-                    .write(new WireWriter().u8(NetDbFrame.PROBE))
-                    .toBytes();
-            requireNonNull(prober.dialledByRouter).send(probe);
+            for (int i = 0; i < 4; i++)
+                prober.dial(router).send(DialBackServer.probe(bystander().endpoint(), i));
         });
     }
 

@@ -10,6 +10,7 @@ import org.hollowmere.core.Vectors;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.netdb.record.NetDbFrame;
@@ -64,14 +65,14 @@ class MembershipVectorsTest {
 
     private void frames(RouterInfo relay, MembershipSync.Question question, byte[] pong) {
         vectors.section("Whole frames. SYNC has the question, RETURN the answer to PING, REGISTER the relay's router\n"
-                + "info, and PROBE its contact. The sender of DIAL_BACK has recently had a link with the receiver.");
+                + "info, and PROBE its endpoint and the call id. A dial-back is a whole packet, and no frame.");
         long id = vectors.id("call id");
         vectors.hex("PING", PeerRpc.frame(NetDbFrame.PING, id, new byte[0]));
         vectors.hex("SYNC", PeerRpc.frame(NetDbFrame.SYNC, id, question.toBytes()));
         PeerRpc.answer(vectors.link("RETURN"), id, pong);
         vectors.hex("REGISTER", NetDbFrame.of(NetDbFrame.REGISTER, relay.toBytes()));
-        DialBackServer.askToDial(vectors.link("PROBE"), relay.contact());
-        vectors.hex("DIAL_BACK", DialBackClient.frame(true));
+        vectors.hex("PROBE", DialBackServer.probe(relay.contact().endpoint(), id));
+        vectors.hex("dial-back", DialBack.packet(id));
     }
 
     private void proxiedCall(RouterInfo floodfill, byte[] pong) {

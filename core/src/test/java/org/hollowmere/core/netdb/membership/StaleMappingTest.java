@@ -12,12 +12,12 @@ import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A router is wiped, and is then dialled back by the peers of its previous run, which a NAT would still admit. */
+/** A router is wiped, and is then tested by the peers of its previous run, which a NAT would still admit. */
 @Tag("slow")
 class StaleMappingTest {
     private static final long MAPPING_MILLIS = 120_000;
 
-    private final VirtualNetwork network = new VirtualNetwork(4, 6);
+    private final VirtualNetwork network = new VirtualNetwork(4, 9);
     private final List<Packet> sent = network.capture();
     private final Map<List<Endpoint>, Long> mappedAt = new HashMap<>();
 
@@ -25,8 +25,10 @@ class StaleMappingTest {
     void behindNatItDoesNotStayARelay() {
         Machine wiped = behindNat(
                 afterARun(behindNat(network.join(network.bootstrap()))).wipe());
-        network.runUntil(() -> reachability(wiped) == Reachability.REACHABLE);
-        runWithStrangers();
+        for (int second = 0; second < 200; second++) {
+            network.run(1_000);
+            assertThat(reachability(wiped)).isNotEqualTo(Reachability.REACHABLE);
+        }
         assertThat(reachability(wiped)).isEqualTo(Reachability.BEHIND_NAT);
     }
 
@@ -35,13 +37,19 @@ class StaleMappingTest {
         Machine wiped = afterARun(network.join(network.bootstrap())).wipe();
         network.run(10_000);
         assertThat(reachability(wiped)).isEqualTo(Reachability.REACHABLE);
-        runWithStrangers();
-        assertThat(reachability(wiped)).isEqualTo(Reachability.REACHABLE);
+        for (int second = 0; second < 1_500; second += 10) {
+            network.run(10_000);
+            sent.clear();
+            assertThat(reachability(wiped)).isEqualTo(Reachability.REACHABLE);
+        }
     }
 
-    private void runWithStrangers() {
-        for (int i = 0; i < 3; i++) behindNat(network.join(network.bootstrap()));
-        network.run(200_000);
+    @Test
+    void aRelayThatMovesBehindNatFindsOutWithoutARestart() {
+        Machine moved = behindNat(network.relays.getFirst());
+        assertThat(reachability(moved)).isEqualTo(Reachability.REACHABLE);
+        network.run(25 * 60_000);
+        assertThat(reachability(moved)).isEqualTo(Reachability.BEHIND_NAT);
     }
 
     /** Its guards and the holders of its backups are then all the routers there are. */
