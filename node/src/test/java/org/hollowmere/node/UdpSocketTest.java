@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hollowmere.core.link.Deferrable;
+import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -99,6 +100,19 @@ class UdpSocketTest {
                 });
                 assertThat(ages).singleElement(LONG).isBetween(49L, System.currentTimeMillis() - start);
             }
+        }
+    }
+
+    @Test
+    void aDialBackLeavesFromANewPortOfTheSameAddress() throws IOException {
+        try (UdpSocket dialler = bind("127.0.0.1");
+                UdpSocket subject = bind("127.0.0.1")) {
+            byte[] packet = DialBack.packet(7);
+            dialler.send(endpoint(subject, "127.0.0.1"), packet, packet.length);
+            Endpoint own = endpoint(dialler, "127.0.0.1");
+            Endpoint from = receive(subject, 1).getFirst().from();
+            assertThat(from.low()).isEqualTo(own.low());
+            assertThat(from.port()).isNotEqualTo(own.port());
         }
     }
 

@@ -24,8 +24,10 @@ public sealed class PeerRpc permits ProxiedRpc {
     private static final long ANSWER_WITHIN_MILLIS = 8_000;
     private static final long BEHIND_MILLIS = 100;
 
-    /** Exactly one method is called. A malformed answer is a failure. */
+    /** Each call has exactly one answer or failure. A malformed answer is a failure. */
     interface Caller {
+        default void onCalling(long id) {}
+
         void onAnswer(WireReader answer) throws Malformed;
 
         void onFailure();
@@ -42,9 +44,8 @@ public sealed class PeerRpc permits ProxiedRpc {
         this.links = links;
     }
 
-    /** Returns the call's id. */
-    long call(Contact to, int type, byte[] question, Caller caller) {
-        return call(type == NetDbFrame.PING ? links.dialPrompted(to) : links.dial(to), type, question, caller);
+    void call(Contact to, int type, byte[] question, Caller caller) {
+        call(type == NetDbFrame.PING ? links.dialPrompted(to) : links.dial(to), type, question, caller);
     }
 
     /** Calls on a new link, since an existing one may be silent only because our own address has changed. */
@@ -52,10 +53,10 @@ public sealed class PeerRpc permits ProxiedRpc {
         call(links.dialApart(to), type, question, caller);
     }
 
-    private long call(@Nullable Link link, int type, byte[] question, Caller caller) {
+    private void call(@Nullable Link link, int type, byte[] question, Caller caller) {
         long id = env.random().nextLong();
+        caller.onCalling(id);
         call(link, type, id, question, caller);
-        return id;
     }
 
     final void call(@Nullable Link link, int type, long id, byte[] question, Caller caller) {

@@ -48,7 +48,12 @@ final class SyncClient {
         var question = new MembershipSync.Question(
                 firstBucket, digests, wantsRelays, probe, localInfo.routerInfoToShow(probe));
         Contact plain = peer.withoutZeroRttKey();
-        long id = peerRpc.call(plain, NetDbFrame.SYNC, question.toBytes(), new PeerRpc.Caller() {
+        peerRpc.call(plain, NetDbFrame.SYNC, question.toBytes(), new PeerRpc.Caller() {
+            @Override
+            public void onCalling(long id) {
+                if (probe) localInfo.reachability().onRequested(id);
+            }
+
             @Override
             public void onAnswer(WireReader in) throws Malformed {
                 if (probe) localInfo.reachability().onRequestAnswered();
@@ -60,6 +65,5 @@ final class SyncClient {
                 listener.onFailure(plain);
             }
         });
-        if (probe) localInfo.reachability().onRequested(id);
     }
 }

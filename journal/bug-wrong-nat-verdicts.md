@@ -1,0 +1,28 @@
+# Wrong verdicts on NAT after a wipe, and an invented guard
+
+    Findings: K13
+    Status: fixed
+    Test: StaleMappingTest, ReachabilityCheckTest, InventedRelaysTest
+
+**How it showed.** In a small network, a wiped router behind NAT stayed a listed relay that nobody could dial. A wiped server was sometimes
+judged to be behind NAT. A router that moved behind NAT was never tested again. A former neighbour could forge a dial-back (S29).
+
+**Cause.** A dial-back came from the dialler's own port, so it proved something only if the router had not sent there. A wiped router does
+not know where it has sent, and in a small network it has sent everywhere. A provisional verdict, and six rules about it, guessed.
+
+**Fix.** A dial-back is one packet from a new port, which no mapping admits. It bears the call id of the request, which only the asked
+peer and its diallers know. The provisional verdict, the flag in `DIAL_BACK`, the dialler's delay, the floodfill's waiting list, the
+presumption for `--floodfill` and the pause in the initial sync are all gone. Every verdict is tested again after 17.5 minutes, and only
+requests that were answered count against a router.
+
+The peer that is asked could be the only dialler. But some NATs admit any port of an address that the router has sent to, so third parties
+are still used. Such a NAT passes for open only while the router has sent to half of all subnets, most of which can then indeed reach it.
+
+**Tests that changed.** `StaleMappingTest` has nine relays and no strangers again. It no longer waits for the wrong provisional result, but
+requires that there never is one. `DialBackServerTest` and the old `ReachabilityCheckTest` tested rules that are gone.
+
+**The invented guard.** INVENTED
+
+**Cost.** A changed protocol. A driver must send one kind of packet from a new port, and a firewall must allow that.
+
+**Rerun.** RERUN
