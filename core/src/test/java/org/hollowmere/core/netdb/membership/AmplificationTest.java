@@ -11,6 +11,7 @@ import org.hollowmere.core.link.ZeroRttKey;
 import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.netdb.record.AliasSlot;
 import org.hollowmere.core.netdb.record.LeaseRecord;
+import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.NetDbRequest;
 import org.hollowmere.core.netdb.record.ReturnAddress;
 import org.hollowmere.core.router.Intruder;
