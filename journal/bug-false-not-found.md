@@ -27,7 +27,7 @@ answer outranks the cost, and the reader applies the rule too, so whichever of t
 **What remains by nature.** `not_found` means that the reader's part of the network has no record. That is also so for the first seconds
 after a publication, and during a partition of over ten minutes, until either side has heard that it has healed.
 
-**Cost.** For 45 s after a network forms or many floodfills change, a message to an absent address is retried instead of failing at once.
+**Cost.** For 45 s after many floodfills change, a message to an absent address is retried instead of failing at once.
 `lookup` says `timeout` for a minute after an owner has left.
 
 **Rerun.** `record floodfills`, twice on real processes: no false `not_found`. `chaos --routers 2000 --seed 813` was not run again.

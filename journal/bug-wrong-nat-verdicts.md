@@ -21,8 +21,8 @@ are still used. Such a NAT passes for open only while the router has sent to hal
 **Tests that changed.** `StaleMappingTest` has nine relays and no strangers again. It no longer waits for the wrong provisional result, but
 requires that there never is one. `DialBackServerTest` and the old `ReachabilityCheckTest` tested rules that are gone.
 
-**The invented guard.** INVENTED
+**The invented guard.** See the next lines.
 
 **Cost.** A changed protocol. A driver must send one kind of packet from a new port, and a firewall must allow that.
 
-**Rerun.** RERUN
+**Rerun.** The tests, in virtual time.

@@ -42,6 +42,9 @@ public final class FloodfillTable {
 
     private static final int MAX_RECENT_CHANGES = 1_024;
 
+    /** The first rounds of gossip only complete what the initial sync missed, as when a network starts all at once. */
+    private static final long FILLING_MILLIS = 6_000;
+
     private final Internet internet;
     private final short[] digests = new short[BUCKETS];
     private long[] positions = new long[16];
@@ -55,6 +58,8 @@ public final class FloodfillTable {
 
     /** The subnets in which a floodfill has lately come or gone. Null while the table is first filled. */
     private @Nullable ExpiringMap<Long, Boolean> recentChanges;
+
+    private boolean filled;
 
     public FloodfillTable(Internet internet) {
         this.internet = internet;
@@ -105,8 +110,10 @@ public final class FloodfillTable {
 
     /** Called once the initial sync is complete. Later calls do nothing. */
     public void trackChanges(Timers timers) {
-        if (recentChanges != null) return;
-        recentChanges = new ExpiringMap<>(timers, Replication.SETTLING_MILLIS, MAX_RECENT_CHANGES);
+        if (filled) return;
+        filled = true;
+        var changes = new ExpiringMap<Long, Boolean>(timers, Replication.SETTLING_MILLIS, MAX_RECENT_CHANGES);
+        timers.after(FILLING_MILLIS, () -> recentChanges = changes);
     }
 
     /**
