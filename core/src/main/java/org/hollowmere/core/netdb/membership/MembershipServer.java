@@ -50,7 +50,8 @@ public final class MembershipServer {
                 new TokenBucket(timers, upKbit / 4.0, Math.max(2_000, upKbit)); // About a third of the uplink.
     }
 
-    public void onSync(Link link, long callId, MembershipSync.Question question, Consumer<byte[]> answer) throws Malformed {
+    public void onSync(Link link, long callId, MembershipSync.Question question, Consumer<byte[]> answer)
+            throws Malformed {
         if (!link.isProven() || !link.hasRoomBelow(MAX_QUEUED) || !routerInfosServed.has()) return;
         RouterInfo asker = question.routerInfo().length == 0 ? null : readOwnRouterInfo(link, question.routerInfo());
         if (asker != null) {

@@ -87,8 +87,7 @@ class AmplificationTest {
             for (int i = 0; i < 20; i++) {
                 var call = new SignedCall(network.random.nextLong(), NetDbFrame.PING, new byte[0]);
                 byte[] request = call.requestFor(bystander());
-                caller.dial(router)
-                        .send(PeerRpc.frame(NetDbFrame.FORWARD, call.id(), request));
+                caller.dial(router).send(PeerRpc.frame(NetDbFrame.FORWARD, call.id(), request));
             }
         });
     }
