@@ -13,3 +13,5 @@ near link: 5 KB that nothing counted. `GatewayForwarder.recent` held up to 4,096
 **Fix.** Frames and `recent` refer to a small handle, which the hop empties when it closes. `recent` names a link by its id. The test now also asks that `recent` holds no closed link.
 
 **Cost.** One small object for each hop.
+
+**Rerun.** The attack on a real router, with this fix alone: it was still running after all 48,000 tunnels (311 s, 52 MB). Before, it ran out of heap after 42 MB.

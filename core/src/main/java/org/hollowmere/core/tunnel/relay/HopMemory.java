@@ -68,6 +68,10 @@ final class HopMemory implements CreditWindow.Memory {
         settle();
     }
 
+    boolean canBorrow(int bytes) {
+        return lender.room() >= bytes;
+    }
+
     /** Sets what it keeps for datagrams, beside the cells that it has promised. */
     void keep(long bytes) {
         otherBytes = bytes;

@@ -4,6 +4,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.flow.TokenBucket;
+import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.BuildRefusal;
 import org.hollowmere.core.tunnel.cell.RateClass;
@@ -17,8 +18,18 @@ public final class TunnelAdmission {
 
     private static final int CALM_REPORTS = 5;
 
+    /** Each request that is read costs a key agreement. */
+    private static final int REQUESTS_PER_SECOND = 200;
+
+    private static final int REQUEST_BURST = 400;
+
+    /** The last quarter of the burst is for neighbours that ask no more often than this, so one cannot take it all. */
+    private static final int MODEST_PER_SECOND = 10;
+
     private final BooleanSupplier uplinkIsFull;
+    private final Timers timers;
     private final TokenBucket requests;
+    private final ExpiringMap<Long, TokenBucket> requestsByNeighbour;
     private final ReservationPool admitted;
     private long lagMillis;
     private int calmReportsAwaited;
@@ -32,12 +43,24 @@ public final class TunnelAdmission {
             long memoryBytes) {
         this.admitted = new ReservationPool(capacityKbit, relaySubnets, memoryBytes);
         this.uplinkIsFull = uplinkIsFull;
-        this.requests = new TokenBucket(timers, 200, 400);
+        this.requests = new TokenBucket(timers, REQUESTS_PER_SECOND, REQUEST_BURST);
+        this.timers = timers;
+        this.requestsByNeighbour = new ExpiringMap<>(timers, 60_000, REQUEST_BURST);
     }
 
     /** Whether to decrypt a request from this neighbour, or decline it unread. */
     boolean willRead(long neighbour) {
-        return admitted.isWithinQuota(neighbour, RateClass.CHAT) && requests.take();
+        if (!admitted.isWithinQuota(neighbour, RateClass.CHAT)) return false;
+        return (requests.has(REQUEST_BURST / 4.0) || isModest(neighbour)) && requests.take();
+    }
+
+    private boolean isModest(long neighbour) {
+        TokenBucket own = requestsByNeighbour.get(neighbour);
+        if (own == null) {
+            own = new TokenBucket(timers, MODEST_PER_SECOND, MODEST_PER_SECOND);
+            requestsByNeighbour.put(neighbour, own);
+        }
+        return own.take();
     }
 
     /** Reserves capacity for a tunnel and returns null, or returns the reason for refusing. */

@@ -26,6 +26,15 @@ class TunnelAdmissionTest {
     }
 
     @Test
+    void oneNeighboursRequestsDoNotKeepAnothersFromBeingRead() {
+        int read = 0;
+        while (admission.willRead(1)) read++;
+
+        assertThat(read).isGreaterThan(128);
+        assertThat(admission.willRead(2)).isTrue();
+    }
+
+    @Test
     void onePauseIsNoShortageOfCpu() {
         admission.reportLag(5_000);
         assertThat(admission.reserve(1, RateClass.CHAT)).isNull();
