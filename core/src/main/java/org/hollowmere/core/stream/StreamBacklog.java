@@ -1,6 +1,7 @@
 package org.hollowmere.core.stream;
 
 import java.util.ArrayDeque;
+import java.util.Deque;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
@@ -21,7 +22,7 @@ final class StreamBacklog {
     private static final int MAX_WAITING = 256;
     private static final long REVIEW_MILLIS = 100;
 
-    private record Waiting(StreamConnection stream, long since) {}
+    private record Waiting(StreamConnection stream, boolean persistent, long since) {}
 
     private final Timers timers;
     private final StreamRateLimiter limiter;
@@ -40,15 +41,15 @@ final class StreamBacklog {
 
     /** Records a request for a stream to this peer. Returns whether the backlog can take it. */
     boolean request(Address peer) {
-        limiter.onRequested();
-        starvation.onRequested(peer);
+        limiter.onRequested(starvation.onRequested(peer));
         return oldestFirst.size() < MAX_WAITING || starvation.hasTurn(peer);
     }
 
     /** Starts the stream at once if the limiter allows and none is waiting, and queues it otherwise. */
     void add(StreamConnection stream) {
-        if ((oldestFirst.isEmpty() || starvation.hasTurn(stream.peer())) && tryStart(stream)) return;
-        oldestFirst.add(new Waiting(stream, timers.now()));
+        var waiting = new Waiting(stream, starvation.isPersistent(stream.peer()), timers.now());
+        if ((oldestFirst.isEmpty() || starvation.hasTurn(stream.peer())) && tryStart(waiting)) return;
+        oldestFirst.add(waiting);
         review.noLaterThan(timers.now() + REVIEW_MILLIS);
     }
 
@@ -58,23 +59,27 @@ final class StreamBacklog {
 
     private void review() {
         boolean drains = oldestFirst.size() * limiter.gapMillis() <= timeoutMillis();
-        (drains ? oldestFirst : oldestFirst.reversed()).removeIf(this::startOrRefuse);
+        Deque<Waiting> inOrder = drains ? oldestFirst : oldestFirst.reversed();
+        // A peer that is asked for again and again has turns of its own, so the others go first.
+        inOrder.removeIf(waiting -> !waiting.persistent && startOrRefuse(waiting));
+        inOrder.removeIf(waiting -> waiting.persistent && startOrRefuse(waiting));
         if (!oldestFirst.isEmpty()) review.noLaterThan(timers.now() + REVIEW_MILLIS);
     }
 
     /** Returns whether the stream has left the backlog. */
     private boolean startOrRefuse(Waiting waiting) {
         StreamConnection stream = waiting.stream;
-        if (stream.hasEnded() || tryStart(stream)) return true;
+        if (stream.hasEnded() || tryStart(waiting)) return true;
         if (timers.now() - waiting.since < timeoutMillis()) return false;
-        limiter.onRefused();
+        if (!waiting.persistent) limiter.onRefused();
         stream.abort(Reason.NO_CAPACITY);
         return true;
     }
 
-    private boolean tryStart(StreamConnection stream) {
-        if (starvation.hasTurn(stream.peer())) limiter.start();
-        else if (!limiter.tryStart(sending.used() > 0)) return false;
+    private boolean tryStart(Waiting waiting) {
+        StreamConnection stream = waiting.stream;
+        // Its turn is not charged to the limit, which the streams to other peers need.
+        if (!starvation.hasTurn(stream.peer()) && !limiter.tryStart(sending.used() > 0, waiting.persistent)) return false;
         starvation.onStarted(stream.peer());
         stream.start();
         return true;

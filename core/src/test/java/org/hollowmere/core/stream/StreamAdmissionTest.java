@@ -109,6 +109,39 @@ class StreamAdmissionTest {
         assertThat(told).containsExactly(waiting);
     }
 
+    @Test
+    void retriesForOnePeerGetNoStreamToAnotherRefused() {
+        var ordinary = new ArrayList<Stream>();
+        for (int second = 0; second < 120; second++) {
+            if (second % 3 == 0) ordinary.add(connect(stranger()));
+            if (second < 60) world.run(1_000);
+            else runCongested(1);
+            if (second >= 60) for (int i = 0; i < 2; i++) connect(bob.address);
+        }
+        assertThat(ordinary).allMatch(Stream::hasRoom);
+    }
+
+    @Test
+    void aRefusalDoesNotCauseTheNextOnceTheSurgeIsOver() {
+        for (int second = 0; second < 60; second++, world.run(1_000)) connect(stranger());
+        for (int second = 0; second < 40; second++, runCongested(1)) {
+            for (int i = 0; i < 5; i++) connect(stranger());
+        }
+        assertThat(alice.tunnels().load().newStreams().isRefusing()).isTrue();
+        for (int second = 0; second < 25; second++, runCongested(1)) connect(stranger());
+
+        var ordinary = new ArrayList<Stream>();
+        for (int second = 0; second < 30; second++, runCongested(1)) ordinary.add(connect(stranger()));
+        assertThat(ordinary).allMatch(Stream::hasRoom);
+    }
+
+    @Test
+    void aDestinationThatStartsDuringCongestionMayOpenStreamsAtAModestRate() {
+        var ordinary = new ArrayList<Stream>();
+        for (int i = 0; i < 40; i++, runCongested(3)) ordinary.add(connect(stranger()));
+        assertThat(ordinary).allMatch(Stream::hasRoom);
+    }
+
     /** Ends with the limiter's burst used up. */
     private void congest() {
         runCongested(90);

@@ -45,6 +45,7 @@ public final class StreamRateLimiter {
     private final Timers timers;
     private final UsualRate usual;
     private final RateMeter requested = new RateMeter(REQUESTS_SPAN_MILLIS);
+    private final RateMeter peersRequested = new RateMeter(REQUESTS_SPAN_MILLIS);
     private long limitedAt;
     private long liftedAt = Long.MIN_VALUE;
     private long refusingUntil = Long.MIN_VALUE;
@@ -58,6 +59,7 @@ public final class StreamRateLimiter {
     private long previousStartAt = Long.MIN_VALUE;
     private boolean hasQueue;
     private boolean surging;
+    private boolean peersSurging;
 
     StreamRateLimiter(Timers timers) {
         this.timers = timers;
@@ -75,20 +77,22 @@ public final class StreamRateLimiter {
         return (long) (1000 / (perSecond * StrictMath.pow(2, doublings)));
     }
 
-    /** The application has asked for a stream. */
-    public void onRequested() {
+    /** The application has asked for a stream. {@code again}: it has just asked for one to the same peer. */
+    public void onRequested(boolean again) {
         long now = timers.now();
         requested.add(1, now);
-        double usualPerSecond = usual.perSecond(now);
-        surging = isRefusing()
-                || usualPerSecond < MIN_PER_SECOND_TO_JUDGE
-                || requested.perSecond(now) > SURGE_FACTOR * usualPerSecond;
+        if (!again) peersRequested.add(1, now);
+        surging = isSurge(requested, now);
+        peersSurging = isSurge(peersRequested, now);
     }
 
-    /** Starts a stream if the limit allows. {@code sending}: some message awaits its outcome. */
-    public boolean tryStart(boolean sending) {
+    /**
+     * Starts a stream if the limit allows. {@code sending}: some message awaits its outcome. {@code persistent}: the
+     * application keeps asking for this peer. A surge of those, such as retries, does not hold up streams to other peers.
+     */
+    public boolean tryStart(boolean sending, boolean persistent) {
         long now = timers.now();
-        boolean allowed = (!sending && now >= idleAt) || !surging || isWithinLimit(now);
+        boolean allowed = (!sending && now >= idleAt) || !(persistent ? surging : peersSurging) || isWithinLimit(now);
         if (allowed) start();
         else heldAt = now;
         return allowed;
@@ -134,6 +138,11 @@ public final class StreamRateLimiter {
         // Waiting streams would fill any room at once, so the limit does not grow while most tunnels have a queue.
         boolean holding = now < heldAt + MAX_QUEUING_MILLIS;
         if (isRefusing() || (holding && onMostTunnels)) limit();
+    }
+
+    private boolean isSurge(RateMeter requests, long now) {
+        double usualPerSecond = usual.perSecond(now);
+        return usualPerSecond < MIN_PER_SECOND_TO_JUDGE || requests.perSecond(now) > SURGE_FACTOR * usualPerSecond;
     }
 
     private void limit() {

@@ -62,8 +62,8 @@ class CongestionStateTest {
             load.setQueueDelays(200, 200, 0, 0);
             load.onCongestion(200);
             load.onRoundTrip(400);
-            load.newStreams().onRequested();
-            assertThat(load.newStreams().tryStart(false)).isTrue();
+            load.newStreams().onRequested(false);
+            assertThat(load.newStreams().tryStart(false, false)).isTrue();
         }
     }
 
@@ -81,8 +81,8 @@ class CongestionStateTest {
             load.setQueueDelays(delay, delay, 0, 0);
             if (congested) load.onCongestion(delay);
             load.onRoundTrip(congested ? 3_000 : 0);
-            load.newStreams().onRequested();
-            if (load.newStreams().tryStart(false)) admitted++;
+            load.newStreams().onRequested(false);
+            if (load.newStreams().tryStart(false, false)) admitted++;
         }
         return admitted;
     }
