@@ -20,3 +20,4 @@ remembered in the wrong cache. And a worker could compute with a secret that had
 **Cost.** None: honest parts always agreed.
 
 **Rerun.** The review's `pose` attack on ten real routers sent its 24 MB across an erasure, and the application got no message.
+Its `false-host` attack, one try on a testnet with a newsroom, had no forged session accepted.
