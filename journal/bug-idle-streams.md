@@ -21,3 +21,6 @@ from many addresses, or an honest crowd of that size, ends streams that have bee
 these pools, which `NeighboursTest` and the threat model list.
 
 The review's test filled the table to 65,536, which can no longer happen. It now opens more streams than fit.
+
+**Rerun,** on real routers. In the review's `idle_streams` no honest message failed or took a second. Its `streams` attack was slowed by
+proof of work, and was stopped after eight minutes and over 30,000 tries, of which 20,520 were accepted. An honest message of 1 MiB was then delivered.

@@ -18,3 +18,5 @@ may fail as `unknown`.
 
 **What remains.** A stranger's stream gets 2 s to acknowledge something. A flood from new addresses that asks for over 4 MiB of
 answers a second therefore still builds a queue. The threat model says so.
+
+**Rerun,** on real routers. During the review's `downloads`, twenty honest visitors each waited under 0.1 s, and so did those of `unread_answers` and `unread_pages`.

@@ -22,7 +22,9 @@ public record MemoryPlan(long heapBytes, boolean client) {
         /** What a floodfill stores. Like the next, its limits are constants, which fit the shipped heap. */
         RECORDS(111, 0),
         /** The router at rest, and its tables of a fixed size, such as replay filters. */
-        FIXED(103, 109),
+        FIXED(58, 64),
+        /** The session inits that all destinations are putting together, and those that they remember. */
+        HANDSHAKES(45, 45),
         /** The state of the streams of all destinations. */
         STREAMS(72, 50),
         /** The messages that all destinations are sending or receiving. */

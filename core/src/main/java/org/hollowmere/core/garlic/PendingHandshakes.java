@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Malformed;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>There are three bounded pools, so that traffic which is cheap to forge cannot evict traffic which is not. Any
  * noise looks like garlic, a part of a session init requires the address, and a complete one has passed admission.
- * Senders retransmit whatever is evicted.
+ * Each is also held to its part of the router's memory. Senders retransmit whatever is evicted.
  */
 final class PendingHandshakes {
     private static final long LIFETIME_MILLIS = 30_000;
@@ -26,13 +27,16 @@ final class PendingHandshakes {
 
     private static final int MAX_GARLIC_PER_TAG = 64;
 
+    /** The longest datagram, with an entry of its own. */
+    private static final int DATAGRAM_BYTES = 1_200;
+
     private final Timers timers;
     private final RandomGenerator random;
     private final Timer expiry;
-    private final Pool garlicOnly = new Pool(1024);
-    private final Pool partial = new Pool(2048);
-    private final Pool verifying = new Pool(4 * SessionResponder.MAX_VERIFYING);
-    private final List<Pool> pools = List.of(verifying, partial, garlicOnly);
+    private final Pool garlicOnly;
+    private final Pool partial;
+    private final Pool verifying;
+    private final List<Pool> pools;
 
     private static final class Entry {
         Pool pool;
@@ -51,28 +55,30 @@ final class PendingHandshakes {
 
     private final class Pool {
         private final int maxDatagrams;
+        private final SharedBuffer.Account memory;
         /** Least recently used first. */
         private final LinkedHashMap<Long, Entry> entries = new LinkedHashMap<>(2);
 
         private int datagrams;
 
-        Pool(int maxDatagrams) {
+        Pool(int maxDatagrams, SharedBuffer.Account memory) {
+            this.memory = memory;
             this.maxDatagrams = maxDatagrams;
         }
 
         void put(long tag, Entry entry) {
-            while (datagrams + entry.datagrams() > maxDatagrams) take(victim());
+            while (!entries.isEmpty() && !hasRoomFor(entry.datagrams())) take(victim());
             entry.pool = this;
             entry.lastHeard = timers.now();
             entries.put(tag, entry);
-            datagrams += entry.datagrams();
+            count(entry.datagrams());
             expiry.noLaterThan(timers.now() + LIFETIME_MILLIS);
         }
 
         @Nullable
         Entry take(long tag) {
             Entry entry = entries.remove(tag);
-            if (entry != null) datagrams -= entry.datagrams();
+            if (entry != null) count(-entry.datagrams());
             return entry;
         }
 
@@ -87,7 +93,16 @@ final class PendingHandshakes {
 
         void clear() {
             entries.clear();
-            datagrams = 0;
+            count(-datagrams);
+        }
+
+        private boolean hasRoomFor(int more) {
+            return datagrams + more <= maxDatagrams && memory.room() >= (long) more * DATAGRAM_BYTES;
+        }
+
+        private void count(int more) {
+            datagrams += more;
+            memory.add((long) more * DATAGRAM_BYTES);
         }
 
         /**
@@ -104,7 +119,11 @@ final class PendingHandshakes {
         }
     }
 
-    PendingHandshakes(Timers timers, RandomGenerator random) {
+    PendingHandshakes(Timers timers, RandomGenerator random, SharedBuffer memory) {
+        this.garlicOnly = new Pool(1024, memory.open());
+        this.partial = new Pool(2048, memory.open());
+        this.verifying = new Pool(4 * SessionResponder.MAX_VERIFYING, memory.open());
+        this.pools = List.of(verifying, partial, garlicOnly);
         this.timers = timers;
         this.random = random;
         this.expiry = timers.timer(() -> pools.forEach(Pool::expire));

@@ -7,6 +7,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.CryptoWorkers;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.garlic.SessionInit.Party;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.wire.Malformed;
@@ -40,6 +41,11 @@ public final class SessionManager {
 
         default boolean areAcksQueuing() {
             return false;
+        }
+
+        /** The memory for pending handshakes and replay caches, which a router's destinations share. Asked for once. */
+        default SharedBuffer handshakeMemory() {
+            return new SharedBuffer(Long.MAX_VALUE);
         }
 
         Reader accept(GarlicSession session, Address peer, long incarnation);

@@ -2,6 +2,7 @@ package org.hollowmere.core.stream;
 
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.time.Timers;
 
 /**
@@ -13,6 +14,7 @@ public final class StreamMemory {
     final FairPool<StreamConnection> lingering;
     final FairPool<StreamConnection> sending;
     final FairPool<ReceiveBuffer> receiving;
+    final SharedBuffer handshakes;
 
     public StreamMemory(Timers timers, MemoryPlan plan) {
         long state = plan.bytes(MemoryPlan.Use.STREAMS);
@@ -21,5 +23,6 @@ public final class StreamMemory {
         this.lingering = new FairPool<>(timers, state / 16);
         this.sending = new FairPool<>(timers, messages / 2);
         this.receiving = new FairPool<>(timers, messages / 2);
+        this.handshakes = new SharedBuffer(plan.bytes(MemoryPlan.Use.HANDSHAKES));
     }
 }

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Adds up the bounds on what others can make a router keep. Links, frames, tunnels, streams, messages and connections
+ * Adds up the bounds on what others can make a router keep. Links, frames, tunnels, handshakes, streams, messages and connections
  * take their limits from the plan. Each other table that can reach a megabyte is listed here, with its entries' size.
  */
 class MemoryPlanTest {
@@ -56,7 +56,6 @@ class MemoryPlanTest {
                 .isLessThan(PLAN.bytes(Use.RECORDS));
     }
 
-    /** It counts the replay caches of one destination that is flooded with session inits. */
     @Test
     void theFixedTablesFitTheirShare() throws ReflectiveOperationException {
         long builds = limit("tunnel.relay.BuildRequestHandler.MAX_REMEMBERED") * ENTRY;
@@ -64,9 +63,8 @@ class MemoryPlanTest {
         long nackRoutes = limit("tunnel.relay.GatewayForwarder.MAX_REMEMBERED") * 3 * ENTRY;
         long spareBuffers = limit("tunnel.cell.CellBufferPool.MAX_KEPT") * 1_250;
         long backups = limit("backup.BackupStore.CAPACITY") * 3 * limit("backup.PeerList.MAX_SIZE");
-        long sessionInits = limit("garlic.PreKeys.MAX_KEYS") * (4 << 20);
 
-        assertThat(AT_REST + SMALL_TABLES + builds + handshakes + nackRoutes + spareBuffers + backups + sessionInits)
+        assertThat(AT_REST + SMALL_TABLES + builds + handshakes + nackRoutes + spareBuffers + backups)
                 .isLessThan(PLAN.bytes(Use.FIXED));
     }
 
