@@ -79,7 +79,8 @@ final class StreamBacklog {
     private boolean tryStart(Waiting waiting) {
         StreamConnection stream = waiting.stream;
         // Its turn is not charged to the limit, which the streams to other peers need.
-        if (!starvation.hasTurn(stream.peer()) && !limiter.tryStart(sending.used() > 0, waiting.persistent)) return false;
+        if (!starvation.hasTurn(stream.peer()) && !limiter.tryStart(sending.used() > 0, waiting.persistent))
+            return false;
         starvation.onStarted(stream.peer());
         stream.start();
         return true;

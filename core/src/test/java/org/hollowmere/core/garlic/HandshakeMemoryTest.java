@@ -75,7 +75,9 @@ class HandshakeMemoryTest implements SessionManager.Acceptor {
 
     private void open() throws Malformed {
         var leaseSet = new LeaseSet(1, 1, 1, keys.current().withTerms(0, PreKey.FULL_SHARE), List.of());
-        sender.open(seed.address(crypto), leaseSet, (_, _) -> true).initDatagrams(random).forEach(receiver::onDatagram);
+        sender.open(seed.address(crypto), leaseSet, (_, _) -> true)
+                .initDatagrams(random)
+                .forEach(receiver::onDatagram);
     }
 
     private PreKeys newKeys() {

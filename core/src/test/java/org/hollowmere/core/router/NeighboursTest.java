@@ -61,7 +61,8 @@ class NeighboursTest {
             prober.tell(app, new byte[2_000]);
             app.tell(prober, new byte[2_000]);
         }
-        List<String> doors = List.of("CircuitManager", "Guard", "FloodfillTable", "LocalRouterInfo", "FairPool", "SharedBuffer");
+        List<String> doors =
+                List.of("CircuitManager", "Guard", "FloodfillTable", "LocalRouterInfo", "FairPool", "SharedBuffer");
         Set<Object> common = reachableFrom(first.destination(), doors);
         assertThat(common).hasSizeGreaterThan(200);
         common.retainAll(reachableFrom(second.destination(), doors));

@@ -44,7 +44,8 @@ final class UsualRate {
 
     double perSecond(long now) {
         advance(now);
-        double measured = Math.min(unbiased(all.perSecond(now), now - createdAt), unbiased(unharmedPerSecond, unharmedMillis));
+        double measured =
+                Math.min(unbiased(all.perSecond(now), now - createdAt), unbiased(unharmedPerSecond, unharmedMillis));
         return isNew(now) ? Math.max(measured, ASSUMED_PER_SECOND) : measured;
     }
 
