@@ -132,12 +132,17 @@ final class SimAdministrator extends Person {
                 world.calm.onInterruption();
             }
             roster = folder.roster();
-            publish(process);
+            publish(folder, process);
         });
     }
 
-    private void publish(SimProcess process) throws Problem, IOException {
-        Set<Address> informed = Publication.give(roster(), dial(process));
+    private void publish(Administration folder, SimProcess process) throws Problem, IOException {
+        // A hostile host can keep the others from ever catching up.
+        boolean abandon = world.hasHostileHost();
+        Set<Address> informed = new Publication(folder.history(), dial(process).network(), abandon, _ -> {
+                    throw new AssertionError("the only folder is told that another has signed");
+                })
+                .run();
         List<Integer> numbers = world.hosts.stream()
                 .filter(host -> informed.contains(host.key.address()))
                 .map(host -> host.number)
