@@ -21,6 +21,7 @@ that a reply can be lost; the desks are warned.
 
 **Checkers.** The search's judge no longer excuses a missing warning because a host is hostile, takes "has not caught up" for one, or accepts one after any single restart, and it requires that the warning clears. Its hostile host
 now lies about its runs. Its rule for sources, and that of `verify/newsroom`, accept the standing sentence, since the other is gone. `nobodyIsWarnedWhenDisksAreReplacedOneAfterTheOther` has the desks check once between the
-restarts and the change of hosts.
+restarts and the change of hosts. Two of the new rules were narrowed after a seed had failed: a check under a fault does not count as the last full one (9301357), and a failure is
+excused while every host has lost a removal with its disk (9300856).
 
 **Rerun.** The unit tests. Not yet on real processes.

@@ -16,6 +16,9 @@ theirs over. A host that answers is removed only by itself, and only when all th
 
 **A sibling.** A host's key carries a roster, which that host gave to the others when it started, past all these checks. It now does so only if that roster differs from theirs by nothing but added hosts, or once someone else has shown it that roster.
 
+The search, once its administrator used these checks, found `publish` waiting for ever for hosts that had lost an earlier removal (seed 9301802). While it waits, it now gives them the newest of the hosts' own rosters, if that drops
+only hosts that are silent.
+
 **What remains.** A host that does not answer for 30 s
 is taken to be dead, and is removed. Desks are then warned if it may have had the only copy of something.
 

@@ -111,8 +111,10 @@ final class Judge {
             log.check(Rule.REASON, last.twoHaveHadABreak(world), journalist.name, story);
         }
         journalist.seesLossWarning = warned;
-        if (claimsAll(warnings) && warnings.stream().noneMatch(warning -> warning.contains("has not caught up")))
-            journalist.lastFullCheck = before;
+        boolean full =
+                claimsAll(warnings) && warnings.stream().noneMatch(warning -> warning.contains("has not caught up"));
+        // Under a fault, a host may have given its log and not its directory.
+        if (full && world.calm.hostsHaveAnsweredSince(journalist.startedAt)) journalist.lastFullCheck = before;
     }
 
     void onWarning(Person person, String warning) {
@@ -122,7 +124,10 @@ final class Judge {
     void onFailure(Person person, String reason) {
         if (healed) log.check(Rule.RECOVERY, false, person.name, "fails after the faults have ended");
         if (world.untrustedHosts(person) > 0) return;
-        if (world.calm.hasLastedSince(person.startedAt))
+        // Hosts that have all lost a removal with their disks wait for the removed host, until it is published again.
+        boolean removalLost = truth.diskLosses() > 0
+                && world.hosts.stream().allMatch(host -> host.rosterNumber() < world.administrator.lastChangeOfHosts());
+        if (world.calm.hasLastedSince(person.startedAt) && !removalLost)
             log.check(Rule.RECOVERY, NOT_A_FAULT.matcher(reason).find(), person.name, "fails with no fault: " + reason);
         if (reason.contains("None of the newsroom’s servers can be reached"))
             checkReason(person, reason, !world.calm.hostsHaveAnsweredSince(person.startedAt));

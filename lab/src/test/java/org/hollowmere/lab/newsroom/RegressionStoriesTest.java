@@ -358,6 +358,25 @@ class RegressionStoriesTest {
         assertThat(told(log, "Ada")).anyMatch(line -> line.contains("The hosts have erased it too"));
     }
 
+    @Test
+    void publishingIsNotHeldUpByHostsThatHaveLostAnEarlierRemoval() throws Exception {
+        Log log = play(
+                2,
+                new Step.ChangeHosts(0),
+                new Wait(30_000),
+                new Step.ChangeHosts(0),
+                DONE,
+                new Begin(0, new Fault.EmptyDisk(0)),
+                new Begin(1, new Fault.EmptyDisk(1)),
+                // The next host is started, but its roster is not published.
+                new Begin(2, new Fault.WrongNetworkTime(0, Duration.ofDays(45))),
+                new Step.ChangeHosts(0),
+                DONE,
+                new End(2),
+                new Step.ChangeHosts(0));
+        assertThat(told(log, "admin")).last().asString().contains("is on hosts [3, 4]");
+    }
+
     private static List<String> told(Log log, String person) {
         return log.lines().stream()
                 .filter(line -> line.matches(".* " + person + " +is told: .*"))

@@ -73,6 +73,8 @@ public final class Publication {
                 movedAt = Platform.current().nanoTime();
             } else if (Futures.hasPassed(network.timeouts().response(), movedAt)) {
                 throw notCopied(view.directory().roster());
+            } else {
+                spread(view, hosts);
             }
             pause();
         }
@@ -81,7 +83,7 @@ public final class Publication {
     /** Without any check of what it replaces. Returns the hosts that have it. */
     public static Set<Address> give(Roster roster, HostGroup hosts) throws Problem {
         checkInDate(roster, hosts);
-        var request = new Request.PutDirectory(new KeyDirectory(roster, List.of()));
+        Request request = putting(roster);
         Set<Address> told =
                 hosts.askAll(host -> host.ask(request, Response.Done.class)).keySet();
         Roster theirs = hosts.directory(0).roster();
@@ -163,6 +165,20 @@ public final class Publication {
                 .findFirst();
     }
 
+    /** A host that has lost its disk may be waiting for a dead one, which the others' roster has removed. */
+    private void spread(DirectoryView view, HostGroup hosts) {
+        Roster theirs = view.directory().roster();
+        List<Roster> older = view.answers().values().stream()
+                .filter(answer -> numberOf(answer) < view.rosterNumber())
+                .map(answer -> answer.directory().roster())
+                .toList();
+        boolean safe = older.stream()
+                .flatMap(
+                        roster -> without(roster.terms().hosts(), theirs.terms().hosts()).stream())
+                .noneMatch(this::answers);
+        if (safe && !older.isEmpty()) hosts.tryAll(host -> host.ask(putting(theirs)));
+    }
+
     /** Nothing can be copied from a host that is down, and the others cannot catch up until it has been removed. */
     private boolean isSafe(Roster next, DirectoryView view) {
         List<Address> now = view.directory().roster().terms().hosts();
@@ -188,6 +204,10 @@ public final class Publication {
     private static Collection<Response.Published> ask(HostGroup hosts) throws Problem {
         return hosts.askAll(host -> host.ask(new Request.GetDirectory(0, 0), Response.Published.class))
                 .values();
+    }
+
+    private static Request putting(Roster roster) {
+        return new Request.PutDirectory(new KeyDirectory(roster, List.of()));
     }
 
     private static boolean isStale(Response.Published answer) {
