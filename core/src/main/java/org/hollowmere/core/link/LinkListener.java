@@ -16,6 +16,12 @@ public interface LinkListener {
     default void onRecovered(Link link) {}
 
     /**
+     * By the neighbour's word, on a link of our own, our monotonic clock has stood still. It is called while the packet
+     * is read, and so before any work that this turn's packets have caused.
+     */
+    default void onTimeLost(Link link) {}
+
+    /**
      * The link has closed. {@code failed} is true if the neighbour stopped answering, or if the link was evicted while
      * in use.
      */

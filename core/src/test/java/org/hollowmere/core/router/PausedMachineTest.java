@@ -78,30 +78,51 @@ class PausedMachineTest {
     }
 
     @Test
-    @ExpectedToFail("A1: nothing on the machine shows that the packets in its socket are old")
-    void aMessageThatWasInItsSocketIsNotHandedOverLate() throws Refused {
+    void itNoticesAPauseThatItsLinksSurvive() {
+        machine.becomeClient();
+        machine.hostUnpublished();
+        network.run(30_000);
+        List<VirtualNetwork.Packet> socket = pause(4_000);
+        socket.forEach(machine::hear);
+        network.run(22_000);
+        assertThat(trustsAWrongTime(4_000)).isFalse();
+    }
+
+    @Test
+    void aMessageThatWaitedInItsSocketIsNotHandedOverLate() throws Refused {
+        App receiver = sendToAClient();
+        pause(64_000).forEach(machine::hear);
+        network.run(30_000);
+        assertThat(receiver.received).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("A1: nothing on the machine shows the pause, unless later packets have reached its socket too")
+    void norIsOneThatWasTheLastToReachIt() throws Refused {
+        App receiver = sendToAClient();
+        List<VirtualNetwork.Packet> socket = pause(64_000);
+        socket.stream().filter(packet -> packet.sentAt() < network.now() - 63_300).forEach(machine::hear);
+        network.run(30_000);
+        assertThat(receiver.received).hasSize(1);
+    }
+
+    /** One message has been delivered, and a second is on its way. */
+    private App sendToAClient() throws Refused {
         machine.becomeClient(); // So that it is no hop of the sender's.
         App receiver = machine.host();
         network.run(30_000);
         var stream = other.connect(receiver);
         stream.send(new Message(new byte[1]));
         network.runUntil(() -> other.deliveredAt.size() == 1);
-        List<VirtualNetwork.Packet> socket = new ArrayList<>();
-        network.settle(machine.endpoint, new VirtualNetwork.Resident() {
-            @Override
-            public void hear(VirtualNetwork.Packet packet) {
-                socket.add(packet);
-            }
-
-            @Override
-            public void turn() {}
-        });
         stream.send(new Message(new byte[1]));
-        network.run(1_000);
-        machine.pause(64_000);
-        socket.forEach(machine::hear);
-        network.run(1_000);
-        assertThat(receiver.received).hasSize(1);
+        return receiver;
+    }
+
+    /** Returns what is then in its socket. */
+    private List<VirtualNetwork.Packet> pause(long millis) {
+        List<VirtualNetwork.Packet> sent = network.capture();
+        machine.pause(millis);
+        return sent.stream().filter(packet -> packet.to().equals(machine.endpoint)).toList();
     }
 
     private boolean trustsAWrongTime(long pause) {
