@@ -16,6 +16,7 @@ failed with it. Some such answers came without anyone having been asked.
 | `lookup` reported *lapsed* as `not_found` | It reports `timeout` |
 | With no replica to ask, no denial was a quorum | It takes at least one |
 | Floodfills that were cut off together heard each other, and denied on their return. So did those that had just become the nearest | Neither a reader nor a floodfill denies a key while over a quarter of its replicas have entered or left the table in the last 45 s. This holds however long the partition lasted |
+| A reader that starts just after such a partition has seen no change, and nor have the floodfills | A floodfill is unsure while most of its registered relays are missing. My first cure lacked this, and a new test failed on 3 seeds of 7 |
 | Neither half of an even split counted as a minority | Both do |
 | Two cache nodes could renew a reader's earlier `not_found` for 30 s (finding 38) | That now takes the replicas' word each time |
 
@@ -28,6 +29,7 @@ answer outranks the cost, and the reader applies the rule too, so whichever of t
 after a publication, and during a partition of over ten minutes, until either side has heard that it has healed.
 
 **Cost.** For 45 s after many floodfills change, a message to an absent address is retried instead of failing at once.
+So it is for ten minutes after most relays have died.
 `lookup` says `timeout` for a minute after an owner has left.
 
 **Rerun.** `record floodfills`, twice on real processes: no false `not_found`. `chaos --routers 2000 --seed 813` was not run again.

@@ -21,8 +21,9 @@ are still used. Such a NAT passes for open only while the router has sent to hal
 **Tests that changed.** `StaleMappingTest` has nine relays and no strangers again. It no longer waits for the wrong provisional result, but
 requires that there never is one. `DialBackServerTest` and the old `ReachabilityCheckTest` tested rules that are gone.
 
-**The invented guard.** See the next lines.
+**The invented guard.** It went with the cure of V1, by which a router draws only relays that two lists name. `InventedRelaysTest` now passes on
+seeds 1 to 30, of which 7, 28 and 29 failed.
 
 **Cost.** A changed protocol. A driver must send one kind of packet from a new port, and a firewall must allow that.
 
-**Rerun.** The tests, in virtual time.
+**Rerun.** The tests, in virtual time, and 200 seeds of the fault search. On real processes: `SmallestNetworkIT` and `BenchIT`.

@@ -32,8 +32,12 @@ final class WarmUp {
             case ALWAYS -> Math.min(servingWarmAt, env.now() + Floodfill.WARM_UP_MILLIS);
         };
         if (!env.time().isSynchronised() || heardAt < env.now() - ABSENCE_MILLIS) return;
-        if (presentAt != 0 && isAbsent()) returnedWarmAt = env.now() + Replication.SETTLING_MILLIS;
+        if (presentAt != 0 && isAbsent()) beginAgain();
         presentAt = env.time().now() - (env.now() - heardAt);
+    }
+
+    void beginAgain() {
+        returnedWarmAt = env.now() + Replication.SETTLING_MILLIS;
     }
 
     boolean isServing() {

@@ -28,7 +28,7 @@ class ReturningFloodfillsTest {
     private final VirtualNetwork network = new VirtualNetwork(8, 12);
     private final Machine home = network.relays.getFirst();
     private final App owner = home.host();
-    private final App reader = network.relays.getLast().hostUnpublished();
+    private App reader = network.relays.getLast().hostUnpublished();
     private final Set<Endpoint> apart = new HashSet<>();
     private final List<Reason> failures = new ArrayList<>();
     private int found;
@@ -53,6 +53,16 @@ class ReturningFloodfillsTest {
         network.floodfills.forEach(floodfill -> apart.add(floodfill.endpoint));
         keepAsking(millis);
         apart.clear();
+        assertNoFalseDenialWhileTheOwnerIsSlowToLearn();
+    }
+
+    @Test
+    void notEvenToAReaderThatStartsAfterwards() {
+        Stream.concat(network.floodfills.stream(), network.relays.stream()).forEach(this::obeyPartition);
+        network.floodfills.forEach(floodfill -> apart.add(floodfill.endpoint));
+        network.run(95_000);
+        apart.clear();
+        reader = network.join(network.bootstrap()).open(Seed.generate(network.random));
         assertNoFalseDenialWhileTheOwnerIsSlowToLearn();
     }
 
