@@ -101,7 +101,9 @@ class PausedMachineTest {
     void norIsOneThatWasTheLastToReachIt() throws Refused {
         App receiver = sendToAClient();
         List<VirtualNetwork.Packet> socket = pause(64_000);
-        socket.stream().filter(packet -> packet.sentAt() < network.now() - 63_300).forEach(machine::hear);
+        socket.stream()
+                .filter(packet -> packet.sentAt() < network.now() - 63_300)
+                .forEach(machine::hear);
         network.run(30_000);
         assertThat(receiver.received).hasSize(1);
     }
@@ -122,7 +124,9 @@ class PausedMachineTest {
     private List<VirtualNetwork.Packet> pause(long millis) {
         List<VirtualNetwork.Packet> sent = network.capture();
         machine.pause(millis);
-        return sent.stream().filter(packet -> packet.to().equals(machine.endpoint)).toList();
+        return sent.stream()
+                .filter(packet -> packet.to().equals(machine.endpoint))
+                .toList();
     }
 
     private boolean trustsAWrongTime(long pause) {

@@ -71,7 +71,8 @@ public final class Registrations {
         for (long subnet : recentSubnets.keys()) {
             if (!table.members(subnet).isEmpty()) continue;
             if (subnets.has(subnet)) present++;
-            else if (Registrars.of(table, subnet).stream().anyMatch(one -> one.id().equals(registrar))) missing++;
+            else if (Registrars.of(table, subnet).stream()
+                    .anyMatch(one -> one.id().equals(registrar))) missing++;
         }
         return missing > Math.max(1, present);
     }
