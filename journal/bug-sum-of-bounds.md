@@ -26,3 +26,6 @@ streams is counted for one destination only. Nothing bounds the sum of a relay's
 
 **Options that lost.** One pool for all uses would waste less, but a flood of one kind could then starve every other. A limit on links for each subnet, always enforced, would shut out the
 users of a large carrier's NAT. The table evicts a crowded subnet's links when it is full instead, and now also dialled ones.
+
+**Rerun.** The attack on a real router, adapted since there is no second pool: 504 tunnels with full tables, all credit spent on waiting datagrams or cells, full gateways, and 16,200 links opened.
+The router ran on, and its heap peaked at 96 MB, against 117 MB in the three shares that were attacked. 550 seeds of the fault search found no failure. Not run: a real floodfill with destinations under every attack at once.

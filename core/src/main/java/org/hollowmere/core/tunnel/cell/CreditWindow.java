@@ -17,22 +17,22 @@ public final class CreditWindow {
 
     /** The memory that a window's credit is granted against. */
     public interface Memory {
-        /** For the owner of a tunnel, who holds no cell. */
-        Memory UNLIMITED = new Memory() {
-            @Override
-            public int cellsAffordable() {
-                return Integer.MAX_VALUE;
-            }
-
-            @Override
-            public void onPromised(int cells) {}
-        };
-
         /** The most cells that may be held or on their way. */
         int cellsAffordable();
 
         /** So many cells are now held, or may still come. */
         void onPromised(int cells);
+    }
+
+    /** For the owner of a tunnel, who holds no cell. */
+    private static final class Unlimited implements Memory {
+        @Override
+        public int cellsAffordable() {
+            return Integer.MAX_VALUE;
+        }
+
+        @Override
+        public void onPromised(int cells) {}
     }
 
     private final Timers timers;
@@ -50,7 +50,7 @@ public final class CreditWindow {
     private long departedBefore;
 
     public CreditWindow(Timers timers, Link link, long hopId, RateClass rateClass) {
-        this(timers, link, hopId, rateClass, Memory.UNLIMITED);
+        this(timers, link, hopId, rateClass, new Unlimited());
     }
 
     public CreditWindow(Timers timers, Link link, long hopId, RateClass rateClass, Memory memory) {
