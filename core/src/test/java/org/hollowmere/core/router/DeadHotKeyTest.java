@@ -106,7 +106,7 @@ class DeadHotKeyTest {
     void oneReplicaThatHasTheRecordOutweighsSevenThatDenyIt() {
         Contact honest = celebrity.replicas.iterator().next();
         replicas().forEach(replica -> replica.deniesRecords = !replica.endpoint.equals(honest.endpoint()));
-        readers.removeIf(reader -> reader.tunnels().outbound().stream().anyMatch(out -> out.hasGuard(honest)));
+        readers.removeIf(reader -> reader.callingTunnels().outbound().stream().anyMatch(out -> out.hasGuard(honest)));
         assertThat(readers).isNotEmpty();
         assertThat(allAsk(NO_VERSION).versions).hasSameSizeAs(readers);
     }

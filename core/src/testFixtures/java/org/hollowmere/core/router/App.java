@@ -52,8 +52,14 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
         return requireNonNull(destination);
     }
 
+    /** Those that it publishes, if it does. */
     public Tunnels tunnels() {
-        return ((HostedDestination) destination()).pool();
+        return ((HostedDestination) destination()).pools().getFirst();
+    }
+
+    /** Those of the streams that it has opened. */
+    public Tunnels callingTunnels() {
+        return ((HostedDestination) destination()).pools().getLast();
     }
 
     public LeaseSet leaseSet() {

@@ -40,7 +40,7 @@ class StuckTunnelTest {
         network.run(20_000);
         // One whose own tunnels were stuck too would put no load on the receiver's until it had replaced them.
         App sender = senders.stream()
-                .filter(app -> app.tunnels().outbound().stream()
+                .filter(app -> app.callingTunnels().outbound().stream()
                         .noneMatch(out ->
                                 receiver.tunnels().inbound().stream().anyMatch(in -> out.hasInnerHop(middleOf(in)))))
                 .findFirst()
@@ -56,7 +56,7 @@ class StuckTunnelTest {
         App receiver = network.relays.getLast().host();
         network.run(20_000);
 
-        assertThat(millisToReplace(sender.tunnels().outbound(), sender, receiver))
+        assertThat(millisToReplace(sender.callingTunnels().outbound(), sender, receiver))
                 .isLessThan(REPLACED_WITHIN_MILLIS);
     }
 
