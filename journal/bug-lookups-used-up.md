@@ -8,7 +8,7 @@
 
 **Cause.** Each such stream had its peer looked up, again and again, from the places and retries that the application's lookups need.
 
-**Cure.** `LookupQuota` gives the streams that peers opened five lookups a second, with a burst of 64. One peer's streams share one a second.
+**Cure.** A stream that a peer opened makes no lookup. The first cure was a quota, which [the second pool](bug-watching-endpoint.md) made needless.
 
-**Cost.** Under such a flood, an honest caller whose leases have all died is not looked up. It is reached when it next sends its leases.
+**Cost.** A caller whose leases have all died is reached when it next sends its leases.
 Only virtual time was run, as in the review.

@@ -14,15 +14,12 @@ final class LookupPacer {
     private final StreamEnvironment env;
     private final Resolver resolver;
     private final SendScheduler scheduler;
-    private final @Nullable LookupQuota quota;
     private boolean asking;
     private long notBefore = Long.MIN_VALUE;
     private long answeredAt;
     private int lookupsSincePeerHeard;
 
-    /** Only a stream that the peer opened has a {@code quota}. */
-    LookupPacer(StreamEnvironment env, Resolver resolver, SendScheduler scheduler, @Nullable LookupQuota quota) {
-        this.quota = quota;
+    LookupPacer(StreamEnvironment env, Resolver resolver, SendScheduler scheduler) {
         this.scheduler = scheduler;
         this.env = env;
         this.resolver = resolver;
@@ -34,10 +31,6 @@ final class LookupPacer {
         long gap = urgent ? Math.min(doubled, RestartTimers.MAX_LOOKUP_PAUSE) : Math.min(16 * doubled, IDLE_GAP_MILLIS);
         notBefore = lookupsSincePeerHeard == 0 ? Long.MIN_VALUE : answeredAt + gap;
         if (asking || env.now() < notBefore) return;
-        if (quota != null && !quota.take(peer)) {
-            notBefore = env.now() + LookupQuota.TURN_MILLIS;
-            return;
-        }
         // The first lookup does not use the retry budget.
         if ((newerThan >= 0 || lookupsSincePeerHeard > 0) && !mayRetry(peer)) return;
         askNow(peer, newerThan, answer);

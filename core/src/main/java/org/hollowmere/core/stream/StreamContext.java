@@ -12,5 +12,4 @@ record StreamContext(
         StreamTable streamTable,
         StreamBacklog backlog,
         SendBudget sendBudget,
-        ReceiveBudget receiveBudget,
-        LookupQuota lookupQuota) {}
+        ReceiveBudget receiveBudget) {}

@@ -1,0 +1,25 @@
+# A relay that only watched learnt which published address writes to which
+
+    Findings: V4
+    Status: fixed
+    Test: WatchingEndpointTest
+
+This is finding 13 of docs/review.md.
+
+**How it showed.** Ten pairs of published addresses wrote to each other for 20 minutes among 60 routers. Endpoints learnt all ten pairs, with no wrong one.
+
+**Cause.** An outbound tunnel loops to its owner's published lease, and carries its publications and answers. The same tunnel then sent to the peer's lease. A lookup's return address told a floodfill the same.
+
+**Fix.** A published destination has an unpublished twin, with the same keys and incarnation and a pool of its own. Lookups of addresses and aliases, and the streams that it opens, go through the twin. The twin's prekeys are never published, so
+nobody can open a stream to its leases to test whose they are. A stream that a peer opened makes no lookup: the peer's published leases would not reach its twin, and a stranger could otherwise make the twin show itself to his floodfill.
+
+The twin was first built at the first `connect`, as the review suggested. Every first message then waited for it, and seventy destinations that began together cut the rate of those who were there by half or more for 15 s
+(`OverloadTest`, 4 seeds of 4). So it is built at the start.
+
+**Cost.**
+- Eight tunnels for each published destination, where there were four. A router's only destination had four spares, and now has the twin instead: no more tunnels, but no standby when one fails.
+- The answering end no longer learns by a lookup that its caller has restarted. What it sends then fails with `timeout`, and not sooner with `peer_restarted`.
+
+**What is left.** Whoever has been called by an address knows its twin's leases for some minutes, and as a relay can then see whom else it calls. Closing that takes a pool for each correspondent.
+
+**Rerun.** The review's test: none of 268 tunnels showed two addresses.
