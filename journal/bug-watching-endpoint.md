@@ -14,12 +14,14 @@ This is finding 13 of docs/review.md.
 nobody can open a stream to its leases to test whose they are. A stream that a peer opened makes no lookup: the peer's published leases would not reach its twin, and a stranger could otherwise make the twin show itself to his floodfill.
 
 The twin was first built at the first `connect`, as the review suggested. Every first message then waited for it, and seventy destinations that began together cut the rate of those who were there by half or more for 15 s
-(`OverloadTest`, 4 seeds of 4). So it is built at the start.
+(`OverloadTest`, 4 seeds of 4). So it is built at the start. That still failed 2 seeds of 5, since
+each pool saw only half of the queues. With one view of congestion for both, 6 of 6 pass.
 
 **Cost.**
 - Eight tunnels for each published destination, where there were four. A router's only destination had four spares, and now has the twin instead: no more tunnels, but no standby when one fails.
 - The answering end no longer learns by a lookup that its caller has restarted. What it sends then fails with `timeout`, and not sooner with `peer_restarted`.
 
 **What is left.** Whoever has been called by an address knows its twin's leases for some minutes, and as a relay can then see whom else it calls. Closing that takes a pool for each correspondent.
+The pools share guards, a line and a view of congestion, so a flood of the published one can show in the twin's timing.
 
 **Rerun.** The review's test: none of 268 tunnels showed two addresses.
