@@ -3,7 +3,6 @@ package org.hollowmere.core.stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.time.RestartTimers;
 import org.hollowmere.core.time.Timers;
-import org.jspecify.annotations.Nullable;
 
 /** Paces one stream's lookups: one at a time, with exponential backoff until the peer is heard from. */
 final class LookupPacer {

@@ -29,6 +29,8 @@ final class BuildPriority {
     /** Whether another pool is waiting for its first tunnel in some direction. A twin is not needed to be reached. */
     boolean mustYield(TunnelPool pool) {
         return empty.values().stream()
-                .anyMatch(other -> !other.pool.equals(pool) && !other.pool.isTwin() && timers.now() - other.since < PRIORITY_MILLIS);
+                .anyMatch(other -> !other.pool.equals(pool)
+                        && !other.pool.isTwin()
+                        && timers.now() - other.since < PRIORITY_MILLIS);
     }
 }
