@@ -4,7 +4,7 @@ import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.stream.Refused;
-import org.hollowmere.daemon.config.LocalMemory;
+import org.hollowmere.node.LocalMemory;
 import org.hollowmere.node.Opener;
 import org.hollowmere.node.Reactor;
 

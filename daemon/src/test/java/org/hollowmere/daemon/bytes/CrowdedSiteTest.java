@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Refused;
-import org.hollowmere.daemon.config.LocalMemory;
+import org.hollowmere.node.LocalMemory;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.daemon.config.LocalMemory;
+import org.hollowmere.node.LocalMemory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

@@ -1,4 +1,4 @@
-package org.hollowmere.daemon.config;
+package org.hollowmere.node;
 
 import org.hollowmere.core.env.MemoryPlan;
 
