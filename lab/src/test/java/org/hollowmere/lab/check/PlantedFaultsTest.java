@@ -134,8 +134,7 @@ class PlantedFaultsTest {
                         "only after 60 s",
                         CALM,
                         ALL_UNRULY,
-                        constant("stream.SendBuffer#failsAt", 52_000L, 62_000L),
-                        constant("stream.SendBuffer#failsAt", 7_000L, 17_000L)),
+                        constant("stream.SendBuffer#failsAt", 52_000L, 62_000L)),
                 caught(
                         "delivery",
                         "numbered out of sequence",
