@@ -9,7 +9,8 @@ import org.hollowmere.core.time.Timers;
  *
  * <p>The stream draws a random rank, and is <i>barred</i> while that is not below the share in the peer's lease set. It
  * keeps the rank, so that retries add no load. A barred stream sends nothing, looks up the lease set once more, and
- * then fails. A stream that is not barred, but whose session init is dropped, backs off exponentially with jitter.
+ * then fails. A stream that is not barred, but whose session init is dropped, backs off exponentially with jitter,
+ * and fails too if gateways are still busy after as long.
  */
 final class SessionInitPacer {
     /** For every four leases of the peer. A peer with few leases is about to add more, and one with many cannot. */
@@ -30,6 +31,7 @@ final class SessionInitPacer {
     private int leases;
     private boolean peerLimits;
     private long backoff;
+    private long busySince = Timers.NEVER;
     private long notBefore = Long.MIN_VALUE;
     private long recheckAt = Timers.NEVER;
     private long refusedAt = Timers.NEVER;
@@ -76,6 +78,13 @@ final class SessionInitPacer {
         leases = found.leases().size();
         if (grown) endBackoff();
         return grown;
+    }
+
+    /** A gateway has dropped the session init. If that goes on, retries would only crowd out the peer's open streams. */
+    void onGatewayBusy() {
+        busySince = Math.min(busySince, env.now());
+        if (env.now() - busySince >= REFUSE_AFTER_MILLIS) refusedAt = Math.min(refusedAt, env.now());
+        onTurnedAway();
     }
 
     void onTurnedAway() {

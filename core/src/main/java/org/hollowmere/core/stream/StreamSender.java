@@ -39,6 +39,9 @@ final class StreamSender {
     private static final long NO_ROUTE_RETRY_MILLIS = 1_000;
     private static final long MIN_BACKOFF_MILLIS = 250;
 
+    /** Longer than the pause between two retries, each of which may bring a report. */
+    private static final long GATEWAY_QUEUE_MEMORY_MILLIS = 10_000;
+
     // The memory that a peer can make a stream keep, in bytes.
     private static final int ROUTE_WEIGHT = 400;
     private static final int RECORD_WEIGHT = 100;
@@ -78,6 +81,7 @@ final class StreamSender {
     private boolean heardFromPeer;
     private boolean fragmentsStranded;
     private boolean owesEnd;
+    private long gatewayQueueAt = Long.MIN_VALUE;
 
     /** In network time. */
     private long firstSentAt = Timers.NEVER;
@@ -153,10 +157,12 @@ final class StreamSender {
     }
 
     /**
-     * Whether fragments wait for the rate of a busy peer. The stream then accepts no more messages: its turns may be
-     * seconds apart, so that a burst would time out.
+     * Whether its messages wait for a busy peer: to be admitted, at its gateways, or for its rate. The stream then accepts
+     * no more: its turns may be seconds apart, so that a burst would time out.
      */
     boolean isHeldByPeer() {
+        if (!session.isEstablished() && initPacer.isPeerBusy() && !sendBuffer.isEmpty()) return true;
+        if (sendBuffer.isLate() && env.now() < gatewayQueueAt + GATEWAY_QUEUE_MEMORY_MILLIS) return true;
         return flow != null && flow.paced.isSet() && sendBuffer.hasFragment();
     }
 
@@ -245,6 +251,7 @@ final class StreamSender {
      */
     private void onQueueAtGateway(Route route, boolean busy, long waitMillis) {
         route.onQueueAtGateway(waitMillis, env.now());
+        gatewayQueueAt = env.now();
         if (busy) route.busyAt = env.now();
         if (route.inFlight == 0) return;
         lossDetector.onCongestion(route);
@@ -259,7 +266,7 @@ final class StreamSender {
         if (!env.load().isCongested()) refresh.request();
         route.strike(env.now());
         writer.repeatHandshakeIf(lossDetector.giveUpOn(route::equals));
-        initPacer.onTurnedAway();
+        initPacer.onGatewayBusy();
     }
 
     private void onDeadLease(Route route) {

@@ -1,0 +1,44 @@
+package org.hollowmere.core.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A hundred senders begin five conversations a second with Bob, whose two gateways cannot carry them. */
+@Tag("slow")
+class FullGatewaysTest {
+    private static final int MESSAGES = 15;
+
+    private final FakeNetwork world = new FakeNetwork(1);
+    private final FakeDestination bob = world.destination();
+    private final List<FakeDestination> senders =
+            IntStream.range(0, 100).mapToObj(_ -> world.destination()).toList();
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 30})
+    void whatCannotBeCarriedIsRefusedAndDoesNotTimeOut(int datagramsPerGateway) {
+        bob.gatewayDatagrams = datagramsPerGateway;
+        for (int i = 0; i < 5 * 90; i++, world.run(200)) {
+            FakeDestination sender = senders.get(i % senders.size());
+            converse(sender, sender.app().connect(bob.address), MESSAGES);
+        }
+        world.run(120_000);
+        long timedOut = world.ledger.letters.stream()
+                .filter(letter -> letter.reason == Reason.TIMEOUT)
+                .count();
+        assertThat(timedOut).isLessThan(world.ledger.letters.size() / 20);
+        assertThat(world.ledger.delivered()).as("delivered").isGreaterThan(60L * datagramsPerGateway);
+    }
+
+    private void converse(FakeDestination sender, Stream stream, int left) {
+        if (left == 0 || sender.app().closedFor(stream) != null) return;
+        sender.turn(() -> {
+            boolean sent = sender.app().trySend(stream, world.random.nextInt(100, 2_000));
+            world.after(750, () -> converse(sender, stream, sent ? left - 1 : left));
+        });
+    }
+}
