@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A hundred senders begin five conversations a second with Bob, whose two gateways cannot carry them. */
+/** A hundred senders converse with Bob, whose two gateways cannot carry them. */
 @Tag("slow")
 class FullGatewaysTest {
     private static final int MESSAGES = 15;
@@ -27,11 +29,28 @@ class FullGatewaysTest {
             converse(sender, sender.app().connect(bob.address), MESSAGES);
         }
         world.run(120_000);
+        assertFewTimedOut();
+        assertThat(world.ledger.delivered()).as("delivered").isGreaterThan(60L * datagramsPerGateway);
+    }
+
+    @Test
+    @ExpectedToFail("Q3: open streams have accepted messages before a gateway reports, and nothing refuses those.")
+    void norDoesItWhenTheStreamsAreAlreadyOpen() {
+        List<Stream> streams = senders.stream().map(sender -> sender.app().connect(bob.address)).toList();
+        for (int i = 0; i < senders.size(); i++) senders.get(i).app().send(streams.get(i), 100);
+        world.run(10_000);
+
+        bob.gatewayDatagrams = 5;
+        for (int i = 0; i < senders.size(); i++) converse(senders.get(i), streams.get(i), MESSAGES);
+        world.run(200_000);
+        assertFewTimedOut();
+    }
+
+    private void assertFewTimedOut() {
         long timedOut = world.ledger.letters.stream()
                 .filter(letter -> letter.reason == Reason.TIMEOUT)
                 .count();
         assertThat(timedOut).isLessThan(world.ledger.letters.size() / 20);
-        assertThat(world.ledger.delivered()).as("delivered").isGreaterThan(60L * datagramsPerGateway);
     }
 
     private void converse(FakeDestination sender, Stream stream, int left) {
