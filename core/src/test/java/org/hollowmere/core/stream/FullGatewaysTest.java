@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hundred senders converse with Bob, whose two gateways cannot carry them. */
 @Tag("slow")
@@ -36,7 +36,9 @@ class FullGatewaysTest {
     @Test
     @ExpectedToFail("Q3: open streams have accepted messages before a gateway reports, and nothing refuses those.")
     void norDoesItWhenTheStreamsAreAlreadyOpen() {
-        List<Stream> streams = senders.stream().map(sender -> sender.app().connect(bob.address)).toList();
+        List<Stream> streams = senders.stream()
+                .map(sender -> sender.app().connect(bob.address))
+                .toList();
         for (int i = 0; i < senders.size(); i++) senders.get(i).app().send(streams.get(i), 100);
         world.run(10_000);
 
