@@ -4,7 +4,7 @@
     Status: open
     Test: BuildPriorityTest, OverloadedRestartTest
 
-A restart can take over 45 s when the routers are starved of CPU during a surge, so that relays refuse most builds. It took 63 s with twenty routers on one busy core.
+A restart can take over 45 s when the routers are starved of CPU during a surge, so that relays refuse most builds. It took up to 74 s with twenty routers on one busy core.
 
 **Cause.** The router reopened 15 destinations at once, and relays refused 7 builds in 10. The address under test was ready at 57 s, when ten others had long had tunnels. The JVM's start and joining took 18 s of that.
 
@@ -12,4 +12,4 @@ A restart can take over 45 s when the routers are starved of CPU during a surge,
 
 **Cost.** Destinations that open together get their second tunnels a round trip later, and their first without a parallel try.
 
-**Why it is open.** The real case has not been shown to pass. The sender's side of it is K1.
+**Why it is open.** It did not cure the real case. Twenty real routers on one core, once each: the slowest restart took 74 s before, and 72 s with this change. Where the time now goes was not traced. The sender's side of it is K1.

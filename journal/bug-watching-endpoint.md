@@ -24,4 +24,4 @@ each pool saw only half of the queues. With one view of congestion for both, 6 o
 **What is left.** Whoever has been called by an address knows its twin's leases for some minutes, and as a relay can then see whom else it calls. Closing that takes a pool for each correspondent.
 The pools share guards, a line and a view of congestion, so a flood of the published one can show in the twin's timing.
 
-**Rerun.** The review's test: none of 268 tunnels showed two addresses.
+**Rerun.** The review's test: none of 268 tunnels showed two addresses. On real processes, the tests of the application socket and of delivery pass; the attack was not run there.

@@ -1,5 +1,6 @@
 package org.hollowmere.core.router;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -44,6 +45,12 @@ class FewRelaysTest {
 
         assertThat(app.destination().isReady()).isFalse();
         assertThat(home.router().status().awaited()).isEqualTo(Awaited.RELAYS);
+    }
+
+    @Test
+    @ExpectedToFail("A9: no tunnel can be built with only two other relays")
+    void aDestinationIsReachedThoughOnlyThreeRelaysAreLeft() throws Refused {
+        aRestartedDestinationIsReachedInTime(3, 0);
     }
 
     private void killAllBut(int left) {
