@@ -42,3 +42,6 @@ The lying floodfills of the tests now also answer through proxies, and forward f
 
 The review's two tests failed before and pass now. With this and the other cures of membership, simulated: `small` at 12 routers, 60 seeds from 8800, had no violation, and its slowest restart took 11.2 s. One seed failed 12 messages by timeout.
 `real-lines` at 40 routers, 9 seeds, had no violation and no failure.
+
+On real processes, a minute of tips and replies with two hosts under faults kept every rule that was checked, and so did the death of half of the routers and of every bootstrap peer, but for what an old disk forgets.
+Whom a real `tip` dials was not captured.
