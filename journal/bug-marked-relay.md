@@ -32,6 +32,9 @@ The size of the network, promotion and the time still use every credible subnet.
 About twice the list traffic: three lists in 90 s instead of one in 60, and twelve more at a start. A list in a crowded network has up to 64 entries instead of 21. A relay two of whose three registrars have just died is not drawn
 until it has registered again. Routers of older commits register with other members of a crowded subnet, which still accept them.
 
+One simulated pair of `everyday --routers 1000 --duration 120`, before and after all of this round's changes to the router: the directory's traffic rose from 444 to 548 bytes a second for each router, and its share of the CPU
+from 7% to 23%. A median join took 2.6 s instead of 2.0, and the slowest router of a network that starts all at once was ready after 20 s instead of 10. No message failed in either.
+
 ## What is left
 
 Two subnets can still mark a relay, and a floodfill can match a router's start with a new tunnel by time. [The threat model](../docs/threat-model.md#an-attacker-who-runs-floodfills) has both.

@@ -40,7 +40,8 @@ The lying floodfills of the tests now also answer through proxies, and forward f
 
 ## What was run
 
-The review's two tests failed before and pass now. With this and the other cures of membership, simulated: `small` at 12 routers, 60 seeds from 8800, had no violation, and its slowest restart took 11.2 s. One seed failed 12 messages by timeout.
+The review's two tests failed before and pass now. With this and the other cures of membership, simulated: `small` at 12 routers, 60 seeds from 8800, had no violation, but seed 8804 failed 12 messages by timeout, which was not traced. With the other fixes of that hour too, 150 seeds failed none, and the slowest restart took 11.5 s.
+`sim --explore`, 250 seeds from 78000000, failed 78000210 for timeouts that it had before too, and a redrawn plan of 78000010, which passes since K3's fix.
 `real-lines` at 40 routers, 9 seeds, had no violation and no failure.
 
 On real processes, a minute of tips and replies with two hosts under faults kept every rule that was checked, and so did the death of half of the routers and of every bootstrap peer, but for what an old disk forgets.
