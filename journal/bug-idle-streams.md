@@ -24,3 +24,6 @@ The review's test filled the table to 65,536, which can no longer happen. It now
 
 **Rerun,** on real routers. In the review's `idle_streams` no honest message failed or took a second. Its `streams` attack was slowed by
 proof of work, and was stopped after eight minutes and over 30,000 tries, of which 20,520 were accepted. An honest message of 1 MiB was then delivered.
+
+**Not rerun.** The scenarios `crowd` and `strangers` keep about 8,000 and 16,000 streams open at one address, by arithmetic. That is more than the
+shipped heap now allows, and simulated routers have no other, so their recorded rates will not be reached.

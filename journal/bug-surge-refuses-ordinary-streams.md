@@ -1,6 +1,6 @@
 # A surge made a destination refuse its ordinary messages
 
-    Findings: A6, K15
+    Findings: A6
     Status: fixed
     Test: StreamAdmissionTest
 
@@ -20,3 +20,7 @@ congestion had a usual rate of nothing.
 
 **Cost.** A new destination may start about 15 streams in its first minute of congestion, where it got about 8.
 The simulated `overload` (350 routers, 170 s, events moved up, seed 7) confirmed 127,788 messages and timed out 2, against 126,977 and 43 before.
+
+**Rerun,** once each, on real routers: the audit's `overload_restarts --seed 2 --routers 20`, unchanged. Before, 149 of 933 messages between
+undisturbed ends failed. After, none of 802 did, and every rule held. The review's `record surge` was not run. A surge still
+[slows conversations at first](bug-surge-stalls-conversations.md).

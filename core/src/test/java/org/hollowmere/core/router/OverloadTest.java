@@ -10,6 +10,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Twenty routers on thin lines. Seven destinations chat, and seventy new ones try to send far more than fits. */
 @Tag("slow")
@@ -53,6 +54,22 @@ class OverloadTest {
             network.run(1_000);
         }
         assertThat(delivered(talkers)).isEqualTo(20L * talkers.size());
+    }
+
+    @Test
+    @ExpectedToFail("K15: a crowd's first messages fill the relays before any report can slow it.")
+    void aCrowdThatSendsAllAtOnceDoesNotHoldUpConversations() {
+        run(35);
+        for (Machine host : hosts) for (int i = 0; i < 10; i++) crowd.add(host.open(Seed.generate(network.random)));
+        network.run(10_000);
+        long before = delivered(talkers);
+
+        for (App app : crowd) for (int i = 0; i < 4; i++) send(app, crowd, 1, 32_768);
+        network.run(2_000);
+        for (App talker : talkers) for (int i = 0; i < 3; i++) send(talker, talkers, 6, 150);
+        network.run(5_000);
+
+        assertThat(delivered(talkers) - before).isGreaterThan(talkers.size() * 3 * 6 * 9 / 10);
     }
 
     /** Says how many of the talkers' messages were confirmed. */
