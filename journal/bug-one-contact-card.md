@@ -30,6 +30,7 @@ but a digest has 16 bits, and a liar can make its mark fit. A router with one li
 ## Tests that changed
 
 `InventedRelaysTest.norDoFloodfillsThatOneBootstrapPeerInvents` waited for invented floodfills to enter the table, which no longer happens. One test now requires that they never do, and another keeps the old assertion with two liars.
+The invitation in `LocalSiteTest` has three routers instead of one.
 
 ## What was run
 

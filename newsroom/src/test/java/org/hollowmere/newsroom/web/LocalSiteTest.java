@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.web;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -60,10 +61,13 @@ class LocalSiteTest {
             router.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
                     .configureBlocking(false);
             Endpoint endpoint = UdpSocket.endpointOf((InetSocketAddress) router.getLocalAddress());
-            String card = RouterInfo.introduction(Seed.generate(new SecureRandom()), endpoint, new SodiumCrypto())
-                    .revealText();
-            String form =
-                    "invitation=" + new Invitation(INVITATION.newsroom(), INVITATION.hosts(), List.of(card)).link();
+            // A shorter list is refused.
+            List<String> cards = Stream.of(endpoint.port(), 9, 10)
+                    .map(port -> new Endpoint(endpoint.high(), endpoint.low(), port))
+                    .map(at -> RouterInfo.introduction(Seed.generate(new SecureRandom()), at, new SodiumCrypto())
+                            .revealText())
+                    .toList();
+            String form = "invitation=" + new Invitation(INVITATION.newsroom(), INVITATION.hosts(), cards).link();
             String url = site.revealUrl() + "invitation";
 
             assertThat(curl(url, "-d", form)).contains("it may be a trap", "Use them anyway");
