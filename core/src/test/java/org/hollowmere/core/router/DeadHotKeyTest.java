@@ -110,7 +110,8 @@ class DeadHotKeyTest {
 
         next.host(celebrity.keys);
         network.run(1_000);
-        for (int round = 0; round < 12; round++) assertThat(allAsk(known).lapsed).isZero();
+        for (int round = 0; round < 12; round++)
+            assertThat(allAsk(known).lapsed).isZero();
     }
 
     @Test
