@@ -14,4 +14,4 @@ near link: 5 KB that nothing counted. `GatewayForwarder.recent` held up to 4,096
 
 **Cost.** One small object for each hop.
 
-**Rerun.** The attack on a real router, with this fix alone: it was still running after all 48,000 tunnels (311 s, 52 MB). Before, it ran out of heap after 42 MB.
+**Rerun.** The attack on a real router, with this fix alone: it was still running after all 48,000 tunnels (311 s, 52 MB). Before, it ran out of heap after 42 MB. With all of the relay's fixes the same attack peaked at 20 MB of heap.
