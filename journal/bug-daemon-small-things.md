@@ -11,4 +11,4 @@
 
 **Cost.** With 1,024 descriptors, a site has 128 connections at a time. The .deb's unit raises its limit to 32,768.
 
-**Rerun.** The tests. No real process was run with 1,024 descriptors.
+**Rerun.** The tests, and the review's `small_things` on real processes. No real process was run with 1,024 descriptors.

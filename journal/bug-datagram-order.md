@@ -14,4 +14,4 @@ The receiver knows a stream's age only by its first arrival. So if a stream fail
 
 **Cost.** Two peers that start at once keep two streams. A datagram for a stream that is closing is dropped, and so are those to one peer for up to 51 s after such a failure.
 
-**Rerun.** The test.
+**Rerun.** Three plans of the review's `record` on real processes, with 1,410 datagrams. It used to show this in one run of five, so the unit test is the better evidence.

@@ -13,4 +13,4 @@
 
 **Cost.** Two builds of one commit give different .debs.
 
-**Rerun.** The tests. No .deb was installed, and the guide was not followed over SSH.
+**Rerun.** The review's `real.sh`, changed to follow the new guides: the service's real home for J2, and every server's card for J3. As it was, it repeats the old steps, and still fails both. No .deb was installed, and the guide was not followed over SSH.

@@ -14,4 +14,4 @@
 
 **Cost.** An answer that starts more than five minutes after a half-close is lost, with a reset. An attacker with a new destination for each connection can push out honest connections that are idle for longer than his own. New visitors still get in.
 
-**Rerun.** The tests.
+**Rerun.** The review's `held_slots` and `pinned_visitor` on real processes. The attacker got only 2,513 connections, since streams now have limits of their own, so that run did not reach this limit. The unit test does.

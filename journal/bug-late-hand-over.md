@@ -18,4 +18,4 @@ The audit's `never_handed_over_late` now excuses a late line only if the applica
 
 **Cost.** 25 bytes a line. An application that ignores the field is as it was. One that is over 45 s behind, or whose machine's clock jumps forward, loses that stream with an explicit failure.
 
-**Rerun.** The tests, and the audit's self-test.
+**Rerun.** On real processes, the review's `record freeze`, the audit's `short` plan, and `DeadlineIT`.

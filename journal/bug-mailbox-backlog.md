@@ -13,4 +13,4 @@ A window that only `ack` opens was rejected: a reader that acknowledges at the e
 
 **Cost.** One more request, for each MiB. Readers that give no credit are served as before.
 
-**Rerun.** The test.
+**Rerun.** The review's `backlog` on real processes: `listen` read all 15,000 messages.

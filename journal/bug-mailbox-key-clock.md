@@ -12,4 +12,4 @@
 
 **Cost.** None. Keys that an earlier version dated by a slow clock are still swept early, once.
 
-**Rerun.** The test.
+**Rerun.** The review's `wrong_clock` and `record manners`, on real processes.

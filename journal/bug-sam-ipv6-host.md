@@ -12,4 +12,4 @@
 
 **Cost.** None: such a session never worked.
 
-**Rerun.** The test. The sibling was not run, since it needs a JVM without IPv6.
+**Rerun.** The test. On real processes, the review's `sam_ipv6` now stops where its session is refused. The sibling was not run, since it needs a JVM without IPv6.

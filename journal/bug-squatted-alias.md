@@ -12,4 +12,4 @@
 
 **Cost.** A client that starts before its router has joined may have to ask again.
 
-**Rerun.** `SamFaultsTest`.
+**Rerun.** `SquattedAliasIT`, on real processes.

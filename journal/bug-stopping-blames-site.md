@@ -12,4 +12,4 @@
 
 **Cost.** Applications see `not_ready` for those streams, where they saw `stream_closed`.
 
-**Rerun.** The test.
+**Rerun.** The review's `record full-disk` on real processes, once. It used to show this in two runs of three.
