@@ -93,8 +93,10 @@ final class RandomStory {
         int source = anyone();
         int journalist = anyone();
         var steps = new ArrayList<Step>(List.of(new Step.InterruptedTip(source, fileBytes())));
-        if (random.nextBoolean())
-            steps.addAll(List.of(new Step.Fetch(journalist, 1), new Step.DeleteThread(journalist, source)));
+        if (!oneIn(3)) {
+            steps.add(new Step.Fetch(journalist, 1));
+            steps.add(oneIn(3) ? new Step.DeleteThread(journalist, source) : new Step.DeleteOffline(journalist, source));
+        }
         steps.add(new Step.Tip(source, fileBytes(), 1, 0));
         return steps;
     }

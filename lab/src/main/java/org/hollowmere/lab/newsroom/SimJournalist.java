@@ -131,7 +131,7 @@ final class SimJournalist extends Person {
         });
     }
 
-    void deleteThread(int choice) {
+    void deleteThread(int choice, boolean online) {
         atDesk("opens a thread to delete it", (desk, hosts) -> {
             SimSource source = choose(desk, choice);
             if (source == null) return;
@@ -141,7 +141,8 @@ final class SimJournalist extends Person {
             List<Mail> thread = world.truth.onThreadDeletion(this, source.thread);
             boolean confirmed;
             try {
-                confirmed = hosts.delete(List.of(id));
+                if (!online) desk.delete(id);
+                confirmed = online && hosts.delete(List.of(id));
             } catch (Problem e) {
                 if (e.what().contains("nothing was deleted")) {
                     mayDelete.retainAll(before);

@@ -20,6 +20,9 @@ sealed interface Step {
 
     record DeleteThread(int journalist, int thread) implements Step {}
 
+    /** As when the network cannot be reached: the hosts are told at the next fetch. */
+    record DeleteOffline(int journalist, int thread) implements Step {}
+
     record BackUpDesk(int journalist) implements Step {}
 
     /** The journalist's computer is lost, if they have a backup, and a desk is made from that. */

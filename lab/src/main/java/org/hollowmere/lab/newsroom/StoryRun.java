@@ -92,7 +92,8 @@ final class StoryRun {
             case Step.Fetch(int who, int looks) -> journalist(who).fetch(looks);
             case Step.Reply(int who, int thread, int fileBytes) ->
                 journalist(who).reply(thread, fileBytes);
-            case Step.DeleteThread(int who, int thread) -> journalist(who).deleteThread(thread);
+            case Step.DeleteThread(int who, int thread) -> journalist(who).deleteThread(thread, true);
+            case Step.DeleteOffline(int who, int thread) -> journalist(who).deleteThread(thread, false);
             case Step.BackUpDesk(int who) -> journalist(who).backUp();
             case Step.RestoreDesk(int who) -> journalist(who).restore();
             case Step.Hire() -> {
