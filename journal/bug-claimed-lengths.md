@@ -9,3 +9,5 @@ real file then got "this computer's disk is too full".
 
 Nothing is reserved now. Before each round of each item, the desk checks that the rest of that item fits. The cost is that on a nearly full
 disk several large downloads may each be left partial, where fewer would have been begun. The desk warns of that as before.
+
+It was not run on a real network, and nor was the review's case.

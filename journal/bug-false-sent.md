@@ -14,3 +14,5 @@ leaves the page when Send is pressed.
 
 A script's request is answered with JSON also when it fails. The page says that a draft has not been saved, and asks before it is left. The
 desk keeps such a draft in memory, so that it also comes back without scripts. It cost nothing.
+
+The review's stories of a failed request and of a full disk were run again in Chromium, and passed.

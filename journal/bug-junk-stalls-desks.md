@@ -16,3 +16,5 @@ The other places where a desk handles a stranger's text were read for the same f
 names are normalised whole, but have at most 255 bytes.
 
 The fuzzer's target `letter-cost` now bounds the time, the memory and the disk that one letter may cost, and its findings are these three letters.
+
+On real processes, the check behind the junk letter took 5 s, against 4 s without it.

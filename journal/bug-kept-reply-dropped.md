@@ -10,3 +10,5 @@ left the outbox and looked like any other.
 Now the desk stores a warning that names the thread, and marks the reply for good, on the page and in `desk read`. Sealing it again under a
 new date was the other choice. But it may have arrived, its files have expired too, and an answer that is a month old should not go out
 unless its author still means it. The text stays in the thread.
+
+The review's story was run again on real processes, and passed.

@@ -7,3 +7,5 @@
 Only the page that asks "Delete these 8 threads?" looked at stars, so a star from another tab came too late. `Inbox.deleteAsShown` now looks
 at them as it deletes. It erases a starred thread only if the question was about that thread alone, and it was starred then. It cost
 nothing.
+
+The review's story was run again in Chromium, and passed.

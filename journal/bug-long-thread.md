@@ -10,3 +10,5 @@ A thread is now shown in pages of about 250,000 characters, chosen from the inde
 letters, and only what was shown is marked as read. Marking, replying, deleting, saving a file and `desk read` also held a whole thread in
 memory, and now load one letter at a time. `desk read` also numbered equal file names in quadratic time. The index still takes some hundreds
 of bytes for each letter.
+
+It was not run on a real network, and nor was the review's case.

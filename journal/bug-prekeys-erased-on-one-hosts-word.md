@@ -9,3 +9,5 @@ the desk erased keys by the old retention.
 
 Keys are now erased only under a roster that is cross-checked. The cost is to forward secrecy: while a desk hears only one host, its old
 keys stay, for at most the longest retention, which is 90 days.
+
+It was not run on a real network, and nor was the review's case.

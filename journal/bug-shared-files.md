@@ -16,3 +16,5 @@ keys to them, are erased at once, and the inbox warns until all is gone.
 
 A source no longer shares the files of a confirmed tip, so two letters share them only after a lost receipt. If such a source sends again in the seconds between a desk's fetch and its tombstone, the files that the journalist has just
 deleted still go. The desk then says that no host has them, where it used to say nothing.
+
+It was not run on a real network, and nor was the review's case.

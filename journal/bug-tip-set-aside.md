@@ -10,3 +10,5 @@ taken for that of the latest tip, and the whole thread was set aside, with the o
 The mark is now on each tip, and a thread is set aside only if all of its tips have it. The preview is of the tip that arrived last. Expired
 tips are not excused, since a real tip would then be set aside on the day that it expired. So the cost is that a deleted thread with an
 expired tip stays in the inbox.
+
+It was not run on a real network, and nor was the review's case.

@@ -15,3 +15,5 @@ read** no longer marks a letter that came after the tick.
 A colleague's reply that was never shown now stops a deletion too, as it did on the page. `TruthfulnessTest` required the opposite, and that
 a refused deletion succeed when it is repeated; it now requires a list between the two. The cost is one synced write for a list that shows
 something new, and a new format of the desk.
+
+Both of the review's stories about deleting were run again on real processes, and passed.

@@ -380,6 +380,17 @@ class DeskSafetyTest {
         }
     }
 
+    @Test
+    void aJournalistWhoIsRemovedDuringACheckIsNotToldThatTheHostsCannotBeReached(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            var refused = new Response.Refused(Response.Refusal.NOT_ALLOWED);
+            for (int host = 1; host <= 2; host++)
+                newsroom.tamper(host, (request, honest) -> request instanceof Request.ListLetters ? refused : honest);
+            assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_not_admitted"));
+        }
+    }
+
     /** What a page that shows {@code text} would post in order to delete its thread. */
     private static String tickIn(String page, String text) {
         assertThat(page).contains(text);

@@ -127,7 +127,8 @@ final class Judge {
         // Hosts that have all lost a removal with their disks wait for the removed host, until it is published again.
         boolean removalLost = truth.diskLosses() > 0
                 && world.hosts.stream().allMatch(host -> host.rosterNumber() < world.administrator.lastChangeOfHosts());
-        if (world.calm.hasLastedSince(person.startedAt) && !removalLost)
+        boolean dismissed = reason.contains("does not allow this") && world.administrator.hasDismissed(person.name);
+        if (world.calm.hasLastedSince(person.startedAt) && !removalLost && !dismissed)
             log.check(Rule.RECOVERY, NOT_A_FAULT.matcher(reason).find(), person.name, "fails with no fault: " + reason);
         if (reason.contains("None of the newsroom’s servers can be reached"))
             checkReason(person, reason, !world.calm.hostsHaveAnsweredSince(person.startedAt));

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.rpc;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -103,10 +104,12 @@ final class Broadcast<T> {
     private Problem whyNone() {
         boolean forged = failures.values().stream().anyMatch(HostClient.BadResponse.class::isInstance);
         if (forged) return Text.problem("forged");
-        boolean failing = failures.values().stream()
-                .anyMatch(failure -> failure instanceof HostClient.Refusal refusal
-                        && refusal.why == Response.Refusal.STORAGE_FAILED);
-        if (failing) return Text.problem("hosts_failing");
+        List<Response.Refusal> refusals = failures.values().stream()
+                .flatMap(failure -> failure instanceof HostClient.Refusal refusal ? Stream.of(refusal.why) : Stream.empty())
+                .toList();
+        if (refusals.contains(Response.Refusal.NOT_ALLOWED)) return Text.problem("not_admitted");
+        if (refusals.contains(Response.Refusal.CATCHING_UP)) return Text.problem("catching_up");
+        if (!refusals.isEmpty()) return Text.problem("hosts_failing");
         return Text.problem(hosts.network().isOffline() ? "no_network" : "no_hosts");
     }
 }
