@@ -95,7 +95,8 @@ final class RandomStory {
         var steps = new ArrayList<Step>(List.of(new Step.InterruptedTip(source, fileBytes())));
         if (!oneIn(3)) {
             steps.add(new Step.Fetch(journalist, 1));
-            steps.add(oneIn(3) ? new Step.DeleteThread(journalist, source) : new Step.DeleteOffline(journalist, source));
+            steps.add(
+                    oneIn(3) ? new Step.DeleteThread(journalist, source) : new Step.DeleteOffline(journalist, source));
         }
         steps.add(new Step.Tip(source, fileBytes(), 1, 0));
         return steps;

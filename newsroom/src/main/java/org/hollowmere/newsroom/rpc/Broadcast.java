@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom.rpc;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.platform.Platform;
@@ -105,7 +105,8 @@ final class Broadcast<T> {
         boolean forged = failures.values().stream().anyMatch(HostClient.BadResponse.class::isInstance);
         if (forged) return Text.problem("forged");
         List<Response.Refusal> refusals = failures.values().stream()
-                .flatMap(failure -> failure instanceof HostClient.Refusal refusal ? Stream.of(refusal.why) : Stream.empty())
+                .flatMap(failure ->
+                        failure instanceof HostClient.Refusal refusal ? Stream.of(refusal.why) : Stream.empty())
                 .toList();
         if (refusals.contains(Response.Refusal.NOT_ALLOWED)) return Text.problem("not_admitted");
         if (refusals.contains(Response.Refusal.CATCHING_UP)) return Text.problem("catching_up");
