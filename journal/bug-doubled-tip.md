@@ -15,4 +15,4 @@ prints its receipt before it deletes the note. Another text makes another tip: c
 
 **Cost.** While the note lasts, whoever has the phrase can test a guess at the text, besides reading the files. One more round trip for a tip with files.
 
-**Rerun.** The unit tests. Not yet on real processes.
+**Rerun.** The case on real processes, where the desk got one tip. My first sentence for it, "was not sent twice", read as "was not sent" to that check, and was reworded.

@@ -24,4 +24,4 @@ is taken to be dead, and is removed. Desks are then warned if it may have had th
 
 **Cost.** One more round trip for `publish`, up to 30 s more to remove a dead host, and up to 60 s of waiting for each host that is removed. The file `roster` grows by a roster with each change, up to 256.
 
-**Rerun.** The unit tests. Not yet on real processes.
+**Rerun.** Both cases on real processes, and the replacement of every host, one at a time. `adopt`, `--abandon` and the sibling only in tests and the search.

@@ -20,4 +20,4 @@ removal that was published during that upload.
 
 **Changed tests.** `reportingNotSentNeedsARefusalFromEveryHost` lets the directory through, and refuses the rest as before. `aReceiptFromOneHostBecomesTwo…` stops the host before the visit, so that the source has been warned.
 
-**Rerun.** The unit tests. Not yet on real processes.
+**Rerun.** All three ways of the first bug on real processes, with a browser for two. The hostile host only in the unit test. Each test was seen to fail with its cure taken out.
