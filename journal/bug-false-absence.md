@@ -13,6 +13,6 @@ again, and reads again if it is newer. Any reason that rests on a directory whic
 
 **Seed 7702873.** A host showed no warning, and lacked a reply. Shrunk, it is [the refused chunk](bug-refused-chunk.md): the reply had a file, and the peer lost the time while that was being copied. It fails again with only that cure taken out.
 
-**A sibling.** `HostGroup.missingAmong` took a refusal for a failing disk to mean that the host lacked the files.
+**Siblings.** A reply with files did not use a new invitation (9400170). `HostGroup.missingAmong` took a refusal for a failing disk to mean that the host lacked the files.
 
 **Cost.** One more round trip for a visit that has hidden replies. **Rerun.** The three seeds. None was shown on real processes.

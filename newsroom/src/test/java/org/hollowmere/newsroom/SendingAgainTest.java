@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.journalist.StoredLetter;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.Upload;
@@ -59,6 +61,11 @@ class SendingAgainTest {
             newsroom.send(source, "and one more thing", FILE);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "and one more thing");
+            assertThat(ada.inbox().letters(source.thread().id()))
+                    .extracting(tip -> requireNonNull(tip.letter().files()).item(newsroom.invitation.newsroom()))
+                    .as("deleting the first must not erase the files of the second")
+                    .hasSize(2)
+                    .doesNotHaveDuplicates();
         }
     }
 
@@ -120,6 +127,24 @@ class SendingAgainTest {
             assertThat(visit.send("tip", List.of(FILE), QUIET).copies()).isEqualTo(2);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    void filesWhoseTombstoneIsOnASilentHostAreNotTakenUp(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            sendAndDie(newsroom, source, "tip");
+            newsroom.sync(ada);
+            StoredLetter first = ada.inbox().letters(source.thread().id()).getFirst();
+            assertThat(newsroom.dial().delete(first.tombstone())).isTrue();
+            newsroom.stop(2);
+
+            assertThat(newsroom.visit(source)
+                            .send("another", List.of(FILE), QUIET)
+                            .items())
+                    .doesNotContain(requireNonNull(first.letter().files()).item(newsroom.invitation.newsroom()));
         }
     }
 

@@ -377,6 +377,14 @@ class RegressionStoriesTest {
         assertThat(told(log, "admin")).last().asString().contains("is on hosts [3, 4]");
     }
 
+    @Test
+    void aReplyWithAFileIsTheFirstThingToUseANewInvitation() throws Exception {
+        var steps = new ArrayList<Step>(List.of(new Tip(0, 0, 1, 0), DONE, new Fetch(0, 1), DONE));
+        for (int change = 0; change < 4; change++) steps.addAll(List.of(new Step.ChangeHosts(0), DONE));
+        steps.addAll(List.of(new Wait(300_000), new Step.Reply(0, 0, FILE), DONE));
+        assertThat(told(play(2, 1, steps), "Ada")).anyMatch(line -> line.contains("Two hosts have confirmed it"));
+    }
+
     private static List<String> told(Log log, String person) {
         return log.lines().stream()
                 .filter(line -> line.matches(".* " + person + " +is told: .*"))

@@ -98,6 +98,10 @@ public record SourceThread(
                 .findFirst();
     }
 
+    boolean linksAnotherText(ItemId files, long textTag) {
+        return resumable.keySet().stream().anyMatch(tip -> files.equals(tip.files()) && tip.textTag() != textTag);
+    }
+
     /** Whether there are replies by someone whom the roster does not name. */
     boolean hidesReplies() {
         return warnings.stream().anyMatch(warning -> warning.startsWith(Text.of("source_unverified")));
