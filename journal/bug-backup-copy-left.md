@@ -6,3 +6,5 @@
 
 `desk.db.backup` was removed only in a `finally`, so it could outlive threads that were later "erased from this computer". It is now
 overwritten and removed after each backup and at each unlock, with its journal and its draft. That costs one more pass over the copy.
+
+The review's story was run again on real processes, and passed.

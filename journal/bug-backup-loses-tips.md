@@ -20,3 +20,6 @@ silence. Letters from before that stay closed. Restoring no longer shuts a thief
 new chain at each backup would end a thief's reading nine weeks after the next one, but an older backup would then lose tips.
 
 `ConversationTest` required that a restored desk could not open a later tip. It now requires that it can.
+
+On real processes, the review's restored desk now reads the later tip. That story also expected the words "could not open", which are no
+longer true, and so are not said.

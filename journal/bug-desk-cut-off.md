@@ -13,3 +13,6 @@ answer, or another is given, each check waits for them first. The review's test 
 
 `desk init` also copied the package's list of routers into the profile, so a newer list was ignored. The profile now keeps cards only if
 `--bootstrap` named them, and the package's list is read at each start.
+
+The review's cases were run again on real processes, and passed, but that for hosts checks only that the option exists. The fault search now
+replaces every host, and fails on 12 of 200 seeds without the cure.

@@ -13,3 +13,6 @@ says which file it cannot write.
 
 The rest of K11 was a source who read "Sent" after the only copy of a file had gone. `SourceSession` now asks for the files' receipts again
 before it says so.
+
+The claims of the review's two stories about these reasons were checked again on real processes, and held. `verify/newsroom` was not run
+again.

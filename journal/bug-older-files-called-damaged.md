@@ -12,3 +12,5 @@ with that reason, and with no advice to copy or discard it. `desk restore` check
 
 The cost is that nothing is converted: an earlier newsroom is read with the earlier program, and then made anew. Nothing has been released.
 Old and new programs do not talk to each other.
+
+The review's files of `15ca741` were not tried again; the tests make files of the old versions themselves.

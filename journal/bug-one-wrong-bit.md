@@ -13,3 +13,6 @@ has the journalist's key; a backup now makes up for that in full. Damage to SQLi
 backup.
 
 `desk restore` compares each checksum, and both copies of each name. It reads the backup twice for that.
+
+Both of the review's cases were run again with the real commands, and passed. Deleting a thread does not yet erase a damaged letter of it,
+or that letter's words in the index, until the letter has been fetched again.
