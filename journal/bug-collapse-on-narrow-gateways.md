@@ -12,7 +12,7 @@ retired a good tunnel for it. The destination's sample, which by chance had no w
 **Fix,** the review's. A queue in an inbound tunnel, at 10 cells a second or more, counts as 100. A working tunnel is exchanged for size only if the new one is larger. A large tunnel that has no path or is refused hurries the sample.
 
 **The checker** has a new rule, `CollapseCheck`: with no fault within 60 s, at most 5% of the messages accepted for one destination in 30 s may time out. Unlike the review's wording, it leaves out streams
-whose receiving application withholds an acknowledgement, as the fault search's do on purpose.
+whose receiving application withholds an acknowledgement, as the fault search's do on purpose, and messages with an end that has never been ready (seed 78000210, where newcomers have only dead bootstrap peers).
 
 **Cost,** as the review measured it: 7 to 80% more builds for busy destinations, and at most 1.2% more bytes. A peer can make a destination enlarge its tunnels with 10 cells a second, where it took 60.
 

@@ -15,10 +15,12 @@ nobody can open a stream to its leases to test whose they are. A stream that a p
 
 The twin was first built at the first `connect`, as the review suggested. Every first message then waited for it, and seventy destinations that began together cut the rate of those who were there by half or more for 15 s
 (`OverloadTest`, 4 seeds of 4). So it is built at the start. That still failed 2 seeds of 5, since
-each pool saw only half of the queues. With one view of congestion for both, 6 of 6 pass.
+each pool saw only half of the queues. With one view of congestion for both, 6 of 6 pass. Among full relays the twins then kept 63 of 111 destinations from ever being ready (seed 79000057 of the fault search), so a twin
+that nothing has used waits for its router's other pools, and stops at its first refusal.
 
 **Cost.**
 - Eight tunnels for each published destination, where there were four. A router's only destination had four spares, and now has the twin instead: no more tunnels, but no standby when one fails.
+- Where relays are full, fewer destinations get tunnels, and one that is ready may have none to call through. Its messages then time out.
 - The answering end no longer learns by a lookup that its caller has restarted. What it sends then fails with `timeout`, and not sooner with `peer_restarted`.
 
 **What is left.** Whoever has been called by an address knows its twin's leases for some minutes, and as a relay can then see whom else it calls. Closing that takes a pool for each correspondent.

@@ -45,7 +45,7 @@ public final class Checker {
     public Verdict judge(Consumer<Transcript> onlooker) throws IOException {
         var findings = new Findings();
         var delivery = new DeliveryCheck(timeline, findings);
-        var collapse = new CollapseCheck(timeline, history.run().scenario());
+        var collapse = new CollapseCheck(network, timeline, history.run().scenario());
         delivery.checkStrays(network);
         history.eachPart(Kind.Subject.CONVERSATION, part -> {
             Transcript.each(part, onlooker.andThen(delivery::check).andThen(collapse::count));

@@ -1,5 +1,8 @@
 package org.hollowmere.lab.check;
 
+import org.hollowmere.lab.history.Table;
+import org.hollowmere.lab.history.Kind;
+import org.hollowmere.lab.history.Events;
 import static org.hollowmere.lab.check.Findings.at;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -41,11 +44,13 @@ final class CollapseCheck {
     }
 
     private final Timeline timeline;
+    private final Table ready;
     private final List<Span> faults = new ArrayList<>();
     private final Map<Period, Tally> tallies = new ConcurrentHashMap<>();
 
     /** Every event of the scenario but a surge is a fault. One that has no length lasts, unless it is a kill. */
-    CollapseCheck(Timeline timeline, JsonNode scenario) {
+    CollapseCheck(Events network, Timeline timeline, JsonNode scenario) {
+        this.ready = network.of(Kind.READY);
         this.timeline = timeline;
         for (JsonNode event : scenario.path("events")) {
             String kind = event.path("kind").asText();
@@ -64,8 +69,11 @@ final class CollapseCheck {
         if (conversation.isToDeadAddress()) return;
         int sender = timeline.hostOf(conversation.sender());
         int receiver = timeline.hostOf(conversation.target());
+        // A newcomer whose bootstrap peers have all died never joins, and the daemon would refuse what it sends.
+        long bothReadyAt = Math.max(
+                ready.next(conversation.sender(), Long.MIN_VALUE), ready.next(conversation.target(), Long.MIN_VALUE));
         for (Fate fate : conversation.messages()) {
-            if (!fate.wasAccepted()) continue;
+            if (!fate.wasAccepted() || fate.acceptedAt < bothReadyAt) continue;
             if (timeline.excuses(sender, fate.scheduledAt) || timeline.excuses(receiver, fate.scheduledAt)) continue;
             var period = new Period(conversation.target(), fate.acceptedAt - Math.floorMod(fate.acceptedAt, PERIOD_MS));
             if (isNearFault(period)) continue;

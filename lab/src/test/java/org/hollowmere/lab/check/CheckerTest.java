@@ -202,6 +202,7 @@ class CheckerTest {
     }
 
     private void endConversations(int failed, Reason reason, int delivered) {
+        for (int destination : List.of(1, 9)) run.add(Kind.READY, destination, -110_000);
         for (int conversation = 0; conversation < failed + delivered; conversation++) {
             accept(conversation, 1);
             if (conversation < failed) {

@@ -22,7 +22,7 @@ class BuildPriorityTest {
                 .toList();
 
         network.runUntil(() -> apps.stream().noneMatch(app -> app.paths.isEmpty()));
-        assertThat(apps).as("in each of two pools").allMatch(app -> app.paths.size() == 4);
+        assertThat(apps).allMatch(app -> app.paths.size() == 2);
 
         network.run(5_000);
         assertThat(apps)
