@@ -1,8 +1,5 @@
 package org.hollowmere.lab.check;
 
-import org.hollowmere.lab.history.Table;
-import org.hollowmere.lab.history.Kind;
-import org.hollowmere.lab.history.Events;
 import static org.hollowmere.lab.check.Findings.at;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +10,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.hollowmere.core.stream.Reason;
+import org.hollowmere.lab.history.Events;
+import org.hollowmere.lab.history.Kind;
+import org.hollowmere.lab.history.Table;
 
 /**
  * Promise 5, as applications see it: where there is no fault, what cannot be carried is refused, and does not time out.
