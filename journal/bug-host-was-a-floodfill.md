@@ -14,4 +14,4 @@ Plain `--client` was rejected. That takes a new port at each start and keeps no 
 
 **Cost.** Hosts no longer count towards a network's six subnets, and their own traffic is no longer mixed with relayed traffic. A testnet's hosts still relay, since it may have only six routers and gives no anonymity.
 
-**Rerun.** The test, `GuidesIT`, `OperatingIT`, and `verify/newsroom` with two hosts and seed 1, all with hosts that do not relay. The review's newsroom `record` was not run for this change.
+**Rerun.** The test, `GuidesIT`, `OperatingIT`, and `verify/newsroom` with two hosts and seed 1, all with hosts that do not relay. So was one story of the review's newsroom `record`.

@@ -20,4 +20,4 @@ and then deleted the message. A desk with a Cyrillic passphrase opened with any 
 
 **Cost.** One more short process at each start. A terminal that is not UTF-8 shows other alphabets wrongly. A wrong passphrase that is not ASCII takes three key derivations to refuse.
 
-**Rerun.** The test, through the checkout's launcher, and the review's `no_locale` on real processes. Not run: the story `names_and_alphabets`, and a terminal's prompt.
+**Rerun.** The test, through the checkout's launcher, and the review's `no_locale` and `names_and_alphabets` on real processes. A terminal's prompt was not tried.
