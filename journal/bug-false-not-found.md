@@ -2,7 +2,7 @@
 
     Findings: A4, K14
     Status: fixed
-    Test: ReturningFloodfillsTest, DeadHotKeyTest
+    Test: ReturningFloodfillsTest, NegativeCacheTest, DeadHotKeyTest
 
 **How it showed.** For a few seconds after floodfills came back from a pause or were cut off, lookups said `not_found`, and waiting streams
 failed with it. Some such answers came without anyone having been asked.

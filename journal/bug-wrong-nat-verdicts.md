@@ -26,4 +26,4 @@ seeds 1 to 30, of which 7, 28 and 29 failed.
 
 **Cost.** A changed protocol. A driver must send one kind of packet from a new port, and a firewall must allow that.
 
-**Rerun.** The tests, in virtual time, and 200 seeds of the fault search. On real processes: `SmallestNetworkIT` and `BenchIT`.
+**Rerun.** The tests, in virtual time, and 200 seeds of the fault search. On real processes: `record nat half`, `SmallestNetworkIT` and `BenchIT`.

@@ -96,25 +96,6 @@ class DeadHotKeyTest {
     }
 
     @Test
-    void itsReturnIsHeardAtOnceEvenIfItsGuardsAreReplicasAndSoAreNotTold() {
-        long known = celebrity.published.getLast().version();
-        Machine next = network.join(network.bootstrap());
-        next.restartWithGuards(replicas().stream()
-                .map(Machine::contact)
-                .sorted(Comparator.comparing(celebrity.tunnels()::mayBeGateway))
-                .limit(4)
-                .toList());
-        network.cutOff.add(host.endpoint);
-        network.run(26_000);
-        for (int second = 0; second < 10; second++) allAsk(known);
-
-        next.host(celebrity.keys);
-        network.run(1_000);
-        for (int round = 0; round < 12; round++)
-            assertThat(allAsk(known).lapsed).isZero();
-    }
-
-    @Test
     void cacheNodesThatPassOnTheWordOfFiveLyingReplicasDenyItToNobody() {
         replicas().subList(0, 5).forEach(liar -> liar.deniesRecords = true);
         assertThat(allAsk(NO_VERSION).versions).hasSameSizeAs(readers);

@@ -3,15 +3,22 @@ package org.hollowmere.core.netdb.floodfill;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.netdb.membership.FloodfillTable;
 import org.hollowmere.core.netdb.record.BlindedKey;
+import org.hollowmere.core.netdb.record.LeaseRecord;
+import org.hollowmere.core.netdb.record.NetDbFrame;
+import org.hollowmere.core.netdb.record.NetDbRequest;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Intruder;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
 import org.junit.jupiter.api.Test;
 
 class NegativeCacheTest {
@@ -36,6 +43,30 @@ class NegativeCacheTest {
     void aStrangerIsNeverBelieved() {
         assertThat(vigilsStartedBy(new LyingFloodfill(network, network.newSubnet()).routerInfo))
                 .isZero();
+    }
+
+    @Test
+    void aWatchHearsOfARecordThatOnlyAnotherReplicaWasGiven() throws Malformed {
+        var formed = new VirtualNetwork(Replication.REPLICAS, 0);
+        formed.run(30_000);
+        Endpoint floodfill = formed.floodfills.get(2).endpoint;
+        var heard = new ArrayList<Integer>();
+        var watcher = new Intruder(formed, new Endpoint(floodfill.high(), floodfill.low(), 8000)) {
+            @Override
+            protected void onFrame(Link link, int type, WireReader body) {
+                heard.add(type);
+            }
+        };
+        var owner = new LyingFloodfill(formed, formed.newSubnet());
+        LeaseRecord record = owner.junk(100);
+
+        watcher.dial(formed.floodfills.get(0)).send(NetDbFrame.of(NetDbFrame.WATCH, record.freshness().key().reveal()));
+        formed.run(1_000);
+        assertThat(heard).contains(NetDbFrame.QUIET).doesNotContain(NetDbFrame.PUSH);
+
+        owner.post(formed.floodfills.get(1).contact(), new NetDbRequest.Store(record, null));
+        formed.run(1_000);
+        assertThat(heard).containsOnlyOnce(NetDbFrame.PUSH);
     }
 
     private int vigilsStartedBy(RouterInfo liar) {
