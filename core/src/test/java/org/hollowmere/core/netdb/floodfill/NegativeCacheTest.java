@@ -60,7 +60,8 @@ class NegativeCacheTest {
         var owner = new LyingFloodfill(formed, formed.newSubnet());
         LeaseRecord record = owner.junk(100);
 
-        watcher.dial(formed.floodfills.get(0)).send(NetDbFrame.of(NetDbFrame.WATCH, record.freshness().key().reveal()));
+        watcher.dial(formed.floodfills.get(0))
+                .send(NetDbFrame.of(NetDbFrame.WATCH, record.freshness().key().reveal()));
         formed.run(1_000);
         assertThat(heard).contains(NetDbFrame.QUIET).doesNotContain(NetDbFrame.PUSH);
 
