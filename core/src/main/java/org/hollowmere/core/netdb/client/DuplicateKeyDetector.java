@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.client;
 
+import java.util.function.LongConsumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
@@ -27,12 +28,13 @@ public final class DuplicateKeyDetector {
     private final LookupClient lookups;
     private final Address address;
     private final long incarnation;
-    private final Runnable onDuplicate;
+    private final LongConsumer onDuplicate;
     private long nextCheckAt;
     private long duplicatedUntil = Long.MIN_VALUE;
 
+    /** {@code onDuplicate} is given the other router's version. */
     public DuplicateKeyDetector(
-            Timers timers, LookupClient lookups, Address address, long incarnation, Runnable onDuplicate) {
+            Timers timers, LookupClient lookups, Address address, long incarnation, LongConsumer onDuplicate) {
         this.timers = timers;
         this.lookups = lookups;
         this.address = address;
@@ -54,7 +56,7 @@ public final class DuplicateKeyDetector {
             public void onFound(LeaseSet found) {
                 if (found.incarnation() == incarnation) return;
                 duplicatedUntil = timers.now() + REMEMBERED_MILLIS;
-                onDuplicate.run();
+                onDuplicate.accept(found.version());
             }
 
             @Override

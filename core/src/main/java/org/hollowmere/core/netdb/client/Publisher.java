@@ -79,6 +79,7 @@ public final class Publisher implements Publication.Listener {
     private long acknowledgedAt = Long.MIN_VALUE;
     private boolean superseded;
     private boolean contested;
+    private long duplicateVersion;
     private boolean closed;
 
     public Publisher(
@@ -129,7 +130,8 @@ public final class Publisher implements Publication.Listener {
     }
 
     /** Publishes a version above that of another router with these keys, so that it detects the duplicate too. */
-    public void outrankDuplicate() {
+    public void outrankDuplicate(long itsVersion) {
+        duplicateVersion = itsVersion;
         contested = true;
         renewWithin(RestartTimers.MAX_PUBLICATION_DELAY);
     }
@@ -218,6 +220,8 @@ public final class Publisher implements Publication.Listener {
         }
         long version = old == null || outranked ? second + FIRST_VERSION_LEAD_MILLIS : second;
         version = Math.max(version, old == null ? 0 : old.version() + 1);
+        // Floodfills report neither of two equal versions as superseded, so both routers would forget the other.
+        if (version == duplicateVersion) version++;
         long startedAt = env.time().now() - (env.now() - createdAt);
         long startedBy = version - startedAt <= MAX_STATED_AGE_MILLIS ? Math.min(startedAt, version) : version;
         current = new LeaseSet(version, subject.incarnation, startedBy, preKey, leases);

@@ -1,0 +1,15 @@
+# Two routers with the same keys could forget each other
+
+    Findings: new
+    Status: fixed
+    Test: DuplicateKeysTest
+
+**How it showed.** `DuplicateKeysTest` failed on 2 of 25 seeds, and now and then on the default one: `duplicated` turned false while both routers ran.
+
+**Cause.** A router that detects the other publishes a version a few seconds ahead, in whole seconds. If the other had done so in the same
+second, the versions were equal. A floodfill reports neither of those as superseded, so neither router looked again.
+
+**Cure.** A router never publishes the version that it has just seen of the other. It adds a millisecond.
+
+**What remains.** Two routers can still pick the same second unawares. The warning may then lapse until either next changes a lease, which
+is within minutes. A first test, that versions never coincide, failed for that reason, and now asserts that the warning stands.
