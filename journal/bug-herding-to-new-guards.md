@@ -16,7 +16,10 @@ more guards only up to `--max-guards`, which is 4. The second draw drops only fl
 
 So that four guards which answer but never relay cannot lock a desk out, one that has refused every build for a day loses its place. That time is saved.
 
-**Cost.** A router whose guards are all full waits for them. A very popular address must set `--max-guards`, or has only four lines to receive on; the lab sets it for hot destinations.
+A guard that is distrusted, because its tunnels carried nothing, now keeps its place too. Hostile hops could then silence the honest guards and leave only their own: `PathAttackTest` gave 8.5% of tunnels with both
+ends hostile, against a limit of 8%. So at most one is distrusted at a time.
+
+**Cost.** That attacker, with a fifth of the relays, holds both ends of 7.5% of tunnels, where it held about 6.8%. A router whose guards are all full waits for them. A very popular address must set `--max-guards`, or has only four lines to receive on; the lab sets it for hot destinations.
 
 **What is left.** A source whose first draw has a hostile guard is still caught when only hostile relays have room, and each new start is a new draw.
 

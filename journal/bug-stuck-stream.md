@@ -19,4 +19,4 @@ The review suggested failing at once if there is no such guard. The stream keeps
 **Cost.** A build, at most two a second for a destination. In a small network, a peer that names gateways in the margin between the roles can have one tunnel rebuilt. In a large one no lease
 that is heeded can rule a tunnel out.
 
-**Rerun.** Both seeds, which are unchanged up to the moment of the request: no message fails. Not rerun on real processes, where it showed in 2 to 5% of rounds.
+**Rerun.** Both seeds, which are unchanged up to the moment of the request: no message fails. Two real rounds of `verify/audit/small` passed, which shows little, since it appeared in 2 to 5% of them.
