@@ -36,4 +36,4 @@ readers got six denials. I did not trace it; probably they skipped an honest rep
 So it is for ten minutes after most relays have died.
 `lookup` says `timeout` for a minute after an owner has left.
 
-**Rerun.** `record floodfills`, twice on real processes: no false `not_found`. `chaos --routers 2000 --seed 813` was not run again.
+**Rerun.** `record floodfills`, three times on real processes: no false `not_found`. `chaos --routers 2000 --seed 813` was not run again.

@@ -5,7 +5,7 @@
     Test: PausedMachineTest, NetworkClockTest, NeighbourClockTest
 
 If a virtual machine is paused with both of its clocks standing still, a message that reached it just then can be handed over when it
-wakes, however late that is. The router usually notices the pause first, but it cannot always.
+wakes, however late that is. The router finds the right time within seconds, but not always before that.
 
 **How it showed.** After such a pause a router called a wrong time synchronised for 2 to 11 minutes. Its addresses were `not_found`,
 its lookups returned expired leases, and it handed over old messages.
@@ -38,4 +38,7 @@ two answers before it builds tunnels again. A hostile guard can suspend hand-ove
 
 **A test was replaced.** `ClockQuorumTest.aRouterThatWasPaused…` allowed 120 s. `PausedMachineTest` allows 3 s, and 12 s on an idle router.
 
-**Rerun.** `record pause-vm`, once on real processes: no stale lookup and no false `not_found`. 14 messages were handed over late on waking.
+**Rerun.** `record pause-vm`, twice on real processes: no stale lookup and no false `not_found`. On waking, 14 messages were handed over late
+without `NeighbourClock`, and 7 with it, on another seed. So that check has been shown to work only in virtual time. I did not trace the 7. The
+paused router was also a relay, so its first batch of packets was probably too short. Try next to read the socket until it is empty, or for
+a few batches, before the turn ends.

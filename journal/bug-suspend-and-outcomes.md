@@ -19,4 +19,4 @@ and explicitly, on a router that no peer answers for 2 s, or that accepted them 
 
 **K17.** `aStepOfTheWallClockIsNotTakenForOne` guards against the obvious cure of A2, which would fail every stream at a step.
 
-**Rerun.** `record suspend`, once on real processes: every rule was kept. The audit's `storm` 4 was not run again.
+**Rerun.** `record suspend`, twice on real processes: every rule was kept. The audit's `storm` 4 was not run again.
