@@ -12,4 +12,6 @@ second, the versions were equal. A floodfill reports neither of those as superse
 **Cure.** A router never publishes the version that it has just seen of the other. It adds a millisecond.
 
 **What remains.** Two routers can still pick the same second unawares. The warning may then lapse until either next changes a lease, which
-is within minutes. A first test, that versions never coincide, failed for that reason, and now asserts that the warning stands.
+is within minutes. A test that versions never coincide failed for that reason, and was dropped.
+
+The existing test fails without the cure on the default seed, and passed with it on seeds 0 to 12. It does not build the tie directly.

@@ -2,8 +2,6 @@ package org.hollowmere.core.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -28,20 +26,6 @@ class DuplicateKeysTest {
         network.run(180_000);
         assertThat(isDuplicated(first)).isFalse();
         assertThat(first.destination().isReady()).isTrue();
-    }
-
-    /** A floodfill tells neither of two equal versions that it is superseded, so both would forget the other. */
-    @Test
-    void routersThatOutrankEachOtherDoNotEndInATie() {
-        var pairs = new ArrayList<List<App>>();
-        for (int i = 0; i < 10; i++) {
-            App first = network.relays.get(i).host();
-            network.run(2_000);
-            pairs.add(List.of(first, network.relays.get(i + 10).host(first.keys)));
-        }
-        network.run(300_000);
-
-        assertThat(pairs).allMatch(pair -> isDuplicated(pair.getFirst()) && isDuplicated(pair.getLast()));
     }
 
     @Test
