@@ -15,3 +15,6 @@
 **Cost.** An answer that starts more than five minutes after a half-close is lost, with a reset. An attacker with a new destination for each connection can push out honest connections that are idle for longer than his own. New visitors still get in.
 
 **Rerun.** The review's `held_slots` and `pinned_visitor` on real processes. The attacker got only 2,513 connections, since streams now have limits of their own, so that run did not reach this limit. The unit test does.
+
+**Attacked.** A site could still hold its visitor, by giving no credit for an upload. The browser's end then lay behind unread bytes, and was never seen (`norCanASiteThatStopsReadingAnUpload`).
+An initiator now resets a stream that gets under 64 KiB of credit in five minutes, so an honest upload that stalls for that long is reset too. A site that grants just that much holds a visitor until the kernel's buffer is empty, which can take hours.
