@@ -16,3 +16,5 @@ So may one that keeps the rule, while three or more fill the router's total for 
 **Cost.** None: such a send used to block in the socket.
 
 **Rerun.** The review's `blocked_acks` on real processes, with its client changed to keep the rule: 40 of 40 in 19 s. Its server was not changed. The client that writes all 40 at once was not run again.
+
+**Attacked.** By reading. With three or more connections at their limit, the largest queue is refused after 10 s. That is an explicit refusal of messages that were not accepted.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Rerun.** The test, which parses the real command line. It failed for all four flags before.
+
+**Attacked.** A second reader looked for other flags and for other ways in which the file could override an argument, by reading, and found none. The test now lists the flags from the command itself.

@@ -19,3 +19,5 @@ The audit's `never_handed_over_late` now excuses a late line only if the applica
 **Cost.** 25 bytes a line. An application that ignores the field is as it was. One that is over 45 s behind, or whose machine's clock jumps forward, loses that stream with an explicit failure.
 
 **Rerun.** On real processes, the review's `record freeze`, the audit's `short` plan, and `DeadlineIT`.
+
+**Attacked.** A second reader went through `Client` and the router's side, by reading, for an acknowledgement that passes a dropped message or a freeze that makes the deadline later, and found neither. If the machine's clock is set back while a line waits, a late message still looks timely.

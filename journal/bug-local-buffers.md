@@ -20,3 +20,5 @@
 **Cost.** The heap's ceiling grows by the 77 MiB that this takes. When many applications are slow at once, a large message fails with `peer_full` or `no_capacity` sooner. Several mailbox readers that never read can keep large messages from all others. Requests are read 32 KiB at a time, not 256.
 
 **Rerun.** The review's `many_senders` on real processes, and `ApplicationSocketIT`. No real run has filled all the budgets at once.
+
+**Attacked.** A second reader went through the budgets, by reading. Nothing is unbounded. About three applications that stop reading can keep messages of 1 MiB from the others, whose senders are told `peer_full`.

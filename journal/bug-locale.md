@@ -21,3 +21,5 @@ and then deleted the message. A desk with a Cyrillic passphrase opened with any 
 **Cost.** One more short process at each start. A terminal that is not UTF-8 shows other alphabets wrongly. A wrong passphrase that is not ASCII takes three key derivations to refuse.
 
 **Rerun.** The test, through the checkout's launcher, and the review's `no_locale` and `names_and_alphabets` on real processes. A terminal's prompt was not tried.
+
+**Attacked.** A second reader ran the launcher with `LC_ALL=POSIX`, `LC_CTYPE=UTF-8`, an empty `LANG`, and a `LANG` or `LC_TIME` that is not installed. Cyrillic arrived whole each time, bytes that are not UTF-8 were refused, and a text that begins with @ is not taken for a file.

@@ -20,3 +20,5 @@ A checkpoint a second after the last batch leaves a second of confirmed mail unp
 **Cost.** A batch takes about four syncs where it took one (counted from SQLite's documents, not measured). A program that holds a read transaction for more than 3 s makes senders fail with `peer_full`, and an `ack` with `storage`.
 
 **Rerun.** On real processes, the review's `lost_locks`, `mail_in_log`, `restored_beside_log`, `restored_in_place` and `record manners`, and `MailboxIT` and `MailboxCrashIT`. The steps that damage the log now find none. `verify/powercut` was not run.
+
+**Attacked.** A second reader stopped a mailbox of 20 messages in the middle of a batch, and flipped one bit in each of its journal's 17,928 bytes in turn. Every time it showed all 20 or reported damage.

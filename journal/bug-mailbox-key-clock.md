@@ -13,3 +13,5 @@
 **Cost.** None. Keys that an earlier version dated by a slow clock are still swept early, once.
 
 **Rerun.** The review's `wrong_clock` and `record manners`, on real processes.
+
+**Attacked.** By reading: no other use of the wall clock is left in a mailbox's keys.

@@ -21,3 +21,5 @@ A mailbox whose file was gone used to vanish in silence at the next start. A mar
 and would tell that machine when mail arrives. Until then, keep `mail/` on mirrored disks.
 
 **Rerun.** `aLostMailFileIsReported` passes. `aMailboxOnAnOldDiskHasItsConfirmedMailOrStaysOffline` shows the rest, and is marked as expected to fail.
+
+**Attacked.** A second reader agrees that one router cannot do it, and that a second machine is a new feature. It stays open, since such a feature would mend it.

@@ -13,3 +13,5 @@
 **Cost.** None: such a session never worked.
 
 **Rerun.** The test. On real processes, the review's `sam_ipv6` now stops where its session is refused. The sibling was not run, since it needs a JVM without IPv6.
+
+**Attacked.** A second reader read the other places that dial or send to a local address, and found no further way to the exception.
