@@ -1,0 +1,291 @@
+"""The administrator changes journalists and hosts."""
+
+from stories import first_thread, story, told_of_loss
+from world import *
+
+
+@story("roster")
+async def the_spare_stick(room):
+    """The guide says to keep a copy of the stick. Ben is removed with the stick, which is then lost."""
+    await room.open(desks=("Ada", "Ben", "Cy"))
+    spare = shutil.copytree(room.stick, room.dir / "spare")
+    await room.sign("remove-journalist", "Ben")
+    await room.publish()
+    await room.admin("remove-journalist", "Cy", stick=spare)
+    published, tip = await room.admin("publish", *joining(), stick=spare), await room.sent("s")
+    room.claim(
+        "T36",
+        published.code or "Cy" not in tip.rows[-1]["readers"],
+        "publish does not confirm a roster that the hosts have not taken",
+        published,
+        tip,
+    )
+    await room.admin("renew", stick=spare)  # So that its number is the higher.
+    again, _, tip = (
+        await room.admin("publish", *joining(), stick=spare),
+        await room.desk("list", "Ben"),
+        await room.sent("s"),
+    )
+    room.claim(
+        "T36",
+        "Ben" not in tip.rows[-1]["readers"] or again.says("Ben") or published.says("Ben"),
+        "a renewal does not bring Ben back without a word",
+        published,
+        again,
+        tip,
+    )
+    steps = [
+        await room.admin(*words, stick=spare)
+        for words in (["adopt", spare / "roster-of-hosts"], ["remove-journalist", "Cy"], ["publish", *joining()])
+    ]  # As publish advises.
+    room.claim(
+        "T36",
+        (tip := await room.sent("s")).rows[-1]["readers"] == ["Ada"],
+        "after its advice, both removals hold",
+        *steps,
+        tip,
+    )
+
+
+@story("roster")
+async def the_stick_under_faults(room):
+    room.stick = mount(room.dir / "usb", "1m") / "stick"
+    await room.open(desks=("Ada", "Ben", "Cy"))
+
+    async def shown():
+        return await room.admin("show")
+
+    for words, step in itertools.product(
+        [("add-host",), ("invite",)],
+        ["fsync:signal=KILL:when=1", "rename:signal=KILL:when=2", "fsync:signal=KILL:when=4"],
+    ):
+        await room.admin(*words, fault=step)
+        if (show := await shown()).code:
+            break
+    room.claim("T37", not show.code, "the folder outlasts killed commands", show)
+    before = (room.stick / "invitation").read_bytes()
+    fill(room.stick.parent)
+    tried = [await room.admin(*words) for words in (("renew",), ("add-host",), ("invite",))]
+    free(room.stick.parent)
+    room.claim(
+        "T37",
+        not (show := await shown()).code and len((room.stick / "invitation").read_bytes()) >= len(before),
+        "and a full stick",
+        *tried,
+        show,
+    )
+    began, slow = now(), asyncio.ensure_future(room.admin("renew", fault="rename:delay_enter=12s"))  # A slow stick.
+
+    def drafted():
+        with contextlib.suppress(OSError):
+            return any(f.name.startswith("roster.") and f.stat().st_mtime > began for f in room.stick.iterdir())
+
+    await until(lambda: slow.done() or drafted(), 60, 0.05)
+    removed, _ = await room.admin("remove-journalist", "Ben"), await slow
+    room.claim(
+        "T37",
+        removed.code or not (show := await shown()).says("Ben"),
+        "of two commands at once, neither undoes the other",
+        removed,
+        await slow,
+        show,
+    )
+
+
+@story("roster")
+async def a_journalist_leaves_and_one_joins(room):
+    await room.open(desks=("Ada", "Ben"))
+    first = await room.sent("s")
+    thread = first_thread(await room.inbox("Ben"))
+    early = await room.reply("Ben", thread)
+    await room.desk("list", "Ada")
+    await room.new_desk("Cy")
+    await room.sign("remove-journalist", "Ben")
+    await room.sign("add-journalist", room.cards["Cy"])
+    await room.publish()
+    joined = await room.desk("list", "Cy")
+    tip, late = await room.sent("s"), await room.reply("Ben", thread)
+    ada, ben, cy, visit = await asyncio.gather(
+        room.inbox("Ada"), room.desk("list", "Ben"), room.inbox("Cy"), room.replies("s")
+    )
+    room.claim(
+        "T33",
+        sorted(tip.rows[-1]["readers"]) == ["Ada", "Cy"] and ben.says("not in the newsroom’s roster"),
+        "a new tip is for those who remain",
+        tip,
+        ben,
+    )
+    room.claim(
+        "T34",
+        late.code and not visit.rows and visit.says("Some replies are not shown") and ada.row(early.msg),
+        "replies are hidden, and the source is told",
+        late,
+        visit,
+    )
+    room.claim(
+        "T35",
+        whole(cy, tip) and not cy.row(first.msg) and joined.says(UNOPENED),
+        "the newcomer reads what came after, and hears of the rest",
+        joined,
+        cy,
+    )
+    answer = await room.reply("Cy", thread)
+    room.claim("T3", whole(visit := await room.replies("s"), answer), "the newcomer's reply arrives", answer, visit)
+
+
+@story("roster")
+async def a_journalist_leaves_during_an_upload(room):
+    hosts = await room.open(desks=("Ada", "Ben"))
+    sending = asyncio.ensure_future(room.send("s", file_of(5_000_000), options=["--up-kbit", 1000]))
+    await until(lambda: any(host.stored() for host in hosts), 60)
+    await room.sign("remove-journalist", "Ben")
+    published, sent_by_then = await room.publish(), max(host.stored() for host in hosts)
+    tip = await sending
+    if sent_by_then > 4_000_000:
+        raise RuntimeError("the upload was too fast")
+    room.claim(
+        "T33",
+        "Ben" not in tip.rows[-1]["readers"],
+        "a tip that is sealed after publish has confirmed leaves him out",
+        f"publish ended {tip.t - published.t:.0f} s before the receipt.",
+        published,
+        tip,
+    )
+
+
+async def replace_second_host(room):
+    await room.sign("add-host")
+    await room.sign("remove-host", 2)
+    three = room.host(3)
+    await sleep(10)
+    await room.publish()
+    await room.sign("invite")
+    await room.settled(room.hosts[0], three)
+    return three
+
+
+@story("roster")
+async def every_host_is_replaced(room):
+    one, two = await room.open(desks=("Ada", "Ben"))
+    tip = await room.sent("s", file_of(700_000))
+    reply = await room.reply("Ada", first_thread(await room.inbox("Ada")))
+    three = await replace_second_host(room)
+    two.kill()
+    visit, ada = await asyncio.gather(room.replies("s"), room.desk("list", "Ada"))
+    room.claim("T38", whole(visit, reply), "the old invitation works while one of its hosts remains", visit)
+    room.claim(
+        "T16",
+        not visit.says(MAY_HAVE_LOST) and not ada.says(MAY_HAVE_LOST),
+        "replacing one host as the guide says raises no alarm",
+        visit,
+        ada,
+    )
+    await room.sign("add-host")
+    await room.sign("remove-host", 1)
+    four = room.host(4)
+    await sleep(10)
+    await room.publish()
+    await room.sign("invite")
+    await room.settled(three, four)
+    one.kill()
+    visit, ada, ben = await asyncio.gather(
+        room.replies("s", invitation=room.stick / "invitation"), room.desk("list", "Ada"), room.inbox("Ben")
+    )
+    room.claim("T38", whole(visit, reply) and not ada.code, "mail outlasts both of its first hosts", visit, ada)
+    usage = await cli("help", "desk", "--help")
+    tip, renewed = await room.sent("t", invitation=room.stick / "invitation"), await room.desk(
+        "init", "Ben", room.stick / "invitation", "--name", "Ben", *joining()
+    )
+    room.claim(
+        "T38",
+        not ben.code or not renewed.code or usage.says("invitation"),
+        "a desk that was away meanwhile finds the new hosts, or can be given the new invitation",
+        ben,
+        renewed,
+        tip,
+    )
+    room.claim(
+        "T38",
+        whole(ben := await room.inbox("Ben", "--invitation", room.stick / "invitation"), tip),
+        "and then it reads the new tip",
+        ben,
+    )
+
+
+@story("roster")
+async def both_hosts_are_replaced_in_one_roster(room):
+    """A move to another provider. The old hosts are honest and are left running, but their lines are slow."""
+    await room.open(options=("--up-kbit", 2000))
+    tip = await room.sent("s", file_of(8_000_000))
+    changes = [
+        await room.admin(*words) for words in (["add-host"], ["add-host"], ["remove-host", 1], ["remove-host", 2])
+    ]
+    new = room.host(3), room.host(4)
+    await until(lambda: all("host is online" in host.log.read_text() for host in new), 60)
+    if any(change.code for change in changes) or not (published := await room.publish(1)):
+        return room.claim("T38", True, "that is refused for now")
+    said = await room.settled(*new)
+    inbox = await room.inbox("Ada")
+    room.claim(
+        "T38",
+        not said or whole(inbox, tip),
+        "once publish has confirmed, and the new hosts say that they have caught up, they have the files",
+        published,
+        f"They hold {[host.stored() for host in new]} bytes.",
+        inbox,
+    )
+
+
+@story("roster")
+async def the_dead_host_is_removed_and_the_other_has_an_old_disk(room):
+    one, two = await room.open()
+    await room.sent("s")
+    await room.desk("list", "Ada")
+    old = one.snapshot()
+    await room.sent("s")
+    two.kill()
+    one.come_back(old)
+    await room.sign("remove-host", 2)
+    await sleep(10)
+    await room.publish()
+    room.claim("T19", await one.caught_up(), "removing the dead host opens the newsroom again")
+    ada, visit = await asyncio.gather(room.desk("list", "Ada"), room.replies("s"))
+    room.claim(
+        "T15",
+        ada.says(MAY_HAVE_LOST) and told_of_loss(visit, 1),
+        "and all are warned of what the old disk lacks",
+        ada,
+        visit,
+    )
+
+
+@story("roster")
+async def a_removed_host_runs_on(room):
+    """Host 2 is honest, but nobody has switched it off. Sources hold the first invitation, which names hosts 1 and 2."""
+    one, two = await room.open(desks=("Ada", "Ben"))
+    three = await replace_second_host(room)
+    await room.sign("remove-journalist", "Ben")
+    await room.publish()
+    await sleep(10)
+    one.pause()
+    tip = await room.send("s")
+    one.resume()
+    await sleep(20)
+    inbox = await room.inbox("Ada")
+    room.claim(
+        "T38", tip.code or whole(inbox, tip), "a tip that is called sent while host 1 is paused arrives", tip, inbox
+    )
+    three.pause()
+    one.come_back()
+    await sleep(30)
+    tip = await room.send("t")
+    three.resume()
+    await room.settled(one, three)
+    inbox = await room.inbox("Ada")
+    room.claim(
+        "T13",
+        tip.code or "Ben" not in tip.rows[-1]["readers"] or tip.says("could name someone"),
+        "host 1 with an empty disk, while host 3 is paused, does not seal to Ben without a warning",
+        tip,
+    )
+    room.claim("T1", not confirmed(tip) or whole(inbox, tip), "and what it confirms arrives", tip, inbox)

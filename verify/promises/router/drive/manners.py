@@ -1,0 +1,103 @@
+"""Single requests, and the answers that the documents give for them."""
+
+import random
+import subprocess
+from asyncio import sleep
+
+from drive.messages import single
+from drive.routers import Conn
+from drive.state import address, args, b64, code, fact, history, run, sam_keys, within
+from drive.visits import sam, socks
+
+
+async def manners():
+    """What the documents say of single requests, on routers that no fault touches."""
+    a, b = run.ends[:2]
+    to, strays = address[f"plain{b.n}"], []
+    async with Conn(a, "manners", strays.append) as conn:
+        await conn.begin(publish=False)
+        fact("bad-request", "first send", await conn.send("m1", f"plain{b.n}", "m1/0", 5, "scratch"), "delivered")
+        mistyped = ("a" if to[0] != "a" else "b") + to[1:]
+        for what, op, fields, want in (
+            ("large", "send", dict(stream="m1", data=b64(bytes(2**20 + 1))), "too_large"),
+            ("long line", "send", dict(stream="m1", data="A" * 2**22), "too_large"),
+            ("base64", "send", dict(stream="m1", data="*"), "bad_request"),
+            ("mistyped", "send", dict(stream="m2", to=mistyped, data=""), "bad_address"),
+            ("op", "dance", {}, "bad_request"),
+            ("second open", "open", {}, "bad_request"),
+            ("ack", "ack", dict(stream="m1", seq="x"), "bad_request"),
+        ):
+            fact("bad-request", what, code(await within(20, conn.call(op, **fields), {})), want)
+        conn.writer.write(b"\xff{]\n" + b"[" * 100_000 + b"\n")
+        fact(
+            "bad-request",
+            "the stream is as it was",
+            await conn.send("m1", f"plain{b.n}", "m1/1", 2**20 - 20, "scratch"),
+            "delivered",
+        )
+        fact("bad-request", "not JSON", [e.get("error") for e in strays if e["event"] == "stray"], ["bad_request"] * 2)
+        fact("unpublished-reached", "send", await single(conn, f"src{b.n}", 5, "scratch"), "not_found", "timeout")
+        for _ in range(3):
+            async with Conn(b, "fresh") as new:
+                fresh = await new.begin()
+                fact("not-found-after-open", "lookup", code(await conn.call("lookup", address=fresh)), "ok")
+    fact("bad-request", "name with a path", code(await a.ask("open", name="../x")), "bad_request")
+    async with Conn(a, "vault-one") as conn:
+        await conn.begin(name="vault-one", mailbox=True)
+        for op in "open", "delete_mailbox":
+            fact("one-reader", op, code(await a.ask(op, name="vault-one", mailbox=True)), "in_use")
+    await sleep(1)
+    fact("one-reader", "not as a mailbox", code(await a.ask("open", name="vault-one")), "in_use")
+    fact("one-reader", "delete", code(await a.ask("delete_mailbox", name="vault-one")), "ok")
+    fact(
+        "address-changed",
+        "import over a key fails",
+        await a.cli("keys", "import", "plain", args.out / f"plain{b.n}.key", check=False) != 0,
+        True,
+    )
+    for what, how, want in (
+        ("outside name", (b"example.org",), 2),
+        ("IP address", (bytes([44, 1, 0, 1]), 81, 1, 1), 8),
+        ("bind", (to.encode(), 81, 2), 7),
+        ("mistyped", (mistyped.encode(),), 4),
+        ("not online", (address[f"src{b.n}"].encode(),), 4),
+        ("not a site", (to.encode(),), 5),
+    ):
+        fact("socks-error", what, (await socks(a, *how))[2], want)
+    create = "SESSION CREATE STYLE=STREAM ID=once DESTINATION=TRANSIENT"
+    _, writer, said = await sam(a, create)
+    fact("sam-session", "ID in use", (await sam(a, create))[2].get("RESULT"), "DUPLICATED_ID")
+    fact(
+        "sam-session",
+        "not online",
+        (await sam(a, f"STREAM CONNECT ID=once DESTINATION={address[f'src{b.n}']}"))[2].get("RESULT"),
+        "CANT_REACH_PEER",
+    )
+    fact(
+        "local-only",
+        "SAM forwards outside",
+        (await sam(a, "STREAM FORWARD ID=once HOST=44.1.0.1 PORT=80"))[2].get("RESULT"),
+        "I2P_ERROR",
+    )
+    _, stream, said = await sam(a, f"STREAM CONNECT ID=once DESTINATION={sam_keys[b.n, 'STREAM']['PUB']}")
+    stream.write(b"last-words 50000 0 0\n" + random.Random("last-words").randbytes(50_000))
+    stream.write_eof()
+    await sleep(0.05)
+    writer.close()
+    await sleep(0.5)
+    fact("sam-session", "ID is free at once", (await sam(a, create))[2].get("RESULT"), "OK")
+    await sleep(16)
+    fact(
+        "sam-session",
+        "what was written arrives",
+        [e["got"] for e in history if e["kind"] == "bytes" and e["name"] == "last-words"],
+        [50_000],
+    )
+    fact("local-only", "socket mode", (a.dir / "api.sock").stat().st_mode & 0o077, 0)
+    listening = subprocess.run(["ss", "-Hltn"], capture_output=True, text=True).stdout
+    fact(
+        "local-only",
+        "TCP ports",
+        [line.split()[3] for line in listening.splitlines() if "127.0.0.1" not in line.split()[3]],
+        [],
+    )
