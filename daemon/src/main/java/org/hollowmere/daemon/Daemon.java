@@ -71,6 +71,7 @@ public final class Daemon implements AutoCloseable {
         loop = newLoop(settings, harness, crypto);
         disk = new Worker("disk", loop);
         upkeep = new Upkeep(loop, directory, disk);
+        new HeapTrimmer(loop, Runtime.getRuntime()::totalMemory, System::gc).start();
         LocalMemory memory = LocalMemory.of(Runtime.getRuntime().maxMemory());
         var arrivals = new Budget(memory.arrivals());
         mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20, arrivals);

@@ -9,25 +9,20 @@ import org.hollowmere.node.store.DataDirectory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells the operator whether the router has joined, saves its peers once it has, and keeps its heap small. */
+/** Tells the operator whether the router has joined, and saves its peers once it has. */
 final class Upkeep {
     private static final Logger LOG = LoggerFactory.getLogger("router");
     private static final long LOOK_MILLIS = 500;
     private static final long FIRST_WARNING_MILLIS = 10_000;
     private static final long LONGEST_PAUSE_MILLIS = 120_000;
 
-    /** A quiet router makes under a megabyte of old garbage in this time, and a garbage collection takes some 20 ms. */
-    private static final long COLLECTION_INTERVAL_MILLIS = 240_000;
-
     private final RouterLoop loop;
     private final DataDirectory directory;
     private final Worker disk;
     private final Timer timer;
     private long nextWarning;
-    private long nextCollection;
     private boolean joined;
     private long savePause = LOOK_MILLIS;
-    private long tidyHeap = Runtime.getRuntime().totalMemory();
 
     Upkeep(RouterLoop loop, DataDirectory directory, Worker disk) {
         this.loop = loop;
@@ -36,7 +31,6 @@ final class Upkeep {
         timer = loop.timer(this::look);
         timer.after(LOOK_MILLIS);
         nextWarning = loop.now() + FIRST_WARNING_MILLIS;
-        nextCollection = loop.now() + COLLECTION_INTERVAL_MILLIS;
     }
 
     /** A router that never joined has learned nothing, and must not replace what an earlier run knew. */
@@ -64,16 +58,6 @@ final class Upkeep {
         savePeers();
         // Save often at first, so that a crash does not lose the new guards. Later, little changes.
         if (joined) savePause = Math.min(2 * savePause, LONGEST_PAUSE_MILLIS);
-        if (savePause == LONGEST_PAUSE_MILLIS) tidy();
         timer.after(savePause);
-    }
-
-    /** Forces a garbage collection: the serial collector would otherwise let old garbage fill the heap first. */
-    private void tidy() {
-        long heap = Runtime.getRuntime().totalMemory();
-        if (heap < tidyHeap + tidyHeap / 4 && loop.now() < nextCollection) return;
-        nextCollection = loop.now() + COLLECTION_INTERVAL_MILLIS;
-        System.gc();
-        tidyHeap = Runtime.getRuntime().totalMemory();
     }
 }

@@ -1,0 +1,43 @@
+package org.hollowmere.daemon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.hollowmere.daemon.bytes.TestReactor;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class HeapTrimmerTest {
+    private static final long MB = 1 << 20;
+
+    @AutoClose
+    private final TestReactor reactor = new TestReactor();
+
+    private long live = 20 * MB;
+    private long garbage;
+    private int collections;
+
+    HeapTrimmerTest() {
+        new HeapTrimmer(reactor, () -> live + garbage, this::collect).start();
+    }
+
+    @Test
+    void aBurstOfGarbageDoesNotFillTheHeap() {
+        for (int step = 0; step < 200; step++) {
+            garbage += 10 * MB;
+            reactor.runFor(100);
+            assertThat(live + garbage).isLessThan(HeapTrimmer.USUAL_HEAP_BYTES + 30 * MB);
+        }
+    }
+
+    @Test
+    void aHeapThatIsLargeAndInUseIsNotCollectedAgainAndAgain() {
+        live = 350 * MB;
+        reactor.runFor(100_000);
+        assertThat(collections).isEqualTo(1);
+    }
+
+    private void collect() {
+        garbage = 0;
+        collections++;
+    }
+}

@@ -1,0 +1,13 @@
+# Garbage filled the larger heap
+
+    Findings: new
+    Status: fixed
+    Test: HeapTrimmerTest
+
+**How it showed.** The check of the promises broke R48: beside six applications that never read, a router took 455 MiB, where the guide says about 300 MB. Only some 130 MB were in use.
+
+**Cause.** [The sum of the bounds](bug-sum-of-bounds.md) raised the largest heap from 192 to 448 MB. The serial collector grows the heap rather than collect old garbage, and the router forced a collection only every two minutes. The old limit had hidden that.
+
+**Fix.** `HeapTrimmer` collects within 200 ms once the heap is over 192 MB and has grown by a quarter.
+
+**Cost.** One more wake-up a second in a quiet router. With every budget full, what is in use can still pass 300 MB. That is the price of the larger heap, and the guide says so.
