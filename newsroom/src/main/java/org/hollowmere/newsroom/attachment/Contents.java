@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
+import javax.xml.namespace.QName;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 
@@ -31,6 +32,8 @@ record Contents(List<String> parts) {
 
     /** Tracked deletions, and the definitions of number formats. */
     private static final Set<String> HIDDEN_ELEMENTS = Set.of("del", "tracked-changes", "styles", "automatic-styles");
+
+    private static final QName RUN = new QName("http://schemas.openxmlformats.org/wordprocessingml/2006/main", "r");
 
     private static final Pattern PDF_ATTACHMENT = Pattern.compile("/EmbeddedFile\\b|/EF\\s*<<");
 
@@ -51,25 +54,40 @@ record Contents(List<String> parts) {
             case TIFF -> hasSecondPage(content) ? "pages" : "a picture";
             case PNG -> isAnimated(content) ? "frames" : "a picture";
             case PDF -> ByteSearch.finds(PDF_ATTACHMENT, content) ? "pages and files" : "pages";
-            case MEDIA -> "a picture or a recording";
+            case SOUND, MEDIA -> "a picture or a recording";
             case ZIP, OPAQUE, OTHER -> part.isXml() ? words(Part.readXml(content)) : bytes(content);
         };
     }
 
-    /** A checksum of the text in its order, or nothing if there is no text. */
+    /**
+     * A checksum of the text in its order, or nothing if there is no text. In one of Word's runs a space counts too, and
+     * so does each element, such as a hyphen, a picture or a footnote's mark.
+     */
     private static String words(XMLStreamReader xml) throws XMLStreamException {
         var sum = new CRC32();
-        int hiddenDepth = 0;
+        int runDepth = 0;
         while (xml.hasNext()) {
             xml.next();
-            if (xml.isStartElement()) sum.update(formulaLanguage(xml).getBytes(UTF_8));
-            if (xml.isStartElement() && (hiddenDepth > 0 || HIDDEN_ELEMENTS.contains(xml.getLocalName())))
-                hiddenDepth++;
-            else if (xml.isEndElement() && hiddenDepth > 0) hiddenDepth--;
-            else if (xml.isCharacters() && hiddenDepth == 0)
-                sum.update(xml.getText().strip().getBytes(UTF_8));
+            if (xml.isStartElement() && HIDDEN_ELEMENTS.contains(xml.getLocalName())) {
+                skipElement(xml);
+            } else if (xml.isStartElement()) {
+                if (runDepth > 0 || xml.getName().equals(RUN)) runDepth++;
+                sum.update((runDepth == 2 ? xml.getLocalName() : formulaLanguage(xml)).getBytes(UTF_8));
+            } else if (xml.isEndElement() && runDepth > 0) {
+                runDepth--;
+            } else if (xml.isCharacters()) {
+                sum.update((runDepth == 2 ? xml.getText() : xml.getText().strip()).getBytes(UTF_8));
+            }
         }
         return sum.getValue() == 0 ? "" : "words " + sum.getValue();
+    }
+
+    private static void skipElement(XMLStreamReader xml) throws XMLStreamException {
+        for (int depth = 1; depth > 0; ) {
+            xml.next();
+            if (xml.isStartElement()) depth++;
+            else if (xml.isEndElement()) depth--;
+        }
     }
 
     /** An OpenDocument formula begins with a namespace's prefix, and shows an error if that is not declared. */

@@ -13,11 +13,12 @@ enum FileFormat {
     TIFF("II\\*\\x00|MM\\x00\\*", "tiff?"),
     PNG("\\x89PNG", "png"),
     PDF("\\s*%PDF", "pdf"),
-    /** JPEG, GIF, HEIC, MP4, QuickTime, WebP, AVI, WAV, Matroska, WMV, MP3, Ogg, FLAC and AIFF. */
+    /** MP3, Ogg and FLAC. Under their endings mat2 accepts other recordings too, and leaves their details in them. */
+    SOUND("ID3|\\xff[\\xe3\\xf2\\xf3\\xfa\\xfb]|OggS|fLaC", "mp3|og[ag]|opus|flac"),
+    /** JPEG, GIF, HEIC, MP4, QuickTime, WebP, AVI, WAV, Matroska, WMV and AIFF. */
     MEDIA(
-            "\\xff\\xd8\\xff|GIF8|....ftyp|....moov|RIFF|\\x1a\\x45\\xdf\\xa3|\\x30\\x26\\xb2\\x75"
-                    + "|ID3|\\xff[\\xe3\\xf2\\xf3\\xfa\\xfb]|OggS|fLaC|FORM....AIF",
-            "jpe?g|gif|heic|mp[34]|avi|wav|wmv|og[ag]|opus|flac|aiff?"),
+            "\\xff\\xd8\\xff|GIF8|....ftyp|....moov|RIFF|\\x1a\\x45\\xdf\\xa3|\\x30\\x26\\xb2\\x75|FORM....AIF",
+            "jpe?g|gif|heic|mp4|avi|wav|wmv|aiff?"),
     /** What cannot be searched: RTF, Office before 2007, BigTIFF, 7z, RAR, gzip, bzip2, xz, Zstandard and tar. */
     OPAQUE(
             "\\{\\\\rtf|\\xd0\\xcf\\x11\\xe0|II\\+\\x00|MM\\x00\\+|7z\\xbc\\xaf|Rar!|\\x1f\\x8b\\x08|BZh\\d1AY"

@@ -25,7 +25,7 @@ final class NameSearch implements Part.Visitor {
     private static final List<String> HOMES =
             List.of("\\Users\\", "/Users/", "/home/", "\\Documents and Settings\\", "file:///");
     private static final Pattern USER =
-            Pattern.compile("(?i)(?<![\\w.])(?:[a-z]:)?[/\\\\](?:Users|home|Documents and Settings)[/\\\\]([^/\\\\]+)");
+            Pattern.compile("(?i)(?<!\\w)[/\\\\](?:Users|home|Documents and Settings)[/\\\\]+([^/\\\\]+)");
 
     /** The formats' own identifiers, which name companies. */
     private static final Pattern SCHEMA = Pattern.compile("(http://schemas\\.|application/vnd\\.|urn:)\\S*");

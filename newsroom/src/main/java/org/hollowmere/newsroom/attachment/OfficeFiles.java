@@ -16,16 +16,23 @@ import javax.xml.stream.XMLStreamReader;
  */
 final class OfficeFiles {
     private static final int MAX_FINDINGS = 200;
-    /** A file's address, a drive's letter, or a share on the office's network. */
+    /** A file's address, a drive's letter, or a share on the office's network. Word's fields double each backslash. */
     private static final Pattern LOCAL_PATH =
-            Pattern.compile("(?i)\\bfile:[/\\\\]|\\b[a-z]:\\\\[^\\s\\\\]|\\\\\\\\[\\w.-]+\\\\\\w");
+            Pattern.compile("(?i)\\bfile:[/\\\\]|\\b[a-z]:\\\\+[^\\s\\\\]|\\\\\\\\[\\w.-]+\\\\+\\w");
+
+    /** A link that names a folder, and is not to the web. Programs save links to files relative to the document. */
+    private static final Pattern LINK_TO_FOLDER =
+            Pattern.compile("(?is)(?!https?:|mailto:|data:|#)(\\.\\.[/\\\\])*+.*([/\\\\]|%5c).*");
+
+    /** OpenDocument's other links are to the file's own parts. */
+    private static final Pattern LEAVES_PACKAGE = Pattern.compile("(?s)(\\.\\./|/|[\\w+.-]+:).*");
 
     private static final Set<String> COMMENT_ELEMENTS =
             Set.of("annotation", "comment", "threadedComment", "cm", "ins", "del", "changed-region");
     private static final Set<String> NAME_ELEMENTS =
             Set.of("creator", "lastModifiedBy", "initial-creator", "printed-by", "author", "Company", "Manager");
-    private static final Set<String> NAME_ATTRIBUTES =
-            Set.of("absPath url", "cmAuthor name", "author name", "person displayName", "fileSharing userName");
+    private static final Set<String> NAME_ATTRIBUTES = Set.of(
+            "absPath url", "cmAuthor name", "author name", "person displayName", "fileSharing userName", "permStart ed", "customWorkbookView name", "scenario user");
 
     private final Set<Finding> found = new LinkedHashSet<>();
 
@@ -42,17 +49,28 @@ final class OfficeFiles {
 
     private void read(XMLStreamReader xml) throws XMLStreamException {
         String element = "";
+        var field = new StringBuilder();
         while (xml.hasNext()) {
             xml.next();
             if (xml.isStartElement()) {
                 element = xml.getLocalName();
                 startTag(xml);
+                if (element.equals("fldChar")) endField(field);
             } else if (xml.isEndElement()) {
                 element = "";
             } else if (xml.isCharacters() && NAME_ELEMENTS.contains(element)) {
                 addName(xml.getText());
+            } else if (xml.isCharacters() && element.equals("instrText")) {
+                field.append(xml.getText());
             }
         }
+        endField(field);
+    }
+
+    /** The instruction of one of Word's fields is not shown, and may be spread over several runs. */
+    private void endField(StringBuilder field) {
+        if (LOCAL_PATH.matcher(field).find()) addName(field.toString());
+        field.setLength(0);
     }
 
     private void startTag(XMLStreamReader xml) {
@@ -60,6 +78,7 @@ final class OfficeFiles {
         for (int i = 0; i < xml.getAttributeCount(); i++) {
             String attribute = xml.getAttributeLocalName(i);
             if (isLocalPath(attribute, xml.getAttributeValue(i))
+                    || isLinkToFolder(xml, attribute, xml.getAttributeValue(i))
                     || attribute.equals("author")
                     || NAME_ATTRIBUTES.contains(xml.getLocalName() + " " + attribute)) {
                 addName(xml.getAttributeValue(i));
@@ -70,6 +89,13 @@ final class OfficeFiles {
     /** A number format such as h:\m only looks like one. */
     private static boolean isLocalPath(String attribute, String value) {
         return !attribute.equals("formatCode") && LOCAL_PATH.matcher(value).find();
+    }
+
+    private static boolean isLinkToFolder(XMLStreamReader xml, String attribute, String value) {
+        boolean external = attribute.equals("Target")
+                ? "External".equals(xml.getAttributeValue(null, "TargetMode"))
+                : attribute.equals("href") && LEAVES_PACKAGE.matcher(value).matches();
+        return external && LINK_TO_FOLDER.matcher(value).matches();
     }
 
     private void addName(String name) {

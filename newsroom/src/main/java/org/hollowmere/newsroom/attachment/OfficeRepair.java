@@ -24,7 +24,7 @@ import java.util.zip.ZipOutputStream;
 /**
  * Finishes an office file that mat2 has cleaned. mat2 0.13 drops the list of a workbook's sheets, without which no
  * program opens it, leaves links to the parts that it removed, and changes the order of elements. It drops the numbers
- * of lists, and the namespace of a spreadsheet's formulas. It keeps the folder in
+ * of lists, the links of footnotes, and the namespace of a spreadsheet's formulas. It keeps the folder in
  * which Excel saved the file, and a document's settings, which name printers, address lists and users.
  * The lists of links are the Open Packaging Conventions' relationship parts (ECMA-376, part 2).
  */
@@ -32,8 +32,8 @@ final class OfficeRepair {
     private static final int MAX_EDITED_PART = 4 << 20;
     private static final Pattern RELATIONSHIP = Pattern.compile("<Relationship\\s[^>]*?\\bTarget=\"([^\"]*)\"[^>]*/>");
     private static final Pattern SAVED_FOLDER = Pattern.compile("(:absPath\\s[^>]*?url=\")[^\"]*");
-    private static final List<String> MAIN_RELATIONSHIPS =
-            List.of("xl/_rels/workbook.xml.rels", "ppt/_rels/presentation.xml.rels");
+    private static final List<String> DROPPED_RELATIONSHIPS =
+            List.of("xl/_rels/workbook.xml.rels", "ppt/_rels/presentation.xml.rels", "word/_rels/footnotes.xml.rels", "word/_rels/endnotes.xml.rels");
 
     private static final Map<String, String> EMPTY_SETTINGS = Map.of(
             "word/settings.xml",
@@ -82,10 +82,10 @@ final class OfficeRepair {
                 }
             }
             if (numbering.isPresent()) write(out, NUMBERING, numbering.get());
-            for (String name : MAIN_RELATIONSHIPS) {
+            for (String name : DROPPED_RELATIONSHIPS) {
                 ZipEntry dropped = before.getEntry(name);
                 if (dropped == null || after.getEntry(name) != null) continue;
-                write(out, name, withoutDeadLinks(name, read(before, dropped), kept, false));
+                write(out, name, withoutDeadLinks(name, read(before, dropped), kept, name.startsWith("word/")));
             }
         } catch (IllegalArgumentException e) {
             throw new IOException("a link is malformed", e);
