@@ -86,6 +86,27 @@ class PublicationTest {
     }
 
     @Test
+    void twoSilentHostsAreNotBothTakenToBeDead(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip", InMemory.random("a", 600_000));
+            List<Response.Listing.Entry> items = newsroom.itemsAt(1);
+            List<Integer> added = List.of(newsroom.admin.addHost(), newsroom.admin.addHost());
+            for (int old = 1; old <= 2; old++) {
+                newsroom.admin.removeHost(old);
+                newsroom.stop(old);
+            }
+            for (int host : added) newsroom.start(host);
+            assertThatThrownBy(() -> publish(newsroom, newsroom.admin)).hasMessageContaining("was not published");
+
+            for (int old = 1; old <= 2; old++) newsroom.start(old);
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(2);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.itemsAt(3)).containsExactlyInAnyOrderElementsOf(items);
+        }
+    }
+
+    @Test
     void aHostThatIsDownCanBeRemovedThoughTheOtherCannotCatchUp(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.stop(2);

@@ -65,6 +65,7 @@ public final class Publication {
         for (long movedAt = Platform.current().nanoTime(); ; ) {
             DirectoryView view = hosts.viewDirectory(0);
             checkOwn(view.answers().values());
+            if (!abandon && dropsTwoSilentHosts(view)) throw notCopied(view.directory().roster());
             if (abandon || isSafe(newest, view))
                 return give(newest, groupOf(newest.terms().hosts()));
             Optional<Roster> step = nextStep(view, Days.of(hosts.now()));
@@ -185,7 +186,17 @@ public final class Publication {
         List<Address> leaving = without(now, next.terms().hosts());
         List<Address> staying = without(now, leaving);
         if (leaving.size() == 1 && !staying.isEmpty() && view.hostsCaughtUp().containsAll(staying)) return true;
-        return leaving.stream().noneMatch(host -> view.answers().containsKey(host) || answers(host));
+        return leaving.stream().noneMatch(host -> answers(host, view));
+    }
+
+    /** Two hosts may be the only ones with a confirmed letter, and silence does not show that they are dead. */
+    private boolean dropsTwoSilentHosts(DirectoryView view) {
+        List<Address> leaving = without(view.directory().roster().terms().hosts(), newest.terms().hosts());
+        return leaving.size() > 1 && leaving.stream().filter(host -> !answers(host, view)).count() > 1;
+    }
+
+    private boolean answers(Address host, DirectoryView view) {
+        return view.answers().containsKey(host) || answers(host);
     }
 
     private boolean answers(Address host) {
