@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
+import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.SourceKeys;
@@ -68,6 +70,36 @@ class RemovedJournalistTest {
             assertThat(visit.send("tip", List.of(InMemory.random("a", 100)), QUIET)
                             .readers())
                     .containsExactly("Ada");
+        }
+    }
+
+    @Test
+    void aHostCannotHideARemovalDuringTheUploadWithoutAWarning(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            hireAdaAndBen(newsroom);
+            KeyDirectory old = newsroom.dial().directory(9);
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            var first = new AtomicBoolean(true);
+            newsroom.network.tap = (_, _, request) -> {
+                if (!(newsroom.parse(request) instanceof Request.PutChunk) || !first.getAndSet(false)) return;
+                assertThatCode(() -> {
+                            removeBen(newsroom);
+                            newsroom.stop(2);
+                            newsroom.tamper(
+                                    1,
+                                    (asked, honest) -> asked instanceof Request.GetDirectory
+                                            ? new Response.Published(Freshness.CAUGHT_UP, 0, old)
+                                            : honest);
+                        })
+                        .doesNotThrowAnyException();
+            };
+            List<Attachment> files = List.of(InMemory.random("a", 100));
+            assertThatThrownBy(() -> visit.send("tip", files, QUIET))
+                    .hasMessageContaining(Text.of("source_one_roster"));
+
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+            assertThat(visit.send("tip", files, QUIET).readers()).containsExactly("Ada");
         }
     }
 

@@ -157,12 +157,23 @@ final class TipCommand implements Callable<Integer> {
                 // Printed for programs too: one that is killed during the upload needs the phrase to resume.
                 if (earlier.isEmpty() && !files.isEmpty())
                     System.err.println(Text.of("phrase_before_upload", phrase.revealText()));
+                var dialog = new SourceSession.Dialog() {
+                    @Override
+                    public void onConfirmed(SourceSession.Sent sent) throws Problem {
+                        report(sent, phrase, earlier.isEmpty());
+                    }
+
+                    @Override
+                    public void onNewWarning(String warning) throws Problem {
+                        warn(visit);
+                    }
+                };
                 try {
                     SourceSession.Sent sent = visit.send(
                             text,
                             attachments,
                             new ProgressLines(output),
-                            confirmed -> report(confirmed, phrase, earlier.isEmpty()));
+                            dialog);
                     if (sent.noteLeft()) output.progress(Text.of("sent_note_left", ResumeNote.LIFETIME_DAYS));
                 } catch (Problem e) {
                     // It may have arrived all the same, and then be answered.
