@@ -3,29 +3,41 @@ package org.hollowmere.daemon.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
-/** Asks the person who is reading standard error. Standard input may be a message, and standard output a file. */
+/** Asks the person who runs a command. Standard input may be a message, and standard output a file. */
 final class Terminal {
     private Terminal() {}
 
-    /** False if standard error is not a terminal, since nobody is there to ask. */
-    static boolean declines(String question, String yes) {
-        Path device;
+    /** Shows a warning, and asks about it. False if there is no terminal, since nobody is there to ask. */
+    static boolean declines(String warning, String question, String yes) {
+        System.err.println(warning);
+        if (isStandardError()) {
+            System.err.print(question + " ");
+            try (BufferedReader in = Files.newBufferedReader(Path.of("/dev/tty"), UTF_8)) {
+                return !says(in.readLine(), yes);
+            } catch (IOException _) {
+                return true;
+            }
+        }
+        Console console = System.console();
+        return console != null && console.isTerminal() && !says(console.readLine("%s%n%s ", warning, question), yes);
+    }
+
+    private static boolean says(@Nullable String answer, String word) {
+        return answer != null && answer.strip().equalsIgnoreCase(word);
+    }
+
+    /** Only Linux can tell. */
+    private static boolean isStandardError() {
         try {
-            device = Files.readSymbolicLink(Path.of("/proc/self/fd/2"));
+            return Files.readSymbolicLink(Path.of("/proc/self/fd/2")).toString().matches("/dev/(pts/|tty|console).*");
         } catch (IOException _) {
             return false;
-        }
-        if (!device.toString().matches("/dev/(pts/|tty|console).*")) return false;
-        System.err.print(question + " ");
-        try (BufferedReader in = Files.newBufferedReader(Path.of("/dev/tty"), UTF_8)) {
-            String answer = in.readLine();
-            return answer == null || !answer.strip().equalsIgnoreCase(yes);
-        } catch (IOException _) {
-            return true;
         }
     }
 }

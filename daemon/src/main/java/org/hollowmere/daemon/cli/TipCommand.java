@@ -186,9 +186,9 @@ final class TipCommand implements Callable<Integer> {
         /** Whoever can read the warning is asked. A tip that needs consent is refused by the session itself. */
         private void warn(SourceSession visit) throws Problem {
             Optional<String> warning = visit.rosterWarning();
-            warning.ifPresent(System.err::println);
-            if (warning.isEmpty() || sendUnchecked || visit.needsConsent()) return;
-            if (Terminal.declines(Text.of("source_send_anyway"), Text.of("source_yes"))) throw Text.problem("declined");
+            if (warning.isEmpty()) return;
+            if (sendUnchecked || visit.needsConsent()) System.err.println(warning.get());
+            else if (Terminal.declines(warning.get(), Text.of("source_send_anyway"), Text.of("source_yes"))) throw Text.problem("declined");
         }
 
         private void report(SourceSession.Sent sent, Phrase phrase, boolean isNew) throws Problem {

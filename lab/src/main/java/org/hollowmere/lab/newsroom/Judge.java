@@ -34,12 +34,17 @@ final class Judge {
     private static final Pattern NOT_A_FAULT = Pattern.compile(
             "has been out of date|journalists is ready|not in the newsroom’s roster|have not been shown");
 
+    private static final Pattern WAITS_FOR_A_HOST = Pattern.compile(
+            "cannot yet tell whether they are up to date|No server can check|Not all of the newsroom’s servers");
+
     /** Warnings that stay true after the faults have ended. */
     private static final Pattern LASTING = Pattern.compile(
             "could not open|may have lost|No host has all the files|expired before two hosts|not one of this newsroom’s journalists");
 
     /** What no reader can know. These are counted, and do not fail a seed. */
     private static final String DESTROYED = "counted apart: faults had destroyed the only honest copy";
+
+    private static final String REMOVAL_LOST = "counted apart: every host had lost a removal with its disk";
 
     private static final String UNKNOWN_HOST = "counted apart: only a host of a roster not yet seen had a copy";
 
@@ -128,8 +133,11 @@ final class Judge {
         boolean removalLost = truth.diskLosses() > 0
                 && world.hosts.stream().allMatch(host -> host.rosterNumber() < world.administrator.lastChangeOfHosts());
         boolean dismissed = reason.contains("does not allow this") && world.administrator.hasDismissed(person.name);
-        if (world.calm.hasLastedSince(person.startedAt) && !removalLost && !dismissed)
-            log.check(Rule.RECOVERY, NOT_A_FAULT.matcher(reason).find(), person.name, "fails with no fault: " + reason);
+        if (world.calm.hasLastedSince(person.startedAt) && !dismissed) {
+            boolean expected = NOT_A_FAULT.matcher(reason).find();
+            if (removalLost && WAITS_FOR_A_HOST.matcher(reason).find()) log.count(REMOVAL_LOST);
+            else log.check(Rule.RECOVERY, expected, person.name, "fails with no fault: " + reason);
+        }
         if (reason.contains("None of the newsroom’s servers can be reached"))
             checkReason(person, reason, !world.calm.hostsHaveAnsweredSince(person.startedAt));
     }
