@@ -84,6 +84,11 @@ class CommandsIT {
             assertThat(result.out()).contains("Send now all the same?", "Nothing was sent");
             assertThat(result.exitCode()).isNotZero();
         }
+        try (Run terminal = Run.program("script", "-qec", send + " 2>/dev/null", "/dev/null")) {
+            Run.Result result = terminal.finish();
+            assertThat(result.out()).contains("someone who has left", "Send now all the same?");
+            assertThat(result.exitCode()).isNotZero();
+        }
     }
 
     private static void assertNothingReadable(Path root, String phrase) throws Exception {
