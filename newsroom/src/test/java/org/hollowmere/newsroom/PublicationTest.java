@@ -19,6 +19,7 @@ import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
@@ -130,6 +131,29 @@ class PublicationTest {
             startAndAwaitIntroduction(newsroom, 3);
 
             assertThatThrownBy(() -> publish(newsroom, spare)).hasMessageContaining("It would add Ben");
+            assertThat(newsroom.dial().directory(0).roster().terms().journalists())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void aHostWithAnOldDiskDoesNotVouchForASpareFolder(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
+            Disks.copy(root.resolve("admin"), root.resolve("spare"));
+            newsroom.admin.removeJournalist("Ben");
+            publish(newsroom, newsroom.admin);
+            newsroom.stop(1);
+            newsroom.stop(2);
+            Disks.wipe(newsroom.disk(1));
+            newsroom.start(1);
+            Administration spare = Administration.open(root.resolve("spare"), Days.of(newsroom.network.now()));
+            spare.renew(35, 30);
+            spare.renew(35, 30);
+            assertThatThrownBy(() -> publish(newsroom, spare)).hasMessageStartingWith(Text.of("problem_catching_up"));
+
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
             assertThat(newsroom.dial().directory(0).roster().terms().journalists())
                     .hasSize(1);
         }

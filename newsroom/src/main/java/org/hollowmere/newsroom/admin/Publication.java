@@ -65,6 +65,7 @@ public final class Publication {
         for (long movedAt = Platform.current().nanoTime(); ; ) {
             DirectoryView view = hosts.viewDirectory(0);
             checkOwn(view.answers().values());
+            if (!abandon && !removesAnyone(view)) view.requireConclusive();
             if (!abandon && dropsTwoSilentHosts(view)) throw notCopied(view.directory().roster());
             if (abandon || isSafe(newest, view))
                 return give(newest, groupOf(newest.terms().hosts()));
@@ -187,6 +188,13 @@ public final class Publication {
         List<Address> staying = without(now, leaving);
         if (leaving.size() == 1 && !staying.isEmpty() && view.hostsCaughtUp().containsAll(staying)) return true;
         return leaving.stream().noneMatch(host -> answers(host, view));
+    }
+
+    /** Stale hosts may have forgotten another folder's roster. Only a removal is worth that risk, since it cannot wait. */
+    private boolean removesAnyone(DirectoryView view) {
+        Roster.Terms theirs = view.directory().roster().terms();
+        return !newest.terms().hosts().containsAll(theirs.hosts())
+                || !newest.terms().journalists().containsAll(theirs.journalists());
     }
 
     /** Two hosts may be the only ones with a confirmed letter, and silence does not show that they are dead. */
