@@ -18,3 +18,7 @@
 **Cost.** A document whose visible text has its author's name is held back, and so is any office file inside an archive. A document's settings, such as different headers on even pages, are lost.
 
 **What it cannot find.** A name that the original has only in a place which no inspection knows, and that is in no path. Names of under five bytes are not searched for outside XML, where they would match by chance.
+
+**Attacked.** Four kinds of file were still called clean, and named the source. LibreOffice saves a link as `../../../home/jbloggs/ledger.pdf`, in .odt and .docx alike, and the search took that for part of
+a web address. Word doubles the backslashes in a field, and may split it. A range's permitted editor was in no list. And a WAV that was called .mp3 kept its artist. Now any link that names a folder and is not to the web holds a file back, and so does
+a local path in a field. Each has a test that failed. Seven ordinary files that LibreOffice saved are still cleaned. Video and HEIC were not tried.

@@ -20,3 +20,6 @@ Sound, video, JPEG and GIF are not compared. mat2 copies or redraws them whole, 
 **Wrong guess.** I took equal text in equal order for equal content. The spreadsheet had that, and showed `Err:510`.
 
 **Not seen.** Files that Word or Excel saved, and whether those programs open the copies. LibreOffice 7.4 and python-docx do.
+
+**Attacked.** The comparison ignored spaces and elements, so mat2 could still move an inserted space, hyphen or footnote's mark, and make "100-" of "-100". All that is in a run of text now counts. The links in
+a Word document's footnotes were dropped, and are now put back. Both have tests that failed. Formatting, such as a theme's colours, is still not compared.

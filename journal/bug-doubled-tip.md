@@ -16,3 +16,6 @@ prints its receipt before it deletes the note. Another text makes another tip: c
 **Cost.** While the note lasts, whoever has the phrase can test a guess at the text, besides reading the files. One more round trip for a tip with files. Files are uploaded again if the text is changed after its letter may have arrived.
 
 **Rerun.** The case on real processes, where the desk got one tip. My first sentence for it, "was not sent twice", read as "was not sent" to that check, and was reworded.
+
+**Attacked.** By reading. A tip without files that is sent again on a later visit is a second tip, but its source was told that the first may have arrived, and how to find out. For a desk that still holds the tombstone
+of files that are taken up, see [shared files](bug-shared-files.md).

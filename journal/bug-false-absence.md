@@ -16,3 +16,6 @@ again, and reads again if it is newer. Any reason that rests on a directory whic
 **Siblings.** A reply with files did not use a new invitation (9400170). `HostGroup.missingAmong` took a refusal for a failing disk to mean that the host lacked the files.
 
 **Cost.** One more round trip for a visit that has hidden replies. **Rerun.** The three seeds. None was shown on real processes.
+
+**Attacked.** I agree that only the sentence can be mended. The same two answers come from a newsroom that never had a third host, and a wait after each restart fails once the third is cut off for longer. But two sentences
+beside it were as untrue in that story: "No reply is waiting", and that a tip which is not counted "has expired, been deleted or been lost". Both now speak only of the servers that answered.

@@ -12,3 +12,5 @@
 A failed sweep is now one more warning, and is tried again.
 
 **Cost.** None. **Rerun.** The review's test for the first, and a new one for the second. Neither was shown on real processes.
+
+**Attacked.** By reading: a skipped upload that grows later is listed and waited for, and one that the peer has erased is forgotten. Nothing was found.

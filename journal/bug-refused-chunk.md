@@ -15,3 +15,5 @@ failure of its disk or its clock.
 **Cost.** A host that gives altered chunks keeps its peers from saying that they have caught up. It could do that before, by not answering.
 
 **Rerun.** `aHostThatWasRefusedOneChunkHasNotCaughtUp` and `aPeerThatIsBrieflyUnsureOfTheTimeDoesNotEndTheCopyingOfAFile`, which both failed before. The bug was never shown on real processes.
+
+**Attacked.** By reading: every other way in which `Replicator` passes over an item, and whether one refused item can hold up the rest or spin. Nothing was found, unless both of a host's clocks are days behind.

@@ -13,11 +13,13 @@ And a hostile host could show, with no warning, the roster from the time when it
 sealed anew if it has certainly not arrived, and its receipts are only counted if it has. A roster of one host always gives a warning. An invitation names its roster's number, and no lower one is believed. If the warning is new when Send is pressed,
 that try sends nothing.
 
-**What remains.** A tip that is sealed just before `publish` can be stored just after. If the honest hosts fall silent during an upload, the tip is still sent, since an upload must outlast a host; a hostile host can then hide a
-removal that was published during that upload.
+**What remains.** A tip that is sealed just before `publish` can be stored just after.
 
 **Cost.** One or two more round trips for each tip, and one for each look. The invitation has a second version; the first is still read. One that is made before its roster is published does not work until then.
 
 **Changed tests.** `reportingNotSentNeedsARefusalFromEveryHost` lets the directory through, and refuses the rest as before. `aReceiptFromOneHostBecomesTwo…` stops the host before the visit, so that the source has been warned.
 
 **Rerun.** All three ways of the first bug on real processes, with a browser for two. The hostile host only in the unit test. Each test was seen to fail with its cure taken out.
+
+**Attacked.** The cure left one way, which it admitted: if the honest host fell silent during an upload, a hostile one could hide a removal, and the source had no warning. The check for a new warning now follows the
+upload too (`aHostCannotHideARemovalDuringTheUpload…`, which failed). The upload still outlasts its host. The cost is that the source must then press Send again, or answer at the terminal. Offering a tip again, and a change of week, were read and hold.

@@ -8,9 +8,11 @@
 
 **Cause.** Only a provisional tip needed consent.
 
-**Fix.** If standard error is a terminal, the command asks there, and sends only after "yes". `--send-unchecked` answers in advance. This also works when the message comes from a pipe. If the warning first arises after
-that, or after a page was drawn, the try fails with it, and nothing is sent.
+**Fix.** If there is a terminal, the command asks there, and sends only after "yes". `--send-unchecked` answers in advance. This also works when the message comes from a pipe. If the warning first arises
+later, the command asks then, and a page's try fails with it.
 
 **What remains.** With no terminal nobody can be asked, and the command warns and sends as before. Always requiring the flag lost: a script could then not send while one host is down, which the guides promise.
 
 **Cost.** One question. **Rerun.** `CommandsIT` runs it under `script`, on real routers, with one host killed.
+
+**Attacked.** A person at a terminal was not asked if the warnings went to a file, nor on any system but Linux. The console is now used then, and `CommandsIT` tries the first. A command whose output is all piped away still counts as a script.

@@ -1,0 +1,24 @@
+# Changed tests of hosts and sources, checked by someone else
+
+2027-01-05
+
+The changes since `557cbaf4`, by reading each against the code.
+
+| test or rule | the change | verdict |
+| --- | --- | --- |
+| `reportingNotSentNeedsARefusalFromEveryHost` | The hosts still give the directory | As strict. Otherwise the tip would never be offered |
+| `aReceiptFromOneHostBecomesTwo…` | The host stops before the visit | As strict. `aWarningThatIsNewStopsOneTry` has the old order |
+| G15's test | Moved to `RemovedJournalistTest` | Stricter: a new invitation must refuse the roster, and an old one must warn |
+| G5's two tests | A second visit sends the second tip | The same assertions. One visit no longer shares files |
+| `oneHostCannotMakeADeskSay…`, `aDeskIsWarnedWhen…`, two stories of old disks | "Have lost mail" is gone | As strict for desks |
+| `AdministrationTest`, `SealedLetterTest`, `JunkTest`, `HostileHostTest`, the vectors | New fields and names | As strict |
+| `nobodyIsWarnedWhenDisks…` | The desks check once more, before the hosts are changed | **Weaker.** A desk that misses both the restarts and the change is now warned. A host with an empty disk cannot show that it restarted before its new peer was added. The warning says only "cannot confirm", and [its cost](bug-epoch.md) is recorded |
+| `LOSS` for sources, here and in `verify/newsroom` | The standing sentence is enough | **Weaker**, and nearly empty: the sentence that it judged is gone. The count of stored tips is still judged |
+| "Have lost mail" in the judge, `rules.py` and `selftest.py` | Removed | The sentence is gone |
+| `REASON` for "may have lost" | Two hosts must have had a break, and two changes of the roster count as one | Stricter than "any restart", except after four changes with no restart |
+| After seed 9301357 | A check under a fault is not the last full one | It narrows a new rule. The desk does keep the earlier run of a host that was slow |
+| After seed 9300856 | Any failure was excused while every host had lost a removal | **Too wide.** Now only a failure that waits for the removed host is excused, and it is counted |
+| After seed 1200014 | A known host must have had the item when the visit began | Sound. It applies only if the reader lacks an honest host's address |
+| After seed 9101431 | The warning of loss may outlast the faults | As strict. Each time that it is shown after them, it needs a new cause |
+| `KEPT` | Files whose letter has no honest copy may be deleted | Sound, and the rest of the rule is stricter |
+| `READERS` | A source who consents in advance counts as warned | Sound: that is `--send-unchecked` |
