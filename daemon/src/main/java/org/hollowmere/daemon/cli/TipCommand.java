@@ -169,11 +169,7 @@ final class TipCommand implements Callable<Integer> {
                     }
                 };
                 try {
-                    SourceSession.Sent sent = visit.send(
-                            text,
-                            attachments,
-                            new ProgressLines(output),
-                            dialog);
+                    SourceSession.Sent sent = visit.send(text, attachments, new ProgressLines(output), dialog);
                     if (sent.noteLeft()) output.progress(Text.of("sent_note_left", ResumeNote.LIFETIME_DAYS));
                 } catch (Problem e) {
                     // It may have arrived all the same, and then be answered.
@@ -188,7 +184,8 @@ final class TipCommand implements Callable<Integer> {
             Optional<String> warning = visit.rosterWarning();
             if (warning.isEmpty()) return;
             if (sendUnchecked || visit.needsConsent()) System.err.println(warning.get());
-            else if (Terminal.declines(warning.get(), Text.of("source_send_anyway"), Text.of("source_yes"))) throw Text.problem("declined");
+            else if (Terminal.declines(warning.get(), Text.of("source_send_anyway"), Text.of("source_yes")))
+                throw Text.problem("declined");
         }
 
         private void report(SourceSession.Sent sent, Phrase phrase, boolean isNew) throws Problem {

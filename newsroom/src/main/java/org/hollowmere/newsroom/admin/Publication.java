@@ -66,7 +66,8 @@ public final class Publication {
             DirectoryView view = hosts.viewDirectory(0);
             checkOwn(view.answers().values());
             if (!abandon && !removesAnyone(view)) view.requireConclusive();
-            if (!abandon && dropsTwoSilentHosts(view)) throw notCopied(view.directory().roster());
+            if (!abandon && dropsTwoSilentHosts(view))
+                throw notCopied(view.directory().roster());
             if (abandon || isSafe(newest, view))
                 return give(newest, groupOf(newest.terms().hosts()));
             Optional<Roster> step = nextStep(view, Days.of(hosts.now()));
@@ -199,8 +200,10 @@ public final class Publication {
 
     /** Two hosts may be the only ones with a confirmed letter, and silence does not show that they are dead. */
     private boolean dropsTwoSilentHosts(DirectoryView view) {
-        List<Address> leaving = without(view.directory().roster().terms().hosts(), newest.terms().hosts());
-        return leaving.size() > 1 && leaving.stream().filter(host -> !answers(host, view)).count() > 1;
+        List<Address> leaving = without(
+                view.directory().roster().terms().hosts(), newest.terms().hosts());
+        return leaving.size() > 1
+                && leaving.stream().filter(host -> !answers(host, view)).count() > 1;
     }
 
     private boolean answers(Address host, DirectoryView view) {

@@ -32,7 +32,14 @@ final class OfficeFiles {
     private static final Set<String> NAME_ELEMENTS =
             Set.of("creator", "lastModifiedBy", "initial-creator", "printed-by", "author", "Company", "Manager");
     private static final Set<String> NAME_ATTRIBUTES = Set.of(
-            "absPath url", "cmAuthor name", "author name", "person displayName", "fileSharing userName", "permStart ed", "customWorkbookView name", "scenario user");
+            "absPath url",
+            "cmAuthor name",
+            "author name",
+            "person displayName",
+            "fileSharing userName",
+            "permStart ed",
+            "customWorkbookView name",
+            "scenario user");
 
     private final Set<Finding> found = new LinkedHashSet<>();
 

@@ -32,8 +32,11 @@ final class OfficeRepair {
     private static final int MAX_EDITED_PART = 4 << 20;
     private static final Pattern RELATIONSHIP = Pattern.compile("<Relationship\\s[^>]*?\\bTarget=\"([^\"]*)\"[^>]*/>");
     private static final Pattern SAVED_FOLDER = Pattern.compile("(:absPath\\s[^>]*?url=\")[^\"]*");
-    private static final List<String> DROPPED_RELATIONSHIPS =
-            List.of("xl/_rels/workbook.xml.rels", "ppt/_rels/presentation.xml.rels", "word/_rels/footnotes.xml.rels", "word/_rels/endnotes.xml.rels");
+    private static final List<String> DROPPED_RELATIONSHIPS = List.of(
+            "xl/_rels/workbook.xml.rels",
+            "ppt/_rels/presentation.xml.rels",
+            "word/_rels/footnotes.xml.rels",
+            "word/_rels/endnotes.xml.rels");
 
     private static final Map<String, String> EMPTY_SETTINGS = Map.of(
             "word/settings.xml",
