@@ -7,6 +7,7 @@ import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the person who runs a command. Standard input may be a message, and standard output a file. */
@@ -24,8 +25,10 @@ final class Terminal {
                 return true;
             }
         }
-        Console console = System.console();
-        return console != null && console.isTerminal() && !says(console.readLine("%s%n%s ", warning, question), yes);
+        return Optional.ofNullable(System.console())
+                .filter(Console::isTerminal)
+                .map(console -> !says(console.readLine("%s%n%s ", warning, question), yes))
+                .orElse(false);
     }
 
     private static boolean says(@Nullable String answer, String word) {
