@@ -11,3 +11,5 @@
 **Fix.** `HeapTrimmer` collects within 200 ms once the heap is over 192 MB and has grown by a quarter.
 
 **Cost.** One more wake-up a second in a quiet router. With every budget full, what is in use can still pass 300 MB. That is the price of the larger heap, and the guide says so.
+
+**Rerun.** The same plan and seed (`verify/promises/router/record applications --seed 7101`) peaked at 233 MiB. Nobody else has attacked this fix.
