@@ -131,10 +131,10 @@ public final class Links {
         return link;
     }
 
-    /** Whether {@link #dialFor} would need no handshake. */
-    public boolean isDialled(Contact to) {
+    /** The link that {@link #dialFor} would return with no handshake, if there is one. */
+    public @Nullable Link dialled(Contact to) {
         LinkEnd link = table.sharedWith(new Neighbour(to.id(), to.endpoint()));
-        return link != null && !link.isExpired();
+        return link == null || link.isExpired() ? null : link;
     }
 
     /**
@@ -234,7 +234,7 @@ public final class Links {
     }
 
     private @Nullable LinkEnd open(Contact to, @Nullable AmplificationBudget budget) {
-        if (!internet.mayDial(to.endpoint()) || !table.makeRoom()) return null;
+        if (!internet.mayDial(to.endpoint()) || !table.makeRoom(context.timers().now())) return null;
         InitiatorHandshake dialling;
         try {
             dialling = new InitiatorHandshake(context.crypto(), random, time, to);
@@ -274,7 +274,7 @@ public final class Links {
         if (!limiter.isForUs(initiation) || replayFilter.remembers(Packets.id(initiation))) return null;
         if (!limiter.admit(from, initiation)) return null;
         LinkEnd link = responder.answer(from, initiation);
-        if (!table.makeRoom()) {
+        if (!table.makeRoom(context.timers().now())) {
             counters.handshakesRefused++;
             return null;
         }

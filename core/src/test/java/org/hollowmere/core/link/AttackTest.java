@@ -231,4 +231,24 @@ class AttackTest {
         assertThat(newcomers).allMatch(Link::isAlive);
         assertThat(a.closings).as("told at once").hasSize(20);
     }
+
+    /** A newcomer needs a round trip to prove its address, and each of the subnet's new links looks for a victim. */
+    @Test
+    void norByOpeningEverMoreLinks() {
+        network.memory = new MemoryPlan(4L << 30, false);
+        Node stranger = network.add();
+        var newcomers = new ArrayList<Link>();
+        for (int i = 0; i < CAPACITY + 4_000; i++, network.run(1)) {
+            requireNonNull(stranger.links.dialApart(b.contact().withoutZeroRttKey()))
+                    .hold();
+            if (i < CAPACITY || i % 100 != 0) continue;
+            newcomers.add(network.add().dial(b));
+            newcomers.getLast().hold();
+            newcomers.getLast().send(Node.frame(i, 4));
+        }
+        network.run(10_000);
+        assertThat(newcomers.stream().filter(link -> !link.isAlive()).count())
+                .as("of %d", newcomers.size())
+                .isZero();
+    }
 }

@@ -54,6 +54,9 @@ final class Outlet {
     private final Departures departures = new Departures();
     private final Runnable resume = this::resume;
     private boolean parked;
+    private boolean linkWorks = true;
+    private long judgedAt;
+    private long framesSentThen;
 
     Outlet(EndpointHop hop, Timers timers, Key key) {
         this.hop = hop;
@@ -61,6 +64,9 @@ final class Outlet {
         this.key = key;
         check = timers.after(PARK_AFTER_MILLIS, this::check);
         departures.outlet = this;
+        parked = !key.link.isProven(); // An unanswered dial must not hold up the tunnel's credit.
+        judgedAt = timers.now();
+        framesSentThen = key.link.framesSent();
     }
 
     void add(byte[] frame, long target, OpenedCell cell) {
@@ -121,10 +127,12 @@ final class Outlet {
 
     private void check() {
         check.after(CHECK_EVERY_MILLIS);
+        if (timers.now() - judgedAt >= CellSender.STALL_MILLIS) judgeLink();
         if (!key.link.isBlocked()) return;
         if (!parked && waitMillis() >= PARK_AFTER_MILLIS) park();
-        // A link that takes nothing for so long does not count as working.
-        while (!waiting.isEmpty() && timers.now() - waiting.element().cell.arrivedAt >= CellSender.STALL_MILLIS) {
+        while (!linkWorks
+                && !waiting.isEmpty()
+                && timers.now() - waiting.element().cell.arrivedAt >= CellSender.STALL_MILLIS) {
             Datagram stale = waiting.remove();
             hop.onWaiting(-1, -stale.heapBytes());
             hop.ledger.onUndeliverable();
@@ -132,6 +140,16 @@ final class Outlet {
         }
         if (parked && waiting.isEmpty() && waitMillis() >= CellSender.STALL_MILLIS) close();
         hop.unpack();
+    }
+
+    /**
+     * A link that is busy with other tunnels' frames works, and nothing may be dropped for it. But a recipient that
+     * takes only a trickle must not be able to fill the tunnel's memory.
+     */
+    private void judgeLink() {
+        linkWorks = key.link.framesSent() - framesSentThen > waiting.size();
+        judgedAt = timers.now();
+        framesSentThen = key.link.framesSent();
     }
 
     private void park() {

@@ -26,6 +26,11 @@ public final class TunnelAdmission {
     /** The last quarter of the burst is for neighbours that ask no more often than this, so one cannot take it all. */
     private static final int MODEST_PER_SECOND = 10;
 
+    /** How long signals may wait on the next hop's link before a build for it is refused, and a modest neighbour's. */
+    private static final long MAX_SIGNAL_WAIT_MILLIS = 250;
+
+    private static final long MAX_MODEST_SIGNAL_WAIT_MILLIS = 2_000;
+
     private final BooleanSupplier uplinkIsFull;
     private final Timers timers;
     private final TokenBucket requests;
@@ -52,6 +57,15 @@ public final class TunnelAdmission {
     boolean willRead(long neighbour) {
         if (!admitted.isWithinQuota(neighbour, RateClass.CHAT)) return false;
         return (requests.has(REQUEST_BURST / 4.0) || isModest(neighbour)) && requests.take();
+    }
+
+    /**
+     * Whether to pass a build on, behind signals that have waited so long. No quota limits a neighbour that closes
+     * each tunnel at once, and its builds would be charged to the next hop's link.
+     */
+    boolean mayExtend(long neighbour, long signalWaitMillis) {
+        return signalWaitMillis <= MAX_SIGNAL_WAIT_MILLIS
+                || (signalWaitMillis <= MAX_MODEST_SIGNAL_WAIT_MILLIS && isModest(neighbour));
     }
 
     private boolean isModest(long neighbour) {
