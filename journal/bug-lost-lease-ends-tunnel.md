@@ -17,3 +17,5 @@ A tunnel could still stop if the first stores of five or more busy leases were a
 **Cost.** One percent more bytes for a busy tunnel's receipts.
 
 **Rerun.** The review's case, in virtual time.
+
+**Attacked.** A second reader followed the accounts for waiting datagrams, and found no way to end an honest tunnel. Five late stores with a spent pool were not tried.

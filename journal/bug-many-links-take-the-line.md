@@ -17,3 +17,5 @@ The last quarter of that burst is now for subnets that ask under ten times a sec
 **Cost.** Honest routers in one subnet share one turn when the line is full.
 
 **Rerun.** The review's cases, in virtual time. There was none on real processes.
+
+**Attacked.** The turns by subnet held, by reading. A stranger could still [take one honest link's turn](bug-builds-starve-a-link.md) with builds, and [push newcomers out of the table](bug-newcomers-evicted-first.md). Both are mended.

@@ -14,3 +14,5 @@
 neighbours look like one subnet. A testnet is not affected.
 
 **Rerun.** The review's case, in virtual time.
+
+**Attacked.** By reading: links ignore such a source before anything else, and `sendUnlinked` and dials ask the same policy. Nothing was found.

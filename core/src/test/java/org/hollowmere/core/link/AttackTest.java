@@ -64,11 +64,11 @@ class AttackTest {
         }
         network.run(200);
         a.frozen = true;
-        for (Link link : toDeaf) Node.send(link, 0, 256, EXPEDITED);
+        for (Link link : toDeaf) Node.send(link, 0, 2 * MAX_FRAMES / toDeaf.size(), EXPEDITED);
         honest.send(Node.frame(1, 4));
         toHonest.send(Node.frame(2, 4));
         network.run(100);
-        assertThat(toDeaf.stream().mapToInt(Link::queued).sum()).isBetween(1, MAX_FRAMES);
+        assertThat(toDeaf.stream().mapToInt(Link::queued).sum()).isBetween(1, MAX_FRAMES / 2);
         assertThat(toHonest.isAlive()).isTrue();
     }
 

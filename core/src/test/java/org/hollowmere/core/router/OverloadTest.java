@@ -59,7 +59,12 @@ class OverloadTest {
     @Test
     @ExpectedToFail("K15: a crowd's first messages fill the relays before any report can slow it.")
     void aCrowdThatSendsAllAtOnceDoesNotHoldUpConversations() {
-        run(35);
+        // One surge can go well by chance, so there are three, each in a new network.
+        for (int seconds = 35; seconds < 38; seconds++) new OverloadTest().surgeAfter(seconds);
+    }
+
+    private void surgeAfter(int seconds) {
+        run(seconds);
         for (Machine host : hosts) for (int i = 0; i < 10; i++) crowd.add(host.open(Seed.generate(network.random)));
         network.run(10_000);
         long before = delivered(talkers);
