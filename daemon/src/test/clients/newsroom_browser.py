@@ -4,6 +4,7 @@ A script that imports this takes the arguments LAUNCHER TESTNET WORK SCREENSHOTS
 """
 
 import contextlib
+import faulthandler
 import os
 import subprocess
 import sys
@@ -20,6 +21,9 @@ launcher, testnet, work, screenshots, axe = (Path(argument) for argument in sys.
 invitation = (testnet / "invitation").read_text().strip()
 saved = work / "saved"
 screenshots.mkdir(parents=True, exist_ok=True)
+
+# The test that runs a script cuts it off after three minutes, and shows what it has printed. So it prints where it is.
+faulthandler.dump_traceback_later(55, repeat=True)
 
 # axe-core finds nothing, nothing comes from elsewhere, and nothing is wider than the window.
 AUDIT = """

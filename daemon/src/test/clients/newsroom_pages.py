@@ -233,6 +233,45 @@ def hosts_frozen_after_a_megabyte():
             os.kill(host, signal.SIGCONT)
 
 
+def keeps_a_draft_whose_request_is_slow(page):
+    """A browser drops the requests of a page that it leaves, unless they are marked to outlast it."""
+
+    def type_until_a_request_is_held_up(draft):
+        page.browser.execute_script("""
+            const real = fetch;
+            window.fetch = async (url, init) => {
+                if (url.startsWith("draft") && !init.keepalive && init.body.get("text") === arguments[0]) {
+                    window.heldUp = true;
+                    await new Promise((resume) => setTimeout(resume, 1000));
+                }
+                return real(url, init);
+            };""", draft)
+        page.type("#text", draft)
+        page.wait(lambda: page.browser.execute_script("return window.heldUp"))
+
+    type_until_a_request_is_held_up(UNSENT)
+    page.press("nav a")
+    page.expect("Draft")
+    page.press(".threads a")
+    page.expect(TIP)
+    assert page.value("#text") == UNSENT
+    type_until_a_request_is_held_up(REPLY)
+    page.browser.refresh()
+    page.wait(lambda: page.value("#text") == REPLY or page.browser.refresh())
+
+
+def updates_itself_after_a_failed_request(page):
+    page.browser.execute_script("""
+        const real = fetch;
+        window.updates = 0;
+        window.fetch = async (url, init) => {
+            if (init.headers?.Automatic && window.updates++ === 0) throw new TypeError();
+            const response = await real(url, init);
+            return url === "state" ? Response.json({ ...await response.json(), version: "changed" }) : response;
+        };""")
+    page.wait(lambda: page.browser.execute_script("return updates") > 1)
+
+
 def answer(files):
     with journalist() as page:
         lock_while_fetching(page)
@@ -253,11 +292,13 @@ def answer(files):
         page.press(".threads a")
         page.expect(TIP)
         assert page.value("#text") == REPLY
+        keeps_a_draft_whose_request_is_slow(page)
         page.attach(QUESTIONS)
         page.press("#send")
         page.expect("Two hosts have confirmed it")
         assert page.value("#text") == ""
         page.expect("Save file-1.txt")
+        updates_itself_after_a_failed_request(page)
         page.look("desk-thread")
         page.press("nav a")
         page.expect("Inbox")

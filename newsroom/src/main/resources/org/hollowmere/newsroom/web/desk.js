@@ -5,13 +5,20 @@ import { byId, hooks, post, update } from "./page.js";
 const REPORT_EVERY_MILLIS = 10_000;
 
 let version = document.body.dataset.version;
+let updating = false;
 
 hooks.onState.push(async (state) => {
   if (byId("threads")) document.title = state.title;
-  if (String(state.version) === version || !document.querySelector("[data-automatic]")) return;
-  version = String(state.version);
+  if (updating || String(state.version) === version || !document.querySelector("[data-automatic]")) return;
   const address = byId("letters")?.dataset.address ?? "./";
-  await update(await fetch(address, { headers: { Automatic: "yes" } }), "[data-automatic]");
+  // One at a time, so that an older answer cannot replace a newer. After a failure, the next state tries again.
+  updating = true;
+  try {
+    await update(await fetch(address, { headers: { Automatic: "yes" } }), "[data-automatic]");
+    version = String(state.version);
+  } finally {
+    updating = false;
+  }
 });
 
 // Reading makes no requests, and must not count as being idle.
