@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,6 +77,55 @@ class DeskRecoveryTest {
     }
 
     @Test
+    void deletingAThreadErasesItsDamagedLetterToo(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "one");
+            newsroom.send(source, "two");
+            newsroom.sync(ada);
+            ada.close();
+            Path vault = root.resolve("Ada/desk.db");
+            change(
+                    vault,
+                    "UPDATE records SET value = substr(value, 1, length(value) - 1)"
+                            + " WHERE rowid = (SELECT min(rowid) FROM records WHERE kind = 'LETTER')");
+
+            JournalistStore damaged = newsroom.unlock(root.resolve("Ada"));
+            damaged.delete(source.thread().id());
+            damaged.close();
+            assertThat(number(vault, "SELECT total(length(value)) FROM records WHERE kind IN ('LETTER', 'WORDS')"))
+                    .as("bytes left, of which one marks the damaged letter's place")
+                    .isOne();
+
+            // Its tombstone could not be read, so the hosts' copy must not be forgotten.
+            JournalistStore reopened = newsroom.unlock(root.resolve("Ada"));
+            newsroom.sync(reopened);
+            assertThat(FakeNewsroom.texts(reopened)).containsExactly("one");
+        }
+    }
+
+    @Test
+    void aWrongBitInTheVaultsIndexDoesNotHideALetterInSilence(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip", FILE);
+            newsroom.sync(ada);
+            ada.close();
+            Path vault = root.resolve("Ada/desk.db");
+            long page = number(vault, "SELECT rootpage FROM sqlite_schema WHERE type = 'index'");
+            byte[] bytes = Files.readAllBytes(vault);
+            int start = (int) ((page - 1) * number(vault, "PRAGMA page_size"));
+            bytes[new String(bytes, ISO_8859_1).indexOf("LETTER", start) + 5] ^= 1;
+            Files.write(vault, bytes);
+
+            JournalistStore damaged = newsroom.unlock(root.resolve("Ada"));
+            assertThat(damaged.warnings().texts()).containsExactly(Text.of("warning_damaged", 1));
+            assertThat(root.resolve("Ada/attachments")).isNotEmptyDirectory();
+        }
+    }
+
+    @Test
     void aBackupWithOneWrongBitIsRefused(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -133,6 +183,14 @@ class DeskRecoveryTest {
             var other = Administration.create(root.resolve("other"), "The Other", 2, 30, 20_000)
                     .invite(List.of());
             assertThatThrownBy(() -> ada.follow(other)).hasMessageStartingWith(Text.of("problem_other_newsroom"));
+        }
+    }
+
+    private static long number(Path vault, String sql) throws SQLException {
+        try (var disk = DriverManager.getConnection("jdbc:sqlite:" + vault);
+                var statement = disk.createStatement();
+                var row = statement.executeQuery(sql)) {
+            return row.getLong(1);
         }
     }
 

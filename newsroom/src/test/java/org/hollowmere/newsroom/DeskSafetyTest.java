@@ -21,7 +21,6 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.DecryptionKey;
 import org.hollowmere.newsroom.format.Encoding;
-import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
@@ -190,11 +189,7 @@ class DeskSafetyTest {
             newsroom.sync(ada);
             Letter first = ada.inbox().letters(source.thread().id()).getFirst().letter();
             ada.delete(source.thread().id());
-            HostGroup hosts = newsroom.dial();
-            var second =
-                    new Letter(source.thread(), null, 1, 0, first.day(), "second", first.attachments(), first.files());
-            Item item = SealedLetter.tip(second, source, hosts.directory(1), false, new SecureRandom());
-            Upload.store(hosts, item, Upload.ProgressListener.NONE);
+            newsroom.sendWithFilesOf(first, source, "second");
 
             newsroom.network.tap = (_, _, request) -> {
                 if (newsroom.parse(request) instanceof Request.Get) throw new IOException("cut");
@@ -312,6 +307,63 @@ class DeskSafetyTest {
 
             newsroom.network.tap = (_, _, _) -> {};
             assertThat(newsroom.sync(newsroom.unlock(root.resolve("Ada")))).isEmpty();
+            assertThat(newsroom.replies(source)).containsExactly("Ada: once");
+        }
+    }
+
+    @Test
+    void aKeptReplyIsNotSentOnceAColleagueWhoCanOpenItHasBeenRemoved(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            SourceKeys source = newsroom.newSource();
+            ThreadId thread = source.thread().id();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            var lost = new Response.Refused(Response.Refusal.FULL);
+            for (int host = 1; host <= 2; host++)
+                newsroom.tamper(host, (request, honest) -> request instanceof Request.Put ? lost : honest);
+            assertThat(newsroom.connect(ada).reply(thread, "arrived")).isZero();
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.Put) throw new IOException("cut");
+            };
+            assertThat(newsroom.connect(ada).reply(thread, "kept")).isZero();
+            newsroom.network.tap = (_, _, _) -> {};
+            for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
+            newsroom.awaitCaughtUp();
+
+            newsroom.admin.removeJournalist(ben.profile().name());
+            newsroom.publish();
+            assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_never_confirmed", 1, thread.name()));
+            assertThat(newsroom.replies(source)).containsExactly("Ada: arrived");
+        }
+    }
+
+    @Test
+    void aReplyThatNeitherTheDiskNorTheHostsTookIsSaidToBeInDoubt(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            ThreadId thread = source.thread().id();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            try (var disk = DriverManager.getConnection("jdbc:sqlite:" + root.resolve("Ada/desk.db"));
+                    var statement = disk.createStatement()) {
+                statement.execute("CREATE TRIGGER full BEFORE INSERT ON records WHEN new.kind = 'OUTBOX'"
+                        + " BEGIN SELECT RAISE(ABORT, 'no room'); END");
+            }
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.Put) throw new IOException("cut");
+            };
+            assertThatThrownBy(() -> newsroom.connect(ada).reply(thread, "once"))
+                    .hasMessageContainingAll("no room", Text.of("problem_reply_in_doubt_hint"));
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+
+            // As the hint advises.
+            newsroom.network.tap = (_, _, _) -> {};
+            assertThat(newsroom.connect(ada).reply(thread, "once")).isEqualTo(2);
+            assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_reply_not_kept"));
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "once");
             assertThat(newsroom.replies(source)).containsExactly("Ada: once");
         }
     }

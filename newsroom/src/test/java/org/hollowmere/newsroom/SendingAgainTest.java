@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source who does as a failure advises has the tip arrive once, with its files. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -145,6 +147,78 @@ class SendingAgainTest {
                             .send("another", List.of(FILE), QUIET)
                             .items())
                     .doesNotContain(requireNonNull(first.letter().files()).item(newsroom.invitation.newsroom()));
+        }
+    }
+
+    @Test
+    void aDeletionThatIsUnderWayDoesNotTakeTheFilesOfATipThatIsSentAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            sendAndDie(newsroom, source, "tip");
+            newsroom.sync(ada);
+            StoredLetter first = ada.inbox().letters(source.thread().id()).getFirst();
+            ada.delete(source.thread().id());
+            assertThat(newsroom.dial().delete(first.tombstone())).isTrue();
+
+            // The desk has read every log, and its tombstone of the files is on its way.
+            assertThat(newsroom.send(source, "again", FILE)).isEqualTo(2);
+            assertThat(newsroom.dial()
+                            .delete(requireNonNull(first.letter().files()).tombstone()))
+                    .isTrue();
+            assertThat(newsroom.sync(ada)).isEmpty();
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+        }
+    }
+
+    @Test
+    void filesThatASilentHostMayHaveWholeAreNotTakenUp(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            sendAndDie(newsroom, source, "tip");
+            newsroom.sync(ada);
+            StoredLetter first = ada.inbox().letters(source.thread().id()).getFirst();
+            ItemId files = requireNonNull(first.letter().files()).item(newsroom.invitation.newsroom());
+            assertThat(newsroom.dial().delete(first.tombstone())).isTrue();
+            newsroom.stop(2);
+            newsroom.tamper(1, (request, honest) -> {
+                boolean partial = request instanceof Request.GetProgress(var item) && item.equals(files);
+                return partial ? new Response.Progress(1, null) : honest;
+            });
+
+            assertThat(newsroom.visit(source)
+                            .send("another", List.of(FILE), QUIET)
+                            .items())
+                    .doesNotContain(files);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("Two programs that send one upload at once share its files")
+    void aDeletionDoesNotTakeTheFilesOfASecondProgramThatJoinedTheUpload(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            sendAndDie(newsroom, source, "tip");
+            newsroom.sync(ada);
+            StoredLetter first = ada.inbox().letters(source.thread().id()).getFirst();
+            ada.delete(source.thread().id());
+            assertThat(newsroom.dial().delete(first.tombstone())).isTrue();
+
+            // What the hosts answered while the first program was still sending.
+            SourceSession second = newsroom.visit(source);
+            for (int host = 1; host <= 2; host++) {
+                var early = new AtomicBoolean(true);
+                newsroom.tamper(
+                        host,
+                        (request, honest) -> request instanceof Request.GetProgress && early.getAndSet(false)
+                                ? new Response.Progress(1, null)
+                                : honest);
+            }
+            assertThat(second.send("again", List.of(FILE), QUIET).copies()).isEqualTo(2);
+            newsroom.dial().delete(requireNonNull(first.letter().files()).tombstone());
+            assertThat(newsroom.sync(ada)).isEmpty();
         }
     }
 

@@ -26,6 +26,9 @@ import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.host.HostStore;
 import org.hollowmere.newsroom.host.NewsroomHost;
@@ -213,6 +216,14 @@ final class FakeNewsroom implements AutoCloseable {
         return visit(source)
                 .send(text, List.of(files), Upload.ProgressListener.NONE)
                 .copies();
+    }
+
+    /** A second tip that links to the same item of files, which a source's program tries never to send. */
+    int sendWithFilesOf(Letter first, SourceKeys source, String text) throws Problem {
+        HostGroup hosts = dial();
+        var second = new Letter(source.thread(), null, 1, 0, first.day(), text, first.attachments(), first.files());
+        Item item = SealedLetter.tip(second, source, hosts.directory(1), false, new SecureRandom());
+        return Upload.store(hosts, item, Upload.ProgressListener.NONE);
     }
 
     List<String> replies(SourceKeys source) throws Problem {

@@ -8,7 +8,7 @@ sealed interface Step {
     /** A source sends a tip, and after a failure tries again, up to {@code tries} times in all. */
     record Tip(int source, int fileBytes, int tries, int writingSeconds) implements Step {}
 
-    /** A source's program is killed once a host has the letter. Their next tip with a file links to the same files. */
+    /** A source's program is killed once a host has the letter. Their next tip with a file sends the same one. */
     record InterruptedTip(int source, int fileBytes) implements Step {}
 
     /** With several {@code looks}, the page stays open between them. */

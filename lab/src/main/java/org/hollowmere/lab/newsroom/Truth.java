@@ -303,10 +303,7 @@ final class Truth {
             boolean asked = mail.deletionAllowed
                     || world.journalists.stream()
                             .anyMatch(each -> each.machine == from && each.mayDelete.contains(mail));
-            // Files are kept for the sake of a letter that links to them, while there is one.
-            boolean orphaned = item.equals(mail.files) && mail.letters.stream().allMatch(letter -> copies(letter) == 0);
-            if (isOwed(mail) && !orphaned)
-                world.log.check(Rule.KEPT, asked, from.name(), "deletes " + mail + " unasked");
+            if (isOwed(mail)) world.log.check(Rule.KEPT, asked, from.name(), "deletes " + mail + " unasked");
             mail.deletionSent = true;
         }
     }

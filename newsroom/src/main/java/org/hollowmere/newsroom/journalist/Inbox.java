@@ -29,6 +29,7 @@ import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
+import org.hollowmere.newsroom.sql.Database;
 import org.jspecify.annotations.Nullable;
 
 /** A journalist's threads, and which items have been dealt with. Only an index is in memory. */
@@ -207,6 +208,7 @@ public final class Inbox {
                 outbox.onSent(entry.id());
                 vault.delete(Vault.Kind.LABELS, entry.thread());
             }
+            if (hasDamagedLetters()) eraseDamagedLetters(threads);
         });
         index.remove(threads);
         eraseUnlinkedFiles(
@@ -245,8 +247,18 @@ public final class Inbox {
         return seen.containsKey(item);
     }
 
-    /** An item that is not for this journalist has no letter. One of ours is also put in the outbox. */
-    synchronized void add(Item item, @Nullable StoredLetter arrived, boolean toSend) throws IOException {
+    /** An item that is not for this journalist has no letter. */
+    void add(Item item, @Nullable StoredLetter arrived) throws IOException {
+        add(item, arrived, () -> {});
+    }
+
+    /** One of ours is also put in the outbox. */
+    void addOwn(Outbox.Reply reply, StoredLetter letter) throws IOException {
+        add(reply.item(), letter, () -> outbox.add(reply));
+    }
+
+    private synchronized void add(Item item, @Nullable StoredLetter arrived, Database.Changes alongside)
+            throws IOException {
         ItemId id = item.id();
         var mark = new Seen(item.header().expires(), Integer.MAX_VALUE);
         if (hasSeen(id)) return;
@@ -257,7 +269,7 @@ public final class Inbox {
                 vault.put(Vault.Kind.LETTER, id, letter::write);
                 saveWords(id, letter.letter());
             }
-            if (toSend) outbox.add(item);
+            alongside.make();
         });
         seen.put(id, mark);
         if (letter != null) index.put(Entry.of(letter));
@@ -311,6 +323,18 @@ public final class Inbox {
                 })
                 .map(Entry::id)
                 .toList();
+    }
+
+    /**
+     * Most of a damaged letter can still be decrypted, and its words say whose it is. It stays damaged, so the hosts' copy,
+     * whose tombstone could not be read, is still fetched.
+     */
+    private void eraseDamagedLetters(Set<ThreadId> threads) throws IOException {
+        vault.forEachTagged(Vault.Kind.WORDS, (tag, words) -> {
+            if (!threads.contains(new ThreadId(words.bytes(Id.SIZE)))) return;
+            vault.deleteTagged(Vault.Kind.WORDS, tag);
+            vault.blank(Vault.Kind.LETTER, tag);
+        });
     }
 
     /** A record of their own, because parsing a letter checks its keys, which would be most of a search's time. */

@@ -118,7 +118,7 @@ final class LetterReader implements LogFetcher.Reader {
         SealedLetter.Opened opened = desk.keyring().open(item).orElse(null);
         if (opened == null) {
             desk.warnings().raise(StoredWarnings.Topic.UNOPENED);
-            inbox.add(item, null, false);
+            inbox.add(item, null);
             return;
         }
         Letter letter = opened.letter();
@@ -129,7 +129,6 @@ final class LetterReader implements LogFetcher.Reader {
             inbox.add(
                     item,
                     new StoredLetter(
-                            item.id(), name.get(), Set.of(StoredLetter.Mark.UNREAD), opened.tombstone(), letter),
-                    false);
+                            item.id(), name.get(), Set.of(StoredLetter.Mark.UNREAD), opened.tombstone(), letter));
     }
 }

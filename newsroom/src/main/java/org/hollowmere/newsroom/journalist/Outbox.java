@@ -3,14 +3,38 @@ package org.hollowmere.newsroom.journalist;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.Tombstone;
 
 /** The replies and deletions that a desk goes on offering until the hosts have confirmed them. */
 final class Outbox {
+    /** It can be opened by its {@code readers}. */
+    record Reply(Item item, List<JournalistId> readers) {
+        static Reply read(WireReader in, NewsroomId newsroom) throws Malformed {
+            List<JournalistId> readers =
+                    Encoding.list(in, Roster.MAX_JOURNALISTS, _ -> new JournalistId(in.bytes(Id.SIZE)));
+            return new Reply(Item.read(in, newsroom), readers);
+        }
+
+        void write(WireWriter out) {
+            Encoding.writeList(out, readers, (reader, _) -> out.bytes(reader.reveal()));
+            item.write(out);
+        }
+
+        boolean opensOnlyFor(Roster roster) {
+            return readers.stream().allMatch(reader -> roster.journalist(reader).isPresent());
+        }
+    }
+
     private final Vault vault;
     private final NewsroomId newsroom;
 
@@ -19,8 +43,8 @@ final class Outbox {
         this.newsroom = newsroom;
     }
 
-    void add(Item reply) throws IOException {
-        vault.put(Vault.Kind.OUTBOX, reply.id(), reply::write);
+    void add(Reply reply) throws IOException {
+        vault.put(Vault.Kind.OUTBOX, reply.item.id(), reply::write);
     }
 
     void add(Tombstone tombstone) throws IOException {
@@ -36,10 +60,10 @@ final class Outbox {
         return vault.hasAny(Vault.Kind.TOMBSTONE);
     }
 
-    List<Item> replies() throws IOException {
-        var items = new ArrayList<Item>();
-        vault.forEach(Vault.Kind.OUTBOX, record -> items.add(Item.read(record, newsroom)));
-        return items;
+    List<Reply> replies() throws IOException {
+        var replies = new ArrayList<Reply>();
+        vault.forEach(Vault.Kind.OUTBOX, record -> replies.add(Reply.read(record, newsroom)));
+        return replies;
     }
 
     void onSent(ItemId reply) throws IOException {

@@ -25,7 +25,7 @@ public record StoredLetter(
         UNREAD(1),
         /** The hosts have a tombstone for this tip, not of our making. */
         DELETED_ELSEWHERE(2),
-        /** A reply of ours that expired before two hosts had confirmed it. */
+        /** A reply of ours that was given up before two hosts had confirmed it. */
         NEVER_CONFIRMED(4),
         /** Every host has answered, and none had all of its files, or their tombstone. */
         FILES_LOST(8);

@@ -66,6 +66,11 @@ final class Vault implements Closeable {
         void visit(WireReader record) throws IOException, Malformed;
     }
 
+    @FunctionalInterface
+    interface TaggedVisitor {
+        void visit(byte[] tag, WireReader record) throws IOException, Malformed;
+    }
+
     private record Master(byte[] salt, byte[] wrapped) {}
 
     private record Row(byte[] tag, byte[] value) {}
@@ -104,7 +109,10 @@ final class Vault implements Closeable {
                             "SELECT salt, wrapped FROM master", row -> new Master(row.getBytes(1), row.getBytes(2)))
                     .filter(found -> found.salt.length == Argon2id.SALT)
                     .orElseThrow(() -> new IOException("it has no key"));
-            return Optional.of(new Vault(database, master, decrypt(stretch(passphrase, master.salt), master.wrapped)));
+            var vault = new Vault(database, master, decrypt(stretch(passphrase, master.salt), master.wrapped));
+            // A damaged index hides records without an error, and any of them may be a letter.
+            if (!database.isSound()) vault.damaged.add(new Place(Kind.LETTER, ""));
+            return Optional.of(vault);
         } catch (Malformed _) {
             database.close();
             return Optional.empty();
@@ -158,12 +166,16 @@ final class Vault implements Closeable {
     }
 
     /** The visitor may change the vault. */
-    synchronized void forEach(Kind kind, Visitor visitor) throws IOException {
+    void forEach(Kind kind, Visitor visitor) throws IOException {
+        forEachTagged(kind, (_, record) -> visitor.visit(record));
+    }
+
+    synchronized void forEachTagged(Kind kind, TaggedVisitor visitor) throws IOException {
         try {
             for (List<Row> page = page(kind, new byte[0]); !page.isEmpty(); page = page(kind, page.getLast().tag)) {
                 for (Row row : page) {
                     Optional<byte[]> record = open(kind, row);
-                    if (record.isPresent()) visitor.visit(new WireReader(record.get()));
+                    if (record.isPresent()) visitor.visit(row.tag, new WireReader(record.get()));
                 }
             }
         } catch (Malformed e) {
@@ -188,9 +200,20 @@ final class Vault implements Closeable {
         return database.number("SELECT EXISTS (SELECT 1 FROM records WHERE kind = ?)", kind.name()) == 1;
     }
 
-    synchronized void delete(Kind kind, @Nullable Id id) throws IOException {
-        database.update("DELETE FROM records WHERE kind = ? AND tag = ?", kind.name(), tag(id));
-        damaged.remove(new Place(kind, tag(id)));
+    void delete(Kind kind, @Nullable Id id) throws IOException {
+        deleteTagged(kind, tag(id));
+    }
+
+    synchronized void deleteTagged(Kind kind, byte[] tag) throws IOException {
+        database.update("DELETE FROM records WHERE kind = ? AND tag = ?", kind.name(), tag);
+        damaged.remove(new Place(kind, tag));
+    }
+
+    /** Erases what a record holds, and leaves a damaged one in its place. */
+    synchronized void blank(Kind kind, byte[] tag) throws IOException {
+        deleteTagged(kind, tag);
+        write(kind, new Row(tag, new byte[1]));
+        damaged.add(new Place(kind, tag));
     }
 
     synchronized void transaction(Database.Changes changes) throws IOException {

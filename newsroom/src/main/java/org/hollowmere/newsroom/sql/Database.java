@@ -124,6 +124,15 @@ public final class Database implements Closeable {
         return first(sql, row -> row.getLong(1), values).orElse(0L);
     }
 
+    /** Whether SQLite's own structures are intact. It reads the whole file. */
+    public boolean isSound() {
+        try {
+            return query("PRAGMA integrity_check(1)", row -> row.getString(1)).equals(List.of("ok"));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     public void transaction(Changes changes) throws IOException {
         inTransaction = true;
         try {
