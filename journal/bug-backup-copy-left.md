@@ -8,3 +8,5 @@
 overwritten and removed after each backup and at each unlock, with its journal and its draft. That costs one more pass over the copy.
 
 The review's story was run again on real processes, and passed.
+
+**Attacked.** By reading: the copy, its journal and its draft are all matched, and are erased before the passphrase is tried. Nothing was found.

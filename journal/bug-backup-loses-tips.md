@@ -23,3 +23,9 @@ new chain at each backup would end a thief's reading nine weeks after the next o
 
 On real processes, the review's restored desk now reads the later tip. That story also expected the words "could not open", which are no
 longer true, and so are not said.
+
+**Attacked.** By reading. The chain is HMAC with two labels, so a prekey gives neither its chain key nor another prekey. A chain key that has been
+replaced can stay in SQLite's journal only until the next deletion, and erasing any prekey is one. An erased key is not made again
+(`ConversationTest`). If the chain's record is damaged, or both clocks were weeks ahead, later keys are random, and older backups lack them; the
+guide now says so. A backup that opens all later tips must do so for its thief too. A seized disk need not: a desk could draw prekeys at random, and leave
+them with the hosts, sealed to a key that only backups have. That needs a new kind of item, and was not built.

@@ -16,3 +16,6 @@ answer, or another is given, each check waits for them first. The review's test 
 
 The review's cases were run again on real processes, and passed, but that for hosts checks only that the option exists. The fault search now
 replaces every host, and fails on 12 of 200 seeds without the cure.
+
+**Attacked.** By reading: a forged or an old invitation cannot lower the stored roster. One whose hosts are all gone delays every check by up to a minute
+until another is given, which is the cost named above.

@@ -16,3 +16,6 @@ A script's request is answered with JSON also when it fails. The page says that 
 desk keeps such a draft in memory, so that it also comes back without scripts. It cost nothing.
 
 The review's stories of a failed request and of a full disk were run again in Chromium, and passed.
+
+**Attacked.** The review's case was run again in Chromium, without its attachment, which is now held back: the third message gives an error and no receipt,
+and the desk has two. [A draft could still be lost](bug-draft-lost-on-leaving.md), when a link was followed or its request failed.

@@ -18,3 +18,5 @@ names are normalised whole, but have at most 255 bytes.
 The fuzzer's target `letter-cost` now bounds the time, the memory and the disk that one letter may cost, and its findings are these three letters.
 
 On real processes, the check behind the junk letter took 5 s, against 4 s without it.
+
+**Attacked.** By reading `Search.fold` and the index: each step is bounded for each character. Nothing was found.

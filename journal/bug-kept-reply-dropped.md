@@ -12,3 +12,5 @@ new date was the other choice. But it may have arrived, its files have expired t
 unless its author still means it. The text stays in the thread.
 
 The review's story was run again on real processes, and passed.
+
+**Attacked.** A kept reply could still be sent [to a colleague who had been removed](bug-kept-reply-for-removed-colleague.md). Nothing else was found.

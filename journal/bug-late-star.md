@@ -9,3 +9,5 @@ at them as it deletes. It erases a starred thread only if the question was about
 nothing.
 
 The review's story was run again in Chromium, and passed.
+
+**Attacked.** By reading: a star from another tab, for one thread and for several. The check and the deletion hold one lock. Nothing was found.

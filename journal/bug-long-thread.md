@@ -12,3 +12,6 @@ memory, and now load one letter at a time. `desk read` also numbered equal file 
 of bytes for each letter.
 
 It was not run on a real network, and nor was the review's case.
+
+**Attacked.** The heap that ships has since grown from 192 to 448 MB, which weakened the test. It now gives 20 letters a heap of 48 MB, which is
+the first ratio, and also requires that the pages were served. It fails without the paging, and takes a quarter of the time.

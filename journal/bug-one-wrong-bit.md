@@ -14,5 +14,9 @@ backup.
 
 `desk restore` compares each checksum, and both copies of each name. It reads the backup twice for that.
 
-Both of the review's cases were run again with the real commands, and passed. Deleting a thread does not yet erase a damaged letter of it,
-or that letter's words in the index, until the letter has been fetched again.
+Both of the review's cases were run again with the real commands, and passed.
+
+**Attacked.** Two holes were found and mended, each with a test. Deleting a thread left a damaged letter's words, and the letter itself, most of which
+can still be decrypted. Both are now erased. The hosts' copy is still fetched, since its tombstone could not be read. And one wrong bit in
+SQLite's index hid a letter with no warning, after which its files were tidied away. Each unlock now checks SQLite's structures, which costs one
+more reading of the file; the desk then warns and keeps its files, and a backup brings the letter back. A thread whose every letter is damaged cannot be listed or deleted.

@@ -11,3 +11,5 @@ Keys are now erased only under a roster that is cross-checked. The cost is to fo
 keys stay, for at most the longest retention, which is 90 days.
 
 It was not run on a real network, and nor was the review's case.
+
+**Attacked.** By reading: every path that erases a key, with one host old and the other new, silent or stale. None erases by a shorter retention than an honest host's.

@@ -9,6 +9,8 @@ that reported a failure could also have kept the reply, which then went out at t
 
 A failure to take a reply out of the outbox is now ignored: it is offered again, and the hosts sign for the same item. If keeping it fails,
 it is sent all the same, and the receipts are reported, with a warning that the fault search showed to be needed; the desk later fetches it like a colleague's. Only if that fails too is the outcome
-unknown, and the message then says how to find out. That last case has no test.
+unknown, and the message then says how to find out.
 
 The review's stories of failing syncs and of a full disk were run again on real processes, and passed.
+
+**Attacked.** The disk and the hosts failing together now has a test, which follows the message's advice: the reply arrives once. It passed without a change.

@@ -14,7 +14,11 @@ That alone was not enough: the later letter may still be waiting on the hosts. S
 every host's log to its end. The cost is that, while a host is down, the others keep a deleted thread's files. Its letters, which hold the
 keys to them, are erased at once, and the inbox warns until all is gone.
 
-A source no longer shares the files of a confirmed tip, so two letters share them only after a lost receipt. If such a source sends again in the seconds between a desk's fetch and its tombstone, the files that the journalist has just
-deleted still go. The desk then says that no host has them, where it used to say nothing.
+A source no longer shares the files of a confirmed tip, so two letters share them only after a lost receipt.
 
 It was not run on a real network, and nor was the review's case.
+
+**Attacked.** A source who sent again between a desk's fetch and its tombstone was told "Sent", and lost the files (`SendingAgainTest`). A later
+visit now takes up files only if every host answers and none has them whole, since only whole files can have had a letter. The cost is a
+new upload if a host is down then, or if the program stopped between the last chunk and the letter. 400 seeds of the fault search
+now have no shared files. [Two programs at once](bug-two-programs-share-files.md) still can.

@@ -14,3 +14,5 @@ cannot be opened costs one more synced write, and a crash between the two writes
 In the review's story of a theft, on real processes, `desk reply` now warns of the second copy. Its other claim, that a tip is reported as
 unopened, no longer applies: [both copies have the same keys](bug-backup-loses-tips.md), so she reads that tip. Nor does its story of the
 idle lock meet that warning any more. `DeskSafetyTest` covers it with a thief who makes keys of his own.
+
+**Attacked.** By reading: a check that fails half way, a page that updates itself, and a warning that is raised again while it is being printed. Each stays stored. Nothing was found.

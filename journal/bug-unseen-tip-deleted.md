@@ -17,3 +17,7 @@ a refused deletion succeed when it is repeated; it now requires a list between t
 something new, and a new format of the desk.
 
 Both of the review's stories about deleting were run again on real processes, and passed.
+
+**Attacked.** By reading: numbers that are used again after a deletion and a restart, ticks on a page that updates itself, and a thread of several
+pages. None erases a letter that was not counted. `desk list` previews only a thread's latest tip, but prints how many letters are unread, as the
+page's question does, so that rule stays. A list that a script runs counts too.
