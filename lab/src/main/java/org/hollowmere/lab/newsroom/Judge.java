@@ -39,7 +39,7 @@ final class Judge {
 
     /** Warnings that stay true after the faults have ended. */
     private static final Pattern LASTING = Pattern.compile(
-            "could not open|may have lost|No host has all the files|given up before two hosts|not one of this newsroom’s journalists");
+            "could not open|may have lost|No host has all the files|expired before two hosts|not one of this newsroom’s journalists");
 
     /** What no reader can know. These are counted, and do not fail a seed. */
     private static final String DESTROYED = "counted apart: faults had destroyed the only honest copy";
