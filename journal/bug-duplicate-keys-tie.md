@@ -15,3 +15,5 @@ second, the versions were equal. A floodfill reports neither of those as superse
 is within minutes. A test that versions never coincide failed for that reason, and was dropped.
 
 The existing test fails without the cure on the default seed, and passed with it on seeds 0 to 12. It does not build the tie directly.
+
+**Attacked.** A second case now does, and was seen to fail without the cure.

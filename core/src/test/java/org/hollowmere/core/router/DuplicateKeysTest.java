@@ -2,6 +2,8 @@ package org.hollowmere.core.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Field;
+import org.hollowmere.core.netdb.client.Publisher;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +41,26 @@ class DuplicateKeysTest {
         network.run(60_000);
 
         assertThat(isDuplicated(app)).isFalse();
+    }
+
+    /** A floodfill tells neither of two equal versions that it is superseded, so both routers would forget the other. */
+    @Test
+    void aRouterNeverAnswersADuplicateWithItsVersion() throws ReflectiveOperationException {
+        long usual = versionAfterSeeing(0);
+
+        assertThat(versionAfterSeeing(usual)).isEqualTo(usual + 1);
+    }
+
+    /** Each call draws the same network. */
+    private static long versionAfterSeeing(long duplicates) throws ReflectiveOperationException {
+        var small = new VirtualNetwork(6, 20);
+        App app = small.relays.getFirst().host();
+        small.run(20_000);
+        Field publisher = HostedDestination.class.getDeclaredField("publisher");
+        publisher.setAccessible(true);
+        ((Publisher) publisher.get(app.destination())).outrankDuplicate(duplicates);
+        small.run(2_000);
+        return app.leaseSet().version();
     }
 
     private static boolean isDuplicated(App app) {
