@@ -6,8 +6,9 @@ import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.time.Timers;
 
 /**
- * The memory for all streams of one router, in a pool for each use. A destination has limits of its own, of about half
- * of a pool. So whoever exhausts one destination neither harms another, nor learns that the two share a router.
+ * The memory for all streams of one router, in a pool for each use. A destination has limits of its own, of under half
+ * of a pool. So whoever exhausts one destination neither harms another, nor learns that the two share a router. Whoever
+ * exhausts two can recognise a third.
  */
 public final class StreamMemory {
     final FairPool<StreamConnection> open;

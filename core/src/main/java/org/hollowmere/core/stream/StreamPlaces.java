@@ -8,10 +8,16 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 
 /**
- * The memory for the state of one kind of a destination's streams, which may be half of the router's. A peer can make a
- * stream ten times as large as usual, so they are weighed and not counted. Beyond the limit, the idlest lose their place.
+ * The memory for the state of one kind of a destination's streams, which may be nearly half of the router's. A peer can make a
+ * stream many times as large as usual, so they are weighed and not counted. Beyond the limit, the idlest lose their place.
  */
 final class StreamPlaces {
+    /** Two full destinations must leave the pool uncrowded, or filling one would show at the other. */
+    private static final double SHARE_OF_POOL = 15 / 32.0;
+
+    private static final double CROWDED = 15 / 16.0;
+    private static final double POOL_CROWDED = 31 / 32.0;
+
     private final FairPool<StreamConnection>.Group group;
     private final long limit;
     private final Consumer<StreamConnection> evict;
@@ -20,7 +26,7 @@ final class StreamPlaces {
     /** {@code evict} must release the stream's place. The stream may be another destination's. */
     StreamPlaces(Timers timers, FairPool<StreamConnection> pool, Consumer<StreamConnection> evict) {
         this.group = pool.group();
-        this.limit = pool.capacity() / 2;
+        this.limit = (long) (SHARE_OF_POOL * pool.capacity());
         this.evict = evict;
         this.eviction = timers.timer(this::evictIdlest);
     }
@@ -31,7 +37,7 @@ final class StreamPlaces {
 
     /** Whether new streams here may soon cost others here their place, rather than those of a larger group. */
     boolean isCrowded() {
-        return isOver(15 / 16.0) || (isPoolOver(15 / 16.0) && group.hasFullShare());
+        return isOver(CROWDED) || (isPoolOver(POOL_CROWDED) && group.hasFullShare());
     }
 
     /** True only until the eviction, later in this event-loop iteration. */

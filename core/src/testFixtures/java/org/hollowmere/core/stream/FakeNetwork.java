@@ -39,6 +39,7 @@ final class FakeNetwork {
     double lookupTimeout;
     double staleLookup;
 
+    MemoryPlan plan = MemoryPlan.SHIPPED;
     int jitterMillis = 5;
     int leastTunnelMillis = 100;
     int mostTunnelMillis = 300;
@@ -82,7 +83,7 @@ final class FakeNetwork {
     }
 
     StreamMemory newMemory() {
-        return new StreamMemory(clock, MemoryPlan.SHIPPED);
+        return new StreamMemory(clock, plan);
     }
 
     private FakeDestination add(StreamMemory memory) {
