@@ -14,8 +14,8 @@ final class PowDifficulty {
     static final int PER_SECOND = 8_000;
 
     /**
-     * The rate when the stream table is nearly full. Each then ends the idlest stream, and at this rate that has been
-     * idle for over a minute.
+     * The rate when the stream table is nearly full. Each then ends the idlest stream, and at this rate a flood of
+     * ordinary streams takes over a minute to replace them all.
      */
     private static final int PER_SECOND_WHEN_CROWDED = 50;
 

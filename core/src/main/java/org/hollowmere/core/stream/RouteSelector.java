@@ -109,6 +109,12 @@ final class RouteSelector {
         lastSilent = route;
     }
 
+    /** A gateway that was silent gets another try, or one that always says "busy" would keep all of them. */
+    void onTurnedAway(Route route) {
+        route.strike(env.now());
+        lastSilent = null;
+    }
+
     /** The routes to a lease that have been used since {@code since}. */
     List<Route> to(long nackTarget, long since) {
         return used.stream()

@@ -10,7 +10,7 @@ import org.hollowmere.core.time.Timers;
  * <p>The stream draws a random rank, and is <i>barred</i> while that is not below the share in the peer's lease set. It
  * keeps the rank, so that retries add no load. A barred stream sends nothing, looks up the lease set once more, and
  * then fails. A stream that is not barred, but whose session init is dropped, backs off exponentially with jitter,
- * and fails too if gateways are still busy after as long.
+ * and fails too if for as long every try has met a busy gateway.
  */
 final class SessionInitPacer {
     /** For every four leases of the peer. A peer with few leases is about to add more, and one with many cannot. */
@@ -85,6 +85,11 @@ final class SessionInitPacer {
         busySince = Math.min(busySince, env.now());
         if (env.now() - busySince >= REFUSE_AFTER_MILLIS) refusedAt = Math.min(refusedAt, env.now());
         onTurnedAway();
+    }
+
+    /** A try was not turned away, only lost. So one hostile relay, which says "busy" to all, cannot fail the stream. */
+    void onSilence() {
+        busySince = Timers.NEVER;
     }
 
     void onTurnedAway() {

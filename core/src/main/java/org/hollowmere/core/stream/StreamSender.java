@@ -123,7 +123,7 @@ final class StreamSender {
 
     /** The memory of its routes and records. Records beyond a few are in proportion to messages, and count with those. */
     int weight() {
-        return ROUTE_WEIGHT * routes.count() + RECORD_WEIGHT * lossDetector.spareRecords();
+        return ROUTE_WEIGHT * routes.count() + RECORD_WEIGHT * lossDetector.spareEntries();
     }
 
     /** Whether it could send fragments now, if our own tunnels had room, and the peer has missed none. */
@@ -264,7 +264,7 @@ final class StreamSender {
             return;
         }
         if (!env.load().isCongested()) refresh.request();
-        route.strike(env.now());
+        routes.onTurnedAway(route);
         writer.repeatHandshakeIf(lossDetector.giveUpOn(route::equals));
         initPacer.onGatewayBusy();
     }
@@ -300,6 +300,7 @@ final class StreamSender {
         writer.repeatHandshakeIf(lossDetector.awaited() < before);
         if (timedOut) {
             env.load().onFailure();
+            initPacer.onSilence();
             // A destination that is flooded with session inits drops some silently.
             if (initPacer.isPeerBusy() && !session.isEstablished()) initPacer.onTurnedAway();
             else replyLeases.suspect();

@@ -2,9 +2,11 @@ package org.hollowmere.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.hollowmere.core.env.MemoryPlan;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -16,6 +18,10 @@ class FaultSearchTest {
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("hollowmere.seeds", 25));
+    }
+
+    static LongStream fewerSeeds() {
+        return seeds().filter(seed -> seed % 5 == 0);
     }
 
     @ParameterizedTest
@@ -36,6 +42,39 @@ class FaultSearchTest {
                 .forEach(stream -> destination.app().call(stream::close)));
         world.run(70_000);
         assertThat(sites).allMatch(destination -> destination.streams().count() == 0);
+    }
+
+    /** One router with room for a few dozen streams and a few long messages, so that every kind of eviction happens. */
+    @ParameterizedTest
+    @MethodSource("fewerSeeds")
+    void thePromiseHoldsWhileMemoryIsTakenBack(long seed) {
+        FakeNetwork world = hostile(seed, 0.2);
+        world.plan = new MemoryPlan(2 << 20, false);
+        var sites = new ArrayList<>(populate(world));
+        FakeDestination first = sites.getFirst();
+        for (int i = 0; i < 3; i++) sites.add(world.neighbourOf(first));
+        while (world.now() < TRAFFIC_MILLIS / 7) {
+            world.run(world.random.nextInt(300));
+            FakeDestination sender = pick(world, sites);
+            List<Stream> open = sender.app().openStreams();
+            Stream stream = open.isEmpty() || world.chance(0.5)
+                    ? sender.app().tryConnect(pick(world, sites).address)
+                    : pick(world, open);
+            int size = world.random.nextInt(4, world.chance(0.15) ? Message.MAX_DATA : 900);
+            if (stream != null) sender.turn(() -> sender.app().trySend(stream, size));
+            if (stream != null && world.chance(0.2)) sender.app().call(stream::close);
+            if (world.chance(0.02)) killTunnel(world, sender);
+            if (world.chance(0.05)) sender.ackMillis = world.chance(0.3) ? -1 : world.random.nextInt(5_000);
+        }
+        world.run(200_000);
+        world.ledger.assertAllSettled();
+        assertThat(world.ledger.letters)
+                .anyMatch(letter -> letter.delivered)
+                .anyMatch(letter -> letter.reason == Reason.PEER_FULL);
+        sites.forEach(destination -> destination.turn(destination.streams()::close));
+        StreamMemory memory = first.memory;
+        assertThat(List.of(memory.open, memory.lingering, memory.sending, memory.receiving))
+                .allMatch(pool -> pool.held() == 0);
     }
 
     @ParameterizedTest

@@ -48,6 +48,28 @@ class FullGatewaysTest {
         assertFewTimedOut();
     }
 
+    @Test
+    void oneGatewayThatAlwaysSaysBusyFailsNoFirstContact() {
+        world.loss = 0.05;
+        bob.tunnels().ins.getFirst().saysBusy = true;
+        for (FakeDestination sender : senders) sender.app().send(sender.app().connect(bob.address), 100);
+        world.run(60_000);
+
+        assertThat(world.ledger.letters).extracting(letter -> letter.reason).containsOnlyNulls();
+    }
+
+    @Test
+    void norOneToAPeerWhoseOtherGatewayIsBeingReplaced() {
+        bob.tunnels().ins.getFirst().saysBusy = true;
+        FakeTunnels.In other = bob.tunnels().ins.getLast();
+        other.dead = true;
+        world.after(12_000, () -> bob.tunnels().replace(other));
+        for (FakeDestination sender : senders) sender.app().send(sender.app().connect(bob.address), 100);
+        world.run(60_000);
+
+        assertThat(world.ledger.letters).extracting(letter -> letter.reason).containsOnlyNulls();
+    }
+
     private void assertFewTimedOut() {
         long timedOut = world.ledger.letters.stream()
                 .filter(letter -> letter.reason == Reason.TIMEOUT)

@@ -32,6 +32,10 @@ final class FakeDestination implements NetworkTime, Resolver {
     /** How long the application takes to acknowledge; negative for never. */
     long ackMillis = 1;
 
+    /** From the next restart on, it takes the place of the {@link StreamApp}, which keeps every stream and message. */
+    @Nullable
+    StreamListener listener;
+
     int lookups;
     long lastAskedNewerThan;
 
@@ -92,7 +96,7 @@ final class FakeDestination implements NetworkTime, Resolver {
                 keys,
                 tunnels,
                 this,
-                app);
+                listener == null ? app : listener);
         life = new Life(incarnation, timers, keys, tunnels, streams, app);
         turn(this::publish);
     }

@@ -183,6 +183,7 @@ final class FakeTunnels implements Tunnels {
     final class In extends Path implements Tunnel.Inbound {
         final long id = world.random.nextLong();
         long expiresAt;
+        boolean saysBusy;
         private double freeAt;
 
         @Override
@@ -191,7 +192,7 @@ final class FakeTunnels implements Tunnels {
         }
 
         private boolean carry(byte[] datagram) {
-            if (freeAt - world.now() > QUEUE_MILLIS) return false;
+            if (saysBusy || freeAt - world.now() > QUEUE_MILLIS) return false;
             freeAt = Math.max(freeAt, (double) world.now()) + 1000 / destination.gatewayDatagrams;
             long trip = (long) (freeAt - world.now()) + delay + world.random.nextInt(world.jitterMillis + 1);
             // A relay may replay an old datagram to the next incarnation, so a closed tunnel still delivers.
