@@ -18,3 +18,5 @@ A stream that has been forgotten drops its routes, since the scheduler may still
 
 **Rerun.** The review's `routes` attack on ten real routers, with the first half of the cure alone: the router lived through all 550
 streams and 106 MB, and then took an honest message of 1 MiB.
+
+**Attacked.** With a new address and three leases for each stream, the weights held. With many short answers [they did not](bug-settled-fragments-not-weighed.md), which is mended.

@@ -11,3 +11,5 @@
 **Cure.** An entry lets go of its message when that has an outcome. The tests weigh the heap or ask the collector, so they run alone.
 
 **Cost.** None. The review did not show it on real processes, so there was nothing to rerun there.
+
+**Attacked.** The messages are freed. Their entries stayed, [unweighed](bug-settled-fragments-not-weighed.md), which is mended.

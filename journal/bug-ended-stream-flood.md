@@ -12,3 +12,6 @@
 peer can end streams as fast as it opens them. Peers now take turns in that queue, however many streams each has.
 
 **Cost.** None was seen. Many addresses still get a turn each. Only virtual time was run, as in the review.
+
+**Attacked.** By reading. Only about 250 ended streams now linger, where 8,192 did. One that loses its place before its queued END has left sends none,
+so its peer gets `timeout` and `unknown`. That is late, but true.

@@ -15,7 +15,7 @@ after 52 s, and are not refused at once. None is lost in silence.
 **What is mended.**
 
 - A destination whose inbound tunnels report queues, and which can get only the smallest class, builds one for every 15 cells a second.
-- A new stream to a busy peer accepts one message, and fails with `peer_full` if a gateway is still busy after 9 s.
+- A new stream to a busy peer accepts one message, and fails with `peer_full` if every try for 9 s has met a busy gateway.
 - An open conversation accepts no more while its oldest message is over 2 s old and a gateway reports a queue. Applied to transfers too, that failed `LoadTest`.
 
 | simulated, one run each | confirmed | refused | timed out |
@@ -33,4 +33,6 @@ a second, which is too much from a hundred senders, and nothing ends a stream th
 destination lower its share when its gateways are full of *authentic* traffic. Renaming those timeouts `peer_full` would only hide them from the checker.
 
 **Cost.** A peer that fills a destination's gateways can make it build up to 16 inbound tunnels in a narrow network. A first message
-that would have arrived after 9 s of "busy" now fails, and a hostile gateway can cause that by saying so.
+that would have arrived after 9 s of "busy" now fails.
+
+**Attacked.** One lying gateway [could fail first contacts](bug-busy-gateway-fails-first-contacts.md), which is mended. The table was not measured again after that.

@@ -12,3 +12,5 @@ when it has no room. A replay cache must never be cut, so its destination admits
 
 **Cost.** One destination's replay caches reach their part after some 600,000 session inits within their keys' lives. A cache may
 pass its part by one doubling, of at most 2 MB. Nothing was run on real processes.
+
+**Attacked.** By reading: a shortage slows admission, and never drops a tag, so it lets no replay through. Nothing was found.

@@ -10,11 +10,11 @@ that the heap was full, so that the router's other addresses stalled too.
 **Cause.** The limit was a count for each destination, with no relation to the heap. An open stream was never ended.
 
 **Cure.** `StreamMemory` has the router's pools, from its `MemoryPlan`. Each stream is weighed. The streams that peers opened to one
-destination may have half of the pool, and so may its own. Beyond that, or when the pool is full, `StreamPlaces` ends the idlest with
+destination may have nearly half of the pool, and so may its own. Beyond that, or when the pool is full, `StreamPlaces` ends the idlest with
 `peer_full`, at both ends. The application's own new streams are refused instead, unless a larger group can give way.
 
 `FairPool` ranks them by their peer's total times their idle time. Plain max-min fairness by peer was dropped on paper: addresses are
-free, so an honest peer with six busy streams would lose to a flood with one each. The half keeps one full destination from showing at another.
+free, so an honest peer with six busy streams would lose to a flood with one each. That part keeps one full destination from showing at another.
 
 **Cost.** A destination has room for about 4,000 accepted streams with the shipped heap, and admits 50 a second beyond that. A flood
 from many addresses, or an honest crowd of that size, ends streams that have been idle for over a minute. Destinations now share

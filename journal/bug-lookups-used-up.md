@@ -12,3 +12,6 @@
 
 **Cost.** A caller whose leases have all died is reached when it next sends its leases.
 Only virtual time was run, as in the review.
+
+**Attacked.** By reading: a published destination's accepted streams have a resolver that does nothing, so no variant makes a lookup.
+The fake network of the streams' own tests still lets both ends look up.

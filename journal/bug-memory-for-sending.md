@@ -20,3 +20,6 @@ may fail as `unknown`.
 answers a second therefore still builds a queue. The threat model says so.
 
 **Rerun,** on real routers. During the review's `downloads`, twenty honest visitors each waited under 0.1 s, and so did those of `unread_answers` and `unread_pages`.
+
+**Attacked.** `FaultSearchTest` now has a router with too little memory for its four destinations, under loss and replays. In 25 seeds a quarter or more of all messages
+failed with `peer_full`. None was doubled, left without an outcome or wrongly called `not_delivered`, and every pool ended empty.

@@ -21,3 +21,6 @@ remembered in the wrong cache. And a worker could compute with a secret that had
 
 **Rerun.** The review's `pose` attack on ten real routers sent its 24 MB across an erasure, and the application got no message.
 Its `false-host` attack, one try on a testnet with a newsroom, had no forged session accepted.
+
+**Attacked.** By reading: a replay after its stream was evicted, to the unpublished twin, while a worker runs, and with the replay caches short of memory.
+A tag leaves its cache only with its key, so none gets through. The search under short memory (`FaultSearchTest`) replays up to half of all datagrams, and doubled nothing.

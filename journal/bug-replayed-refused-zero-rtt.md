@@ -13,3 +13,5 @@ again. After the link had ended, an observer's replay was accepted. Garlic's own
 id could not be remembered, it refuses all 0-RTT frames for 75 s, by when that initiation is stale.
 
 **Cost.** After a flood of 65,536 handshakes, new links take a round trip longer for 75 s more. Only unit tests were run.
+
+**Attacked.** By reading: a full table, a suspend, a rotation and a restart. Nothing was found while the dialler's clock is within its stated error.

@@ -14,3 +14,6 @@ Arrears must now be made up, and each limit has its own sweep.
 
 **Cost.** An honest sender that has stalled for over 8 s stays behind until it has caught up, which matters only while memory is short.
 A peer that really sends 140 KB a second is still no different from six slow senders. Only virtual time was run, as in the review.
+
+**Attacked.** By reading. A stream whose next message is refused still keeps what has really arrived of later ones, for up to 60 s. By arithmetic that may halve
+the 140 KB a second, but nothing cheaper was found.
