@@ -42,7 +42,9 @@ final class AliasLookup {
     private final Timer timer;
     private final long startedAt;
     private int rounds;
-    private int candidates;
+    private long position;
+    /** Only these can deny the alias. The others hold it only if the owner could not reach these. */
+    private List<RouterInfo> nearest = List.of();
 
     AliasLookup(
             Environment env,
@@ -68,7 +70,7 @@ final class AliasLookup {
     }
 
     private void round() {
-        if (rounds > 1 && 2 * saidNo.size() > candidates) {
+        if (rounds > 1 && isDenied()) {
             fail(LookupClient.Failure.NOT_FOUND);
         } else if (env.now() - startedAt >= GIVE_UP_MILLIS) {
             fail(rounds == 0 ? LookupClient.Failure.NOT_READY : LookupClient.Failure.TIMEOUT);
@@ -80,12 +82,24 @@ final class AliasLookup {
         }
     }
 
+    private boolean isDenied() {
+        // Those that have just become the nearest may have said no while they were not.
+        return table.isSettledAround(position)
+                && 2 * denials(nearest) > nearest.size()
+                && denials(ReplicaOrder.witnesses(table, position, nearest)) > 0;
+    }
+
+    private long denials(List<RouterInfo> among) {
+        return among.stream().map(RouterInfo::id).filter(saidNo::contains).count();
+    }
+
     /** Sends one round of requests. Returns how long the replies should take, or 0 if nothing could be sent. */
     private long ask(long day) {
         var slot = AliasSlot.of(env.crypto(), alias, day);
-        List<RouterInfo> replicas = tunnelRpc.nearest(
-                table, slot.revealPrefix(), rounds == 0 ? Replication.REPLICAS : AliasPublisher.MAX_REPLICAS);
-        candidates = replicas.size();
+        position = slot.revealPrefix();
+        List<RouterInfo> replicas =
+                tunnelRpc.nearest(table, position, rounds == 0 ? Replication.REPLICAS : AliasPublisher.MAX_REPLICAS);
+        nearest = replicas.subList(0, Math.min(Replication.REPLICAS, replicas.size()));
         long timeout = 0;
         for (int i = 0; i < replicas.size(); i++) {
             RouterInfo replica = replicas.get(i);
@@ -110,6 +124,6 @@ final class AliasLookup {
                 return;
             }
         }
-        if (table.isSettledAround(AliasSlot.of(env.crypto(), alias, day).revealPrefix())) saidNo.add(replica.id());
+        if (table.isSettledAround(position)) saidNo.add(replica.id());
     }
 }

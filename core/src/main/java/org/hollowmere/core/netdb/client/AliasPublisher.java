@@ -18,18 +18,20 @@ import org.hollowmere.core.tunnel.client.TraceTag;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one alias stored. An alias never changes, so it needs no freshness: renewals back off to about one a minute
- * while they are acknowledged. Each round adds a replica for each that did not acknowledge the last.
+ * Keeps one alias stored. An alias never changes, but a floodfill that restarts forgets it, and must have it again before
+ * its warm-up ends. Each round adds a replica for each that did not acknowledge the last.
  */
 final class AliasPublisher {
     static final int MAX_REPLICAS = 2 * Replication.REPLICAS;
     private static final int ACKS_NEEDED = 2;
     private static final long NOT_READY_RETRY_MILLIS = 200;
-    private static final long SHORTEST_PERIOD_MILLIS = 4_000;
-    private static final long LONGEST_PERIOD_MILLIS = 60_000;
+    private static final long RETRY_MILLIS = 3_000;
+
+    /** With its jitter and two retries, this is within a floodfill's warm-up. */
+    private static final long PERIOD_MILLIS = 10_000;
 
     /** Tomorrow's slot is filled this early, so that a lost round can be repeated before midnight. */
-    private static final long AHEAD_MILLIS = 4 * LONGEST_PERIOD_MILLIS;
+    private static final long AHEAD_MILLIS = 240_000;
 
     private final Environment env;
     private final FloodfillTable table;
@@ -38,9 +40,10 @@ final class AliasPublisher {
     private final Address address;
     private final Timer renewal;
     private @Nullable Runnable whenFindable;
-    private long period = SHORTEST_PERIOD_MILLIS;
+    private long roundBeganAt;
     private int round;
     private int wanted;
+    private int asked;
     private int acknowledged;
 
     AliasPublisher(
@@ -70,21 +73,23 @@ final class AliasPublisher {
             renewal.after(env.jitter(NOT_READY_RETRY_MILLIS));
             return;
         }
-        period = acknowledged < ACKS_NEEDED ? SHORTEST_PERIOD_MILLIS : Math.min(2 * period, LONGEST_PERIOD_MILLIS);
         wanted = Math.clamp((long) Replication.REPLICAS + wanted - acknowledged, Replication.REPLICAS, MAX_REPLICAS);
         acknowledged = 0;
         round++;
+        roundBeganAt = env.now();
         long today = DailyKeys.day(env.time().now());
-        store(today, this::onStored);
+        asked = store(today, this::onStored);
         if (DailyKeys.day(env.time().now() + AHEAD_MILLIS) > today) store(today + 1, () -> {});
-        renewal.after(env.jitter(period));
+        renewal.after(env.jitter(RETRY_MILLIS));
     }
 
-    private void store(long day, Runnable onStored) {
+    /** Returns the number of floodfills that it was sent to. */
+    private int store(long day, Runnable onStored) {
         var slot = AliasSlot.of(env.crypto(), alias, day);
         var entry = AliasSlot.Entry.of(env.crypto(), alias, day, address);
         List<RouterInfo> replicas = tunnelRpc.nearest(table, slot.revealPrefix(), wanted);
         var conflicts = new PathConflicts();
+        int sent = 0;
         for (int i = 0; i < replicas.size(); i++) {
             TunnelRpcClient.TunnelPair pair = tunnelRpc.choosePair(conflicts, round + i, replicas.get(i));
             if (pair == null) continue;
@@ -96,11 +101,15 @@ final class AliasPublisher {
                     replicas.get(i),
                     new NetDbRequest.StoreAlias(slot, entry, replyTo),
                     TraceTag.of(TraceTag.Purpose.ALIAS));
+            sent++;
         }
+        return sent;
     }
 
     private void onStored() {
-        if (++acknowledged < Math.min(ACKS_NEEDED, table.subnetCount()) || whenFindable == null) return;
+        // With fewer, the others would be enough to deny it.
+        if (++acknowledged == asked / 2 + 1 && renewal.isSet()) renewal.at(roundBeganAt + env.jitter(PERIOD_MILLIS));
+        if (acknowledged < Math.min(ACKS_NEEDED, table.subnetCount()) || whenFindable == null) return;
         Runnable first = whenFindable;
         whenFindable = null;
         first.run();

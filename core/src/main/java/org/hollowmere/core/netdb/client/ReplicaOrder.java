@@ -26,6 +26,16 @@ public final class ReplicaOrder {
         return table.subnetCount() >= LARGE_TABLE;
     }
 
+    /**
+     * The floodfills of which one must be among those that deny an alias. A reader that skips more of a small table than
+     * the owner does reaches others, which never held it.
+     */
+    static List<RouterInfo> witnesses(FloodfillTable table, long position, List<RouterInfo> inOrder) {
+        if (isLarge(table)) return inOrder;
+        List<RouterInfo> nearest = table.closest(position, Replication.REPLICAS);
+        return inOrder.stream().limit(SHARED).filter(nearest::contains).toList();
+    }
+
     /** {@code neverGuard} is true of a floodfill whose role keeps it from being a guard. */
     public static List<RouterInfo> of(
             FloodfillTable table,
