@@ -67,13 +67,27 @@ class NetworkClockTest {
     }
 
     @Test
-    void twoPeersConfirmATimeThatIsInDoubt() {
+    void mostOfAQuorumConfirmATimeThatIsInDoubt() {
         hear(15, 0);
         timers.advance(100);
         clock.doubt();
-        hearNow(1, 0);
+        hearNow(4, 0);
         assertThat(clock.isSynchronised()).isFalse();
         hearNow(1, 0);
+        assertThat(clock.isSynchronised()).isTrue();
+    }
+
+    /** The quickest may be liars, or machines on the same host that were paused too. */
+    @Test
+    void twoConfirmItOnlyOnceTheOthersHaveHadTimeToAnswer() {
+        hear(15, 0);
+        timers.advance(100);
+        clock.doubt();
+        timers.advance(10_000);
+        hearNow(2, 0);
+        assertThat(clock.isSynchronised()).isFalse();
+        timers.advance(12_000);
+        clock.settle(NetworkClock.QUORUM);
         assertThat(clock.isSynchronised()).isTrue();
     }
 
