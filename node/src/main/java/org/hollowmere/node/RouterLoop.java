@@ -36,6 +36,9 @@ public final class RouterLoop implements Executor, Reactor {
     private static final Logger LOG = LoggerFactory.getLogger("router");
     private static final int TASKS_PER_TURN = 1024;
 
+    /** About as many packets as the kernel keeps for the socket. */
+    private static final int MAX_BATCHES_PER_TURN = 64;
+
     /** Serves a channel that is ready. An {@link IOException} closes the channel. */
     @FunctionalInterface
     public interface Handler {
@@ -58,6 +61,7 @@ public final class RouterLoop implements Executor, Reactor {
     private volatile boolean running = true;
     private long wallClock;
     private long turnBeganAt;
+    private boolean packetsLeft;
     private boolean deferredLeft;
     private boolean inTurn;
     private boolean workedSinceFinish;
@@ -236,9 +240,16 @@ public final class RouterLoop implements Executor, Reactor {
         }
     }
 
+    /**
+     * A new backlog is read to its end, since after a pause of the whole machine only its later packets show that the
+     * first are old. One that lasts is a flood, and gets one batch a turn, so that timers stay on time.
+     */
     private void receive() {
         try {
-            if (!socket.drain(incoming)) lag.onPacketsLeft();
+            int batches = packetsLeft ? 1 : MAX_BATCHES_PER_TURN;
+            do packetsLeft = !socket.drain(incoming);
+            while (packetsLeft && --batches > 0);
+            if (packetsLeft) lag.onPacketsLeft();
         } catch (IOException e) {
             LOG.debug("The UDP socket reported an error: {}", e.getMessage());
         }

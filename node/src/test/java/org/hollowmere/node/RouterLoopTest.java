@@ -12,6 +12,8 @@ import java.nio.channels.Pipe;
 import java.nio.channels.SelectionKey;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.link.PacketSink;
@@ -20,6 +22,7 @@ import org.hollowmere.core.router.Instruments;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.router.RouterSetup;
 import org.hollowmere.core.wire.Internet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -43,7 +46,7 @@ class RouterLoopTest {
     void aBugAnywhereEndsTheLoopAndClosesItsChannels(Site site) throws Exception {
         UdpSocket socket = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         var address = (InetSocketAddress) socket.channel().getLocalAddress();
-        RouterLoop loop = newLoop(socket, address);
+        RouterLoop loop = newLoop(socket, address, (_, _, _) -> fail());
         Pipe local = Pipe.open();
         loop.register(local.source(), SelectionKey.OP_READ, _ -> fail());
         try (var stranger = DatagramChannel.open();
@@ -68,22 +71,42 @@ class RouterLoopTest {
         }
     }
 
+    /** After a pause of the whole machine, only the later packets show that the first are old. */
+    @Test
+    void aBacklogIsReadToItsEndBeforeAnyTimerRuns() throws Exception {
+        UdpSocket socket = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        var address = (InetSocketAddress) socket.channel().getLocalAddress();
+        int backlog = 2 * MmsghdrArray.COUNT + 1;
+        var read = new AtomicInteger();
+        var readBeforeTimer = new CompletableFuture<Integer>();
+        RouterLoop loop = newLoop(socket, address, (_, _, _) -> read.incrementAndGet());
+        try (var stranger = DatagramChannel.open()) {
+            for (int i = 0; i < backlog; i++) stranger.send(ByteBuffer.allocate(1), address);
+            loop.after(0, () -> readBeforeTimer.complete(read.get()));
+            loop.start();
+            assertThat(readBeforeTimer.get()).isEqualTo(backlog);
+        } finally {
+            loop.stop();
+        }
+    }
+
     private static Void fail() {
         throw new IllegalStateException(BUG);
     }
 
-    private static RouterLoop newLoop(UdpSocket socket, InetSocketAddress address) throws IOException {
+    private static RouterLoop newLoop(UdpSocket socket, InetSocketAddress address, PacketSink packets)
+            throws IOException {
         var config = new RouterConfig(UdpSocket.endpointOf(address), Internet.TESTNET, FloodfillPolicy.NEVER, 8_000, 4);
         var random = new SecureRandom();
-        Harness failsOnPackets = new Harness() {
+        Harness harness = new Harness() {
             @Override
             public PacketSink incoming(PacketSink router, RouterLoop loop) {
-                return (_, _, _) -> fail();
+                return packets;
             }
         };
         return new RouterLoop(
                 socket,
-                failsOnPackets,
+                harness,
                 network -> new RouterSetup(
                         config,
                         Seed.generate(random),
