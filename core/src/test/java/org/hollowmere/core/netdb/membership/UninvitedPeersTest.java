@@ -40,7 +40,7 @@ class UninvitedPeersTest {
                 .toList();
         List<RouterInfo> infos = gang.stream().map(liar -> liar.routerInfo).toList();
         List<RouterInfo> relays = Stream.generate(() -> gang.getFirst().invent(network.newSubnet(), false))
-                .limit(6)
+                .limit(12)
                 .toList();
         for (LyingFloodfill liar : gang) {
             liar.clockError = -HOUR;
