@@ -37,3 +37,8 @@ So it is for ten minutes after most relays have died.
 `lookup` says `timeout` for a minute after an owner has left.
 
 **Rerun.** `record floodfills`, three times on real processes: no false `not_found`. `chaos --routers 2000 --seed 813` was not run again.
+
+**Attacked.** Aliases were still denied falsely, in [four ways](bug-alias-denied.md), now mended. Silencing all of a lease record's replicas, with or without a stalled owner, gave no false denial on ten seeds.
+`DeadHotKeyTest` no longer fails on seed 4, since other changes drew it again, so that failure is still not traced. With 93 liars it is within [the stated limit](../docs/threat-model.md) as soon as a reader's eight differ from the owner's by one.
+`AliasTest.aNameIsFoundAgain…` fails on seed 7 with `not_ready`, which is true: two floodfills are left, the test allows no promotion, and the reader may ask neither.
+By reading, relays that register and vanish can keep a floodfill unsure, and where nearly all relays are floodfills two subnets are enough. That costs time and no right answer.

@@ -21,3 +21,5 @@ I did not change when promoted floodfills step down. The time no longer depends 
 cards has the time one or two round trips later.
 
 **Rerun.** The tests, in virtual time. It was not run on real processes.
+
+**Attacked.** By reading. No way was found to weigh a subnet twice, or to set the time with under a third of them. [Two peers could confirm an old time](bug-two-peers-confirm-a-wrong-time.md), which is mended.

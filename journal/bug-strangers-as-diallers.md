@@ -15,9 +15,11 @@ simple, since the first routers of a network no longer need later ones as dialle
 
 **What remains.** Whoever runs a share of the relays is that share of the diallers, as it is of the peers that a starting router asks for
 its table and the time. For that reason I did not delay the check of a router with a saved result, which would also have kept an operator
-who has just opened a port waiting. A relay's own start is public, by the date of its router info. A destination that must stay hidden
+who has just opened a port waiting. A relay's own start is public, by the date of its router info, and [that still unmasks its addresses](bug-relay-restart-unmasks.md). A destination that must stay hidden
 belongs on a client-only router, which asks for no dial-back.
 
 **Cost.** A floodfill may need two handshakes for a request.
 
 **Rerun.** Both tests, in virtual time. The attack was not run on real processes.
+
+**Attacked.** A stranger is no longer told of any router. But the attack's aim is still reached for routers that are relays, from the public lists: 10 of 10 were found. That has [its own file](bug-relay-restart-unmasks.md), and is open.

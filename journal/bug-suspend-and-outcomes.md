@@ -20,3 +20,6 @@ and explicitly, on a router that no peer answers for 2 s, or that accepted them 
 **K17.** `aStepOfTheWallClockIsNotTakenForOne` guards against the obvious cure of A2, which would fail every stream at a step.
 
 **Rerun.** `record suspend`, twice on real processes: every rule was kept. The audit's `storm` 4 was not run again.
+
+**Attacked.** By reading only. K17 does not occur in the code before this fix, where `SendBuffer` never looked at the wall clock, so its test cannot fail there. It is this fix that lets a step fail
+messages, in the two cases under *Cost*. Those failures are explicit, and the late outcomes were worse.

@@ -10,7 +10,8 @@ import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.router.VirtualNetwork;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Finding 17 of docs/review.md: floodfills that are on nobody's bootstrap list dial a router that is starting. */
 class UninvitedPeersTest {
@@ -18,10 +19,11 @@ class UninvitedPeersTest {
 
     private final VirtualNetwork network = new VirtualNetwork(4, 10);
 
-    @Test
-    void strangersDoNotSetTheClockOfARouterWhoseBootstrapPeersAreSilent() {
+    @ParameterizedTest
+    @ValueSource(ints = {6, 12})
+    void strangersDoNotSetTheClockOfARouterWhoseBootstrapPeersAreSilent(int inventedRelays) {
         RouterInfo silent = RouterInfo.introduction(Seed.generate(network.random), network.newSubnet(), network.crypto);
-        List<LyingFloodfill> gang = gang(3);
+        List<LyingFloodfill> gang = gang(3, inventedRelays);
         Machine victim = network.join(List.of(silent));
         gang.forEach(liar -> liar.announceTo(victim));
         for (int step = 0; step < 300; step++) {
@@ -34,13 +36,13 @@ class UninvitedPeersTest {
         }
     }
 
-    private List<LyingFloodfill> gang(int size) {
+    private List<LyingFloodfill> gang(int size, int inventedRelays) {
         List<LyingFloodfill> gang = Stream.generate(() -> new LyingFloodfill(network, network.newSubnet()))
                 .limit(size)
                 .toList();
         List<RouterInfo> infos = gang.stream().map(liar -> liar.routerInfo).toList();
         List<RouterInfo> relays = Stream.generate(() -> gang.getFirst().invent(network.newSubnet(), false))
-                .limit(12)
+                .limit(inventedRelays)
                 .toList();
         for (LyingFloodfill liar : gang) {
             liar.clockError = -HOUR;
