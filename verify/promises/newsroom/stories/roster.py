@@ -222,8 +222,8 @@ async def both_hosts_are_replaced_in_one_roster(room):
     ]
     new = room.host(3), room.host(4)
     await until(lambda: all("host is online" in host.log.read_text() for host in new), 60)
-    if any(change.code for change in changes) or not (published := await room.publish(1)):
-        return room.claim("T38", True, "that is refused for now")
+    published = await room.publish(6)  # It refuses until the new hosts have copied the mail, and advises trying again.
+    room.claim("T38", published and not any(change.code for change in changes), "the move can be made", *changes)
     said = await room.settled(*new)
     inbox = await room.inbox("Ada")
     room.claim(
