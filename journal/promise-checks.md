@@ -1,0 +1,41 @@
+# Checks of every promise, on real processes
+
+Each run of [the two checkers](../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit.
+*Kept* means only that no run broke a row. The checkers had 8 of the machine's 32 cores. **The rest of it was busy**, so none of this shows what an idle machine does.
+
+**Not covered by the checkers:** hostile routers and hosts (R60, T54), hot keys (R37), and power cuts (R31, T55), which were [checked apart](#power-cuts).
+R44 is judged only by the routers' own counters, and R57 only by searching relays' memory and disks.
+
+| commit | checker | seed | broken |
+| --- | --- | --- | --- |
+| 557cbaf4 | router, 86 runs | several | R2, R8, R13, R25, R29, R30, R33, R36, R41, R42, R45, R46, R50, R53, R54, R56 |
+| 557cbaf4 | newsroom | several | T4, T5, T8, T16, T17, T22, T26, T27, T29, T31 to T34, T36, T38, T41, T45, T47, T50, T51, T53 |
+| 4e1dd2ff | router, the 17 default plans | 7101 | R30, R45, R48 |
+| 4e1dd2ff | newsroom | 7102 | none |
+| 28d972bc | router, the other plans but `calm` | 7103 | R30, R41, R42 |
+
+## 4e1dd2ff and 28d972bc, 2027-01-05
+
+Every broken row was the product's fault, and none the checker's.
+
+- **R30**, in the nine plans that gave a mailbox an old or empty disk and showed it. [It has one copy](bug-mailbox-one-copy.md).
+- **R41.** A restart took 81 s in `isolated`, and up to 118 s in `half-nat`. [There was no route at all](bug-no-route-at-all.md) until others came back.
+- **R42.** In `one-core`, all 8 addresses took 48 to 76 s to [come back](bug-many-destinations-restart.md). In `two-cores` the slowest took 37 s.
+- **R45.** In `surge`, 182 of 2,243 ordinary messages failed. None was refused any more: 146 timed out, and the rest came behind those. [The stall](bug-surge-stalls-conversations.md) lasted for the whole surge.
+  17 of the 20 failed streams were one router's. Its line was full, it had 130 tunnels of its own, and 325 of its builds were refused in 5 s.
+- **R48**, which was kept at 557cbaf4. In `applications`, six local applications that never read took a router to 455 MiB. It fell to 144 once, so most of that was garbage, which the larger heap lets pile up.
+
+The router's last two plans of seed 7101 overlapped with the start of the newsroom's checker, and the machine then ran out of memory. Messages in `applications` took up to 40 s, and no other rule broke.
+
+In the newsroom's run, `publish` refused to replace both hosts at once, and so that story judged nothing. It now goes on until `publish` agrees.
+
+## Power cuts
+
+Neither check cut a real machine's power. Each shut an ext4 image down without flushing it, and killed the process. The disk never wrote half a block.
+
+| commit | check | cuts | confirmed | lost | doubled or damaged |
+| --- | --- | --- | --- | --- | --- |
+| 28d972bc | a mailbox (R31), with [`verify/powercut/run`](../verify/powercut/README.md) | 19 | 65,800 | 0 | 0 |
+| 28d972bc | its control, with syncing disabled | 19 | 29,917 | 28,957 | 0 |
+
+The mailbox's cuts caught 584 messages on their way. Nobody read or acknowledged mail during them.
