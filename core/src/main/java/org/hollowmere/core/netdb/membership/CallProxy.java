@@ -19,7 +19,17 @@ public final class CallProxy {
     /** Less than a caller waits, so that it can tell a dead target from a dead proxy. */
     private static final long ANSWER_WITHIN_MILLIS = 6_000;
     /** A subnet may hold fewer than are still free. A further call is ignored, and its caller asks another proxy. */
-    private static final int MAX_OPEN = 1024;
+    private static final int MAX_OPEN = 256;
+
+    /**
+     * What a subnet may have sent to us. An answer can be a thousand times its question, and comes whether or not the
+     * caller stays for it, so one caller could otherwise have all floodfills fill our line.
+     */
+    private static final int BYTES_PER_SECOND = 8_000;
+
+    private static final int BURST_BYTES = 2_000_000;
+    /** Charged for each call, so that one caller cannot use up the signatures that a target allows us. */
+    private static final int CALL_BYTES = 1_200;
 
     private static final int MAX_QUEUED = 700;
 
@@ -28,6 +38,8 @@ public final class CallProxy {
         final Link target;
         final Timer timeout;
         int parts;
+        /** The caller gets no more of the answer. The call stays open, so that the rest is still charged. */
+        boolean abandoned;
 
         Forwarded(long id, Link caller, Link target) {
             this.caller = caller;
@@ -42,10 +54,13 @@ public final class CallProxy {
     private final Map<Long, Forwarded> open = new LinkedHashMap<>();
     private final Map<Long, Integer> openBySubnet = new HashMap<>();
 
+    private final SubnetBuckets bytes;
+
     public CallProxy(Timers timers, Internet internet, Links links) {
         this.timers = timers;
         this.internet = internet;
         this.links = links;
+        bytes = new SubnetBuckets(timers, internet, BYTES_PER_SECOND, BURST_BYTES);
     }
 
     public void onForward(Link caller, WireReader in) throws Malformed {
@@ -54,9 +69,10 @@ public final class CallProxy {
         Contact to = Contact.read(in);
         SignedCall call = SignedCall.read(id, in);
         if (!caller.isProven() || !caller.hasRoomBelow(MAX_QUEUED) || open.containsKey(id)) return;
-        if (openBySubnet.getOrDefault(subnetOf(caller), 0) >= MAX_OPEN - open.size()) return;
+        if (openBySubnet.getOrDefault(subnetOf(caller), 0) >= MAX_OPEN - open.size() || !bytes.has(caller)) return;
         Link target = links.dialFor(to.withoutZeroRttKey(), paidBytes);
         if (target == null || !target.hasRoomBelow(MAX_QUEUED)) return;
+        bytes.spend(caller, CALL_BYTES);
         openBySubnet.merge(subnetOf(caller), 1, Integer::sum);
         open.put(id, new Forwarded(id, caller, target));
         target.send(call.frame());
@@ -71,9 +87,10 @@ public final class CallProxy {
         if (index >= count) throw new Malformed("no such part");
         byte[] part =
                 new WireWriter().i64(id).u8(index).u8(count).bytes(in.rest()).toBytes();
-        boolean room = call.caller.hasRoomBelow(MAX_QUEUED);
-        if (room) PeerRpc.sendPart(call.caller, part, count);
-        if (++call.parts >= count || !room) end(id, call);
+        bytes.spend(call.caller, part.length);
+        call.abandoned |= !call.caller.hasRoomBelow(MAX_QUEUED);
+        if (!call.abandoned) PeerRpc.sendPart(call.caller, part, count);
+        if (++call.parts >= count) end(id, call);
         return true;
     }
 
@@ -81,7 +98,7 @@ public final class CallProxy {
         if (open.isEmpty()) return;
         for (long id : List.copyOf(open.keySet())) {
             Forwarded call = open.get(id);
-            if (call != null && call.caller == link) end(id, call);
+            if (call != null && call.caller == link) call.abandoned = true;
             else if (call != null && call.target == link) fail(id, call);
         }
     }
@@ -89,7 +106,7 @@ public final class CallProxy {
     /** An empty answer says that the target gave none. */
     private void fail(long id, Forwarded call) {
         end(id, call);
-        if (call.caller.hasRoomBelow(MAX_QUEUED)) PeerRpc.answer(call.caller, id, new byte[0]);
+        if (!call.abandoned && call.caller.hasRoomBelow(MAX_QUEUED)) PeerRpc.answer(call.caller, id, new byte[0]);
     }
 
     private void end(long id, Forwarded call) {

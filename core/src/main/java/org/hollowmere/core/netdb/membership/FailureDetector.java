@@ -32,6 +32,9 @@ final class FailureDetector {
     private final PeerRpc peerRpc;
     private final FloodfillTable table;
     private final Set<RouterId> checking = new HashSet<>();
+    /** Those of {@link #checking} that enter the table if they answer. */
+    private final Set<RouterId> admitting = new HashSet<>();
+
     private final ExpiringMap<RouterId, Boolean> alive;
     /** Tombstones, kept until the removal has spread, so that gossip does not add these floodfills again. */
     private final ExpiringMap<RouterId, RouterInfo> justDead;
@@ -64,11 +67,17 @@ final class FailureDetector {
     /** Adds a floodfill to the table if it answers a ping. */
     void admitIfAlive(RouterInfo routerInfo) {
         if (justDied(routerInfo) || checking.size() >= MAX_AT_ONCE || !checking.add(routerInfo.id())) return;
+        admitting.add(routerInfo.id());
         Pong.ask(peerRpc, routerInfo.contact(), pong -> {
             checking.remove(routerInfo.id());
+            if (!admitting.remove(routerInfo.id())) return;
             if (pong == null || !pong.floodfill()) justDead.put(routerInfo.id(), routerInfo);
             else if (!table.isContested(routerInfo)) table.put(routerInfo);
         });
+    }
+
+    void cancelAdmissions() {
+        admitting.clear();
     }
 
     void declareDead(RouterInfo routerInfo) {

@@ -46,7 +46,6 @@ public final class FloodfillTable {
     private static final long FILLING_MILLIS = 6_000;
 
     private final Internet internet;
-    private final short[] digests = new short[BUCKETS];
     private long[] positions = new long[16];
     private RouterInfo[] routerInfos = new RouterInfo[16];
     private int size;
@@ -135,8 +134,16 @@ public final class FloodfillTable {
         return slice(0, size);
     }
 
-    public int digest(int bucket) {
-        return Short.toUnsignedInt(digests[bucket]);
+    /**
+     * Sixteen bits, which a floodfill can choose by reissuing its router info, but not for every salt. Only an empty
+     * bucket has 0, so a router can ask for the whole of any other.
+     */
+    public int digest(int bucket, int salt) {
+        int from = bucketStart(bucket);
+        int to = from;
+        long sum = 0;
+        while (to < size && bucket(positions[to]) == bucket) sum ^= routerInfos[to++].fingerprint(salt);
+        return from == to ? 0 : Math.max(1, (int) sum & 0xffff);
     }
 
     public @Nullable RouterInfo at(long position) {
@@ -173,9 +180,7 @@ public final class FloodfillTable {
     public void put(RouterInfo routerInfo) {
         long position = position(routerInfo);
         int index = firstFrom(position, 0, size);
-        if (index < size && positions[index] == position) {
-            toggle(position, routerInfos[index]);
-        } else {
+        if (index == size || positions[index] != position) {
             if (!hasRoomFor(position)) return;
             if (size == routerInfos.length) {
                 routerInfos = Arrays.copyOf(routerInfos, size + size / 4);
@@ -187,7 +192,7 @@ public final class FloodfillTable {
         }
         positions[index] = position;
         routerInfos[index] = routerInfo;
-        toggle(position, routerInfo);
+        onChanged.run();
     }
 
     /** Does nothing if another router info has replaced it. */
@@ -198,7 +203,7 @@ public final class FloodfillTable {
         System.arraycopy(routerInfos, index + 1, routerInfos, index, --size - index);
         System.arraycopy(positions, index + 1, positions, index, size - index);
         onCameOrWent(position);
-        toggle(position, routerInfo);
+        onChanged.run();
     }
 
     /**
@@ -363,10 +368,5 @@ public final class FloodfillTable {
     private void onCameOrWent(long position) {
         subnetStarts = null;
         if (recentChanges != null) recentChanges.put(subnet(position), true);
-    }
-
-    private void toggle(long position, RouterInfo routerInfo) {
-        digests[bucket(position)] ^= (short) Bytes.scatter(routerInfo.id().revealPrefix() + routerInfo.issuedAt());
-        onChanged.run();
     }
 }

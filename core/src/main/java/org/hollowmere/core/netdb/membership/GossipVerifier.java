@@ -63,6 +63,7 @@ final class GossipVerifier {
     private final MembershipSync.RouterInfoReader routerInfoReader;
     private final ExpiringMap<RouterId, Boolean> unpingedRemovals;
     private final long startedAt;
+    private long cancelledAt = Long.MIN_VALUE;
 
     GossipVerifier(
             Environment env,
@@ -96,6 +97,12 @@ final class GossipVerifier {
         if (isWanted(floodfill) && !floodfill.equals(table.at(table.position(floodfill)))) learn(floodfill, true);
     }
 
+    /** Abandons the pings and verifications that are under way. A liar can delay their answers until it suits. */
+    void cancelPending() {
+        cancelledAt = env.now();
+        failureDetector.cancelAdmissions();
+    }
+
     /** The floodfills in one bucket of an answer that belong there, and that this router can use. */
     List<RouterInfo> wantedIn(MembershipSync.Answer answer, int bucket) {
         return answer.buckets().getOrDefault(bucket, List.of()).stream()
@@ -113,8 +120,11 @@ final class GossipVerifier {
             MembershipSync.Question question,
             MembershipSync.Answer answer) {
         var additions = new Difference(compare(question, answer).added, List.of());
-        if (additions.size() > 0)
-            new Verification(informant, question, additions, () -> witnesses, _ -> {}).askVerifiers();
+        if (additions.size() == 0) return;
+        var verification = new Verification(informant, question, additions, () -> witnesses, _ -> {});
+        // Silent floodfills suggest that the table is dead. Silent witnesses are usual, and show nothing.
+        verification.needsAnswer = true;
+        verification.askVerifiers();
     }
 
     /** {@code whenDone} receives, possibly later, the number of router infos by which the table was behind. */
@@ -237,6 +247,9 @@ final class GossipVerifier {
         /** The additions that at least one verifier reports too. */
         private final Set<RouterInfo> seconded = new LinkedHashSet<>();
 
+        private final long begunAt = env.now();
+
+        private boolean needsAnswer;
         private Difference agreed;
         private int behindBy;
         private int awaited;
@@ -287,6 +300,7 @@ final class GossipVerifier {
         }
 
         private void conclude() {
+            if (begunAt <= cancelledAt || (needsAnswer && heard == 0)) return;
             if (heard == VERIFIERS) {
                 // A ping would not remove a router info that was issued to us alone, since its floodfill answers.
                 agreed.missing.forEach(GossipVerifier.this::removeWithoutPing);

@@ -127,6 +127,7 @@ final class InitialSync {
     private void conclude(TableVotes decided) {
         votes = null;
         if (localInfo.isFloodfill()) return;
+        verifier.cancelPending();
         table.all().stream().filter(held -> !decided.isAgreed(held)).forEach(table::remove);
         allNamed(decided).filter(decided::isAgreed).forEach(verifier::accept);
     }

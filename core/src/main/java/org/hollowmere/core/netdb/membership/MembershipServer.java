@@ -5,10 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.hollowmere.core.env.Environment;
-import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.record.RouterInfo;
-import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +25,11 @@ public final class MembershipServer {
     private final MembershipSync.RouterInfoReader routerInfoReader;
     private final Registrations registrations;
     private final DialBackServer dialBacks;
-    private final TokenBucket routerInfosServed;
+    private final AnswerBudget budget;
 
     public MembershipServer(
             Environment env,
+            Internet internet,
             FloodfillTable table,
             MembershipGossip gossip,
             Registrations registrations,
@@ -45,14 +45,17 @@ public final class MembershipServer {
         this.localInfo = localInfo;
         this.peerRpc = peerRpc;
         this.routerInfoReader = routerInfoReader;
-        Timers timers = env.timers();
-        routerInfosServed =
-                new TokenBucket(timers, upKbit / 4.0, Math.max(2_000, upKbit)); // About a third of the uplink.
+        budget = new AnswerBudget(env.timers(), internet, upKbit);
+    }
+
+    /** Whether a signed call on this link is to be answered. If so, it is counted. */
+    public boolean admitSignedCall(Link link) {
+        return link.isProven() && budget.takeSignature(link);
     }
 
     public void onSync(Link link, long callId, MembershipSync.Question question, Consumer<byte[]> answer)
             throws Malformed {
-        if (!link.isProven() || !link.hasRoomBelow(MAX_QUEUED) || !routerInfosServed.has()) return;
+        if (!link.isProven() || !link.hasRoomBelow(MAX_QUEUED) || !budget.mayServe(link)) return;
         RouterInfo asker = question.routerInfo().length == 0 ? null : readOwnRouterInfo(link, question.routerInfo());
         if (asker != null) {
             gossip.onAnnounced(asker);
@@ -61,7 +64,7 @@ public final class MembershipServer {
         var buckets = new LinkedHashMap<Integer, List<RouterInfo>>();
         int routerInfos = 0;
         for (int i = 0; i < question.digests().length && routerInfos < MembershipSync.MAX_FLOODFILLS; i++) {
-            if (table.digest(question.bucket(i)) == question.digests()[i]) continue;
+            if (question.matches(table, i)) continue;
             List<RouterInfo> bucket = table.inBucket(question.bucket(i));
             buckets.put(question.bucket(i), bucket);
             routerInfos += bucket.size();
@@ -69,7 +72,7 @@ public final class MembershipServer {
         // Under backlog, omit the list. It is most of an answer, and a late answer would get us declared dead.
         boolean lists = question.wantsRelays() && !peerRpc.isUplinkBacklogged();
         List<RouterInfo> listed = lists ? registrations.list() : List.of();
-        routerInfosServed.spend(1 + routerInfos + listed.size());
+        budget.onServed(link, 1 + routerInfos + listed.size());
         answer.accept(new MembershipSync.Answer(gossip.isCaughtUp(), buckets, listed).toBytes());
     }
 

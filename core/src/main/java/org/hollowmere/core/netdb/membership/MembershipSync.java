@@ -21,6 +21,7 @@ public final class MembershipSync {
     /**
      * What the asker holds, and what else it wants.
      *
+     * @param firstBucket also the salt of the digests, so gossip draws it at random
      * @param digests of the buckets from {@code firstBucket} on, wrapping around
      * @param routerInfo the asker's, if it is a floodfill or wants a dial-back
      */
@@ -48,6 +49,11 @@ public final class MembershipSync {
 
         public int bucket(int index) {
             return (firstBucket + index) % FloodfillTable.BUCKETS;
+        }
+
+        /** Whether the asker seems to hold the same as this table in the bucket of that index. */
+        public boolean matches(FloodfillTable table, int index) {
+            return digests[index] == table.digest(bucket(index), firstBucket);
         }
 
         boolean covers(int bucket) {

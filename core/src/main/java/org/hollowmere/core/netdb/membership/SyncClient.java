@@ -32,7 +32,8 @@ final class SyncClient {
      */
     void ask(Contact peer, int firstBucket, int buckets, boolean wantsRelays, boolean mayProbe, Listener listener) {
         int[] digests = new int[buckets];
-        for (int i = 0; i < buckets; i++) digests[i] = table.digest((firstBucket + i) % FloodfillTable.BUCKETS);
+        for (int i = 0; i < buckets; i++)
+            digests[i] = table.digest((firstBucket + i) % FloodfillTable.BUCKETS, firstBucket);
         send(peer, firstBucket, digests, wantsRelays, mayProbe, listener);
     }
 

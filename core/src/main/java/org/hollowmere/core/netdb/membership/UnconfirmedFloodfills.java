@@ -58,6 +58,6 @@ final class UnconfirmedFloodfills {
         List<RouterInfo> theirs = answer.buckets().get(bucket);
         if (theirs != null) return theirs.contains(floodfill) ? 1 : answer.caughtUp() ? -1 : 0;
         int index = question.indexOf(bucket);
-        return index < answer.bucketsCovered(question) && question.digests()[index] == table.digest(bucket) ? 1 : 0;
+        return index < answer.bucketsCovered(question) && question.matches(table, index) ? 1 : 0;
     }
 }

@@ -71,7 +71,7 @@ class FloodfillTableTest {
         other.remove(routerInfos.get(17));
         int changed = FloodfillTable.bucket(table.position(routerInfos.get(17)));
         for (int bucket = 0; bucket < FloodfillTable.BUCKETS; bucket++) {
-            assertThat(other.digest(bucket) == table.digest(bucket)).isEqualTo(bucket != changed);
+            assertThat(other.digest(bucket, 7) == table.digest(bucket, 7)).isEqualTo(bucket != changed);
         }
     }
 

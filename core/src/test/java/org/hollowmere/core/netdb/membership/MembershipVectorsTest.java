@@ -112,7 +112,7 @@ class MembershipVectorsTest {
             table.put(members.getLast());
         }
         int bucket = vectors.number("bucket", FloodfillTable.bucket(table.position(members.getFirst())));
-        vectors.hex("digest", out -> out.u16(table.digest(bucket)));
+        vectors.hex("digest with the salt 254", out -> out.u16(table.digest(bucket, 254)));
         vectors.number(
                 "nearest member",
                 members.indexOf(table.closest(vectors.id("record position"), 1).getFirst()));

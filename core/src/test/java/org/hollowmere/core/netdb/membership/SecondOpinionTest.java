@@ -13,7 +13,7 @@ import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A router whose only contact card lies. */
+/** A router with a contact card that lies. */
 @Tag("slow")
 class SecondOpinionTest {
     private final VirtualNetwork network = new VirtualNetwork(8, 16);
@@ -47,5 +47,51 @@ class SecondOpinionTest {
         named.addAll(truth.subList(0, 2));
         network.runUntil(() -> !newcomer.netDb().relays().candidates().isEmpty());
         assertThat(newcomer.netDb().floodfills().all()).containsExactlyElementsOf(truth);
+    }
+
+    /**
+     * The card names two keys at one address, so the provisional table pings the second. That one answers when the vote
+     * is over. The other two cards are honest.
+     */
+    @Test
+    void aPingThatIsAnsweredAfterTheVoteAddsNothingToTheTable() {
+        // Residents take their turns in the order in which they settled, so the card now answers first.
+        for (Machine honest : network.floodfills) {
+            network.evict(honest.endpoint);
+            network.settle(honest.endpoint, honest);
+        }
+        int marked = 0;
+        for (int visit = 0; visit < 20; visit++) {
+            var at = new Endpoint(card.endpoint.high(), card.endpoint.low() + 256, 1 + visit);
+            var mark = new LyingFloodfill(network, at);
+            network.evict(at);
+            List<RouterInfo> named = List.of(card.invent(at, true), mark.routerInfo);
+            card.floodfills = _ -> named;
+            Machine laptop = network.join(List.of(card.routerInfo, truth.get(0), truth.get(1)));
+            laptop.becomeClient();
+            network.runUntil(() -> !laptop.netDb().relays().candidates().isEmpty());
+            network.settle(at, mark);
+            boolean seen = false;
+            for (int step = 0; step < 100; step++) {
+                network.run(50);
+                seen |= laptop.netDb().floodfills().all().contains(mark.routerInfo);
+            }
+            if (seen) marked++;
+            network.evict(laptop.endpoint);
+        }
+        assertThat(marked).isZero();
+    }
+
+    /** A router now and then asks a peer outside its table, and checks the answer with other such peers. */
+    @Test
+    void aCardWhoseOnlyWitnessIsDeadAddsNothingToTheTable() {
+        RouterInfo dead = card.invent(network.newSubnet(), false);
+        Machine laptop = network.join(List.of(card.routerInfo, dead, truth.get(0), truth.get(1)));
+        laptop.becomeClient();
+        network.runUntil(() -> !laptop.netDb().relays().candidates().isEmpty());
+        for (int second = 0; second < 600; second++) {
+            network.run(1_000);
+            assertThat(laptop.netDb().floodfills().all()).doesNotContain(card.routerInfo);
+        }
     }
 }

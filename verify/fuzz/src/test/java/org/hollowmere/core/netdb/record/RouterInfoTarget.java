@@ -23,7 +23,7 @@ public final class RouterInfoTarget implements Target {
             case 1 -> RouterInfo.parse(new String(in.rest(), StandardCharsets.UTF_8), crypto);
             case 2 -> {
                 MembershipSync.Question question = MembershipSync.Question.read(new WireReader(in.rest()));
-                for (int i = 0; i < question.digests().length; i++) table.digest(question.bucket(i));
+                for (int i = 0; i < question.digests().length; i++) question.matches(table, i);
             }
             default -> {
                 MembershipSync.Answer answer =

@@ -1,0 +1,44 @@
+package org.hollowmere.core.netdb.membership;
+
+import org.hollowmere.core.flow.TokenBucket;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Internet;
+
+/**
+ * What a router spends on answering others' calls. Half of its burst is a reserve, of which each subnet has a small
+ * share, so one asker cannot leave a starting router without an answer.
+ */
+final class AnswerBudget {
+    private static final int SHARES = 16;
+    private static final int SIGNATURES_PER_SECOND = 500;
+
+    private final double reserve;
+    private final TokenBucket routerInfos;
+    private final SubnetBuckets sharesOfReserve;
+    private final SubnetBuckets signatures;
+
+    AnswerBudget(Timers timers, Internet internet, int upKbit) {
+        double perSecond = upKbit / 4.0; // About a third of the uplink.
+        reserve = Math.max(2_000, upKbit) / 2.0;
+        routerInfos = new TokenBucket(timers, perSecond, 2 * reserve);
+        sharesOfReserve = new SubnetBuckets(timers, internet, perSecond / SHARES, reserve / 2);
+        signatures = new SubnetBuckets(timers, internet, SIGNATURES_PER_SECOND, 4 * SIGNATURES_PER_SECOND);
+    }
+
+    boolean mayServe(Link asker) {
+        return routerInfos.has(reserve) || (routerInfos.has() && sharesOfReserve.has(asker));
+    }
+
+    void onServed(Link asker, int count) {
+        if (!routerInfos.has(reserve)) sharesOfReserve.spend(asker, count);
+        routerInfos.spend(count);
+    }
+
+    /** One packet holds dozens of calls, and each signature takes the router's thread. */
+    boolean takeSignature(Link asker) {
+        if (!signatures.has(asker)) return false;
+        signatures.spend(asker, 1);
+        return true;
+    }
+}
