@@ -103,7 +103,7 @@ final class Lookup {
         this.candidates = new LookupCandidates(
                 tunnelRpc.nearestForLookup(table, key.revealPrefix(), Replication.FARTHEST),
                 env.random(),
-                tunnelRpc::wasSilent);
+                tunnelRpc::isLastResort);
     }
 
     void round() {
@@ -176,6 +176,7 @@ final class Lookup {
             RouterInfo drawn = table.anyNear(key.revealPrefix(), cacheNodeBits(), env.random());
             if (drawn != null
                     && !candidates.isAmongNearest(drawn)
+                    && !tunnelRpc.isProxy(drawn)
                     && tunnelRpc.choosePair(conflicts, turn, drawn, replica) != null) return drawn;
         }
         return replica;

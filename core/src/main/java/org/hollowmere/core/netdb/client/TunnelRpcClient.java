@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.Contact;
@@ -44,6 +45,7 @@ public final class TunnelRpcClient {
 
     private final Environment env;
     private final Tunnels tunnels;
+    private final Predicate<Contact> isProxy;
     private final RpcTimeout margin = new RpcTimeout();
     private final TokenBucket retries;
     private final TokenBucket congestedRequests;
@@ -55,7 +57,9 @@ public final class TunnelRpcClient {
      */
     private final ExpiringMap<Long, Boolean> silent;
 
-    public TunnelRpcClient(Environment env, Tunnels tunnels) {
+    /** @param isProxy true of a router that sees our address */
+    public TunnelRpcClient(Environment env, Tunnels tunnels, Predicate<Contact> isProxy) {
+        this.isProxy = isProxy;
         this.env = env;
         this.tunnels = tunnels;
         retries = new TokenBucket(env.timers(), 6, 120);
@@ -151,8 +155,14 @@ public final class TunnelRpcClient {
         return !tunnels.outbound().stream().allMatch(Tunnel.Outbound::isJammed) || congestedRequests.take();
     }
 
-    boolean wasSilent(RouterInfo floodfill) {
-        return silent.has(floodfill.id().revealPrefix());
+    /** Whether it lately timed out, or is a proxy. */
+    boolean isLastResort(RouterInfo floodfill) {
+        return silent.has(floodfill.id().revealPrefix()) || isProxy(floodfill);
+    }
+
+    /** A proxy has seen this router start, and could match that with a lookup. */
+    boolean isProxy(RouterInfo floodfill) {
+        return isProxy.test(floodfill.contact());
     }
 
     void onSilent(long floodfill) {
