@@ -16,3 +16,5 @@ A holder also sent 100 offers unasked, for a deposit of 106 bytes.
 **Tests that changed.** `aBackupGoesOnlyToItsOwnerAndAtMostOnceASecond` and `aRequestInAnotherRoutersNameDoesNotShowWhetherItLeftABackup` now return the cookies that they are sent. The first also uses a holder that is no mirror, since a mirror answers a cookie with several lists. Their assertions are the same.
 
 **What was run.** `whoeverHasLeftAnAddressCannotAimListsAtIt` and `offersAreAtMostThreeTimesWhatWasDeposited` fail without the fix. The attack was not run on real processes.
+
+**Attacked.** By reading only. A cookie is bound to the address and port, and one that an offer carries to the next user of an address is not seen by the attacker. Nothing was found.

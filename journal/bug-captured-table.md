@@ -18,3 +18,5 @@ was removed for marking come back.
 **What is left.** During the block the router is captured, and says that it is ready. It cannot tell a block from the death of all other floodfills, after which it must go on working. The threat model says so.
 
 **What was run.** Both tests failed before and pass now. `sim --explore`, 200 seeds from 77000000: none failed. The attack was not run on real processes.
+
+**Attacked.** The new question to a peer outside the table took that peer's word alone if the other such peers were dead. [That is mended](bug-late-marks.md).

@@ -14,3 +14,5 @@ This is S25 of [the review](../docs/review.md).
 **The cost.** A wiped router whose wall clock is over two days behind can no longer use a backup. One that was two days ahead never could.
 
 **What was run.** The tests failed before and pass now, and `PeerBackupTest` still passes. The attack was not run on real processes.
+
+**Attacked.** By reading only, and on other seeds. Both ends of the date are checked, without overflow, and a list that was taken before the clock was synchronised is dropped afterwards. Nothing was found.

@@ -4,12 +4,12 @@
     Status: open
     Test: MarkedFloodfillTest
 
-One machine can tell whether an address that it knows is hosted on a given floodfill, and in a young network most routers become floodfills. If an address's location matters, start its router with `--never-floodfill`.
+One machine can tell whether an address that it knows is hosted on a given floodfill, and in a young network most routers become floodfills. If an address's location matters, start its router with `--never-floodfill`. In the same way a hostile contact card can give one source a floodfill that nobody else uses, and see its first lookups.
 
 ## How it shows
 
 The attacker announces a new floodfill to the suspect, and answers nobody else, so that it enters no other table. The suspect's destinations then use it as a replica, and in a small network as a hop.
-It was found while looking for siblings of [the marked relay](bug-marked-relay.md). Sources, desks and newsroom hosts are not floodfills, and are not touched.
+It was found while looking for siblings of [the marked relay](bug-marked-relay.md). Any other router is touched at its start, since two cards that were told of the mark are two votes. Gossip then spreads or removes it, but the first lookups come sooner.
 
 ## The cause
 
@@ -19,5 +19,8 @@ A floodfill must take a newcomer on its own word, or no newcomer could spread. I
 
 No cure was built. Keeping such an entry out of the relays alone would gain nothing, since it would still be a replica.
 
-Give destinations and `RelaySample` a second table, which takes an entry once the subnets that list it outnumber those that do not, as `UnconfirmedFloodfills` counts. Ask for its bucket in full: a digest has 16 bits and no salt,
-so a mark can be made to leave it unchanged. That also lets a mark that two liars have put into any router's table escape gossip, so salt the digests too. A floodfill's destinations would then learn of new replicas a few seconds later, which promise 4 must be searched for again.
+Give destinations and `RelaySample` a second table, which takes an entry once the subnets that list it outnumber those that do not, as `UnconfirmedFloodfills` counts. Serve that table to starting routers too.
+A floodfill's destinations would then learn of new replicas a few seconds later, which promise 4 must be searched for again.
+
+**Attacked.** The digests [are now salted](bug-chosen-digests.md), and the second test, of a source, was added. No cure was built. Counting votes would not be enough: a mark that answers half of the floodfills is confirmed by some and not by others,
+and halving finds the host. The second table must be kept as any other router keeps its own, by quorum reads that ignore what this floodfill was told.

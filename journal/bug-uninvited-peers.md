@@ -14,3 +14,5 @@ Three floodfills that were on no list dialled a starting router. After 4 s it wa
 A founder can still be captured while the other founders are silent, which the threat model says.
 
 **What was run.** The test failed before and passes now. `sim --explore`, 200 seeds from 77000000: none failed. The attack was not run on real processes.
+
+**Attacked.** By reading only. Before it has a table a router takes nothing from a caller, and the vote drops what a caller adds to a provisional one, unless the router has become a floodfill meanwhile.
