@@ -47,6 +47,6 @@ The review's two tests failed before and pass now. With this and the other cures
 On real processes, a minute of tips and replies with two hosts under faults kept every rule that was checked, and so did the death of half of the routers and of every bootstrap peer, but for what an old disk forgets.
 Whom a real `tip` dials was not captured.
 
-**Attacked.** Making the cards relays had eased the test. With its first eight cards, all floodfills, one still had the source's address and a lookup in 20 visits of 20, and with three in 17. A lookup now asks proxies last, and both cases are tests again.
+**Attacked.** Making the cards relays had eased the test. With its first eight cards, all floodfills, one still had the source's address and a lookup in 20 visits of 20, and with three in 17. A lookup now asks cards last, and both cases are tests again.
 The new frames also brought [two floods](bug-sync-floods.md). Three real `tip send` and a `desk list` were traced in a network namespace, with 14 routers, two hosts and three cards. Each sent only to its cards and to three or four other routers,
 as many as it has guards, and never to a host or a name server. That those were its guards was not checked, since `tip` does not show them.

@@ -176,7 +176,7 @@ final class Lookup {
             RouterInfo drawn = table.anyNear(key.revealPrefix(), cacheNodeBits(), env.random());
             if (drawn != null
                     && !candidates.isAmongNearest(drawn)
-                    && !tunnelRpc.isProxy(drawn)
+                    && !tunnelRpc.isCard(drawn)
                     && tunnelRpc.choosePair(conflicts, turn, drawn, replica) != null) return drawn;
         }
         return replica;

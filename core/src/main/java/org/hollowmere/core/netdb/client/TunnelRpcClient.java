@@ -3,9 +3,9 @@ package org.hollowmere.core.netdb.client;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.Contact;
@@ -45,7 +45,7 @@ public final class TunnelRpcClient {
 
     private final Environment env;
     private final Tunnels tunnels;
-    private final Predicate<Contact> isProxy;
+    private final Set<Contact> visitorsCards;
     private final RpcTimeout margin = new RpcTimeout();
     private final TokenBucket retries;
     private final TokenBucket congestedRequests;
@@ -57,9 +57,9 @@ public final class TunnelRpcClient {
      */
     private final ExpiringMap<Long, Boolean> silent;
 
-    /** @param isProxy true of a router that sees our address */
-    public TunnelRpcClient(Environment env, Tunnels tunnels, Predicate<Contact> isProxy) {
-        this.isProxy = isProxy;
+    /** @param visitorsCards the contact cards of a source's or a desk's router */
+    public TunnelRpcClient(Environment env, Tunnels tunnels, Set<Contact> visitorsCards) {
+        this.visitorsCards = visitorsCards;
         this.env = env;
         this.tunnels = tunnels;
         retries = new TokenBucket(env.timers(), 6, 120);
@@ -155,14 +155,14 @@ public final class TunnelRpcClient {
         return !tunnels.outbound().stream().allMatch(Tunnel.Outbound::isJammed) || congestedRequests.take();
     }
 
-    /** Whether it lately timed out, or is a proxy. */
+    /** Whether it lately timed out, or is a card. */
     boolean isLastResort(RouterInfo floodfill) {
-        return silent.has(floodfill.id().revealPrefix()) || isProxy(floodfill);
+        return silent.has(floodfill.id().revealPrefix()) || isCard(floodfill);
     }
 
-    /** A proxy has seen this router start, and could match that with a lookup. */
-    boolean isProxy(RouterInfo floodfill) {
-        return isProxy.test(floodfill.contact());
+    /** A card has seen this router start, and could match that with a lookup. */
+    boolean isCard(RouterInfo floodfill) {
+        return visitorsCards.contains(floodfill.contact().withoutZeroRttKey());
     }
 
     void onSilent(long floodfill) {

@@ -47,13 +47,10 @@ public final class Proxies {
         shortSince = env.now();
     }
 
-    public boolean contains(Contact router) {
-        return all().anyMatch(router.withoutZeroRttKey()::equals);
-    }
-
     /** Whether a call to this router goes directly. */
     boolean mayDial(Contact router) {
-        return contains(router) || (needsStandIns() && savedPeers.contains(router.withoutZeroRttKey()));
+        return all().anyMatch(router.withoutZeroRttKey()::equals)
+                || (needsStandIns() && savedPeers.contains(router.withoutZeroRttKey()));
     }
 
     /** One in none of these subnets, and if possible one that answers. */

@@ -32,7 +32,7 @@ class CongestedRequestsTest {
         default -> method.invoke(app.tunnels(), arguments);
     });
 
-    private final TunnelRpcClient tunnelRpc = new TunnelRpcClient(owner.env, tunnels, _ -> false);
+    private final TunnelRpcClient tunnelRpc = new TunnelRpcClient(owner.env, tunnels, Set.of());
 
     /** A lookup is what ends the resends to a restarted peer's old leases. */
     @Test
