@@ -70,6 +70,17 @@ class PlantedFaultsTest {
                     {"at_s": 10, "kind": "kill", "share": 0.15},
                     {"at_s": 30, "kind": "kill", "share": 0.1, "back_after_s": 5}]""");
 
+    /** With only some stale floodfills, an honest one nearly always gives the reader a newer record too. */
+    private static final List<String> ALL_STALE = List.of(
+            "routers=30",
+            "destinations_per_router=1.5",
+            "warmup_s=20",
+            "duration_s=70",
+            "traffic.messages_per_conversation=1",
+            """
+            events=[{"at_s": 0, "kind": "betray", "who": "floodfills", "share": 1.0, "how": "stale"},
+                    {"at_s": 10, "kind": "kill", "share": 0.15}]""");
+
     /** Enough for lookups to go through one floodfill to another. */
     private static final List<String> MANY_FLOODFILLS = List.of(
             "routers=52",
@@ -192,7 +203,7 @@ class PlantedFaultsTest {
         Rewrite expiriesMisread = constant("tunnel.cell.Lease#read", 60_000L, 59_999L);
         Rewrite cacheNeverForgets = constant("netdb.client.LookupClient#<init>", 24_000L, 600_000L);
         return List.of(
-                caught("freshness", "by a floodfill, but version", ROUGH, anyProofIsFresh),
+                caught("freshness", "by a floodfill, but version", ALL_STALE, anyProofIsFresh),
                 caught("freshness", "by its cache, but version", FEW_PEERS, anyProofIsFresh, cacheNeverForgets),
                 caught(
                         "freshness",
