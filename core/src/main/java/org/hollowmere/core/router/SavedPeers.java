@@ -52,7 +52,7 @@ record SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachabi
                     .withoutZeroRttKey()
                     .write(out)
                     .u32(guard.relay().upKbit());
-            out.u32(guard.downSince() / 1000).u32(guard.refusingSince() / 1000);
+            out.u32(guard.downSince() / 1000).u32(guard.failingSince() / 1000);
         }
         out.u32(guards.nextExchangeAt() / 1000).u8(peers.size());
         for (Contact peer : peers) peer.write(out);

@@ -224,7 +224,6 @@ public final class Circuit {
                     onRefused(hop, BAN_SHEDDING_MILLIS);
                     return;
                 }
-                if (hop == 0) guard.onAccepted();
                 if (accepted.shedding()) ban(hop, BAN_SHEDDING_MILLIS);
                 byte[] shared = crypto.agree(secrets.get(hop), accepted.ephemeral());
                 ciphers.add(new HopCipher(crypto, buildKeys.get(hop), shared, rateClass));

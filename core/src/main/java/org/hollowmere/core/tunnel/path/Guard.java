@@ -15,8 +15,8 @@ public final class Guard {
     /** A guard is distrusted after this many tunnels in a row were built through it but carried nothing. */
     private static final int MAX_STRIKES = 3;
 
-    /** Longer than anyone can keep the honest relays full unnoticed. */
-    private static final long MAX_REFUSING_MILLIS = 86_400_000;
+    /** So whoever makes honest guards fail gets at most four more draws a day. */
+    private static final long MAX_FAILING_MILLIS = 86_400_000;
 
     private static final double FAILURES_HALVE_IN_MILLIS = 3_600_000;
     private static final double MAX_FAILURES = 16;
@@ -34,12 +34,16 @@ public final class Guard {
     private boolean down;
     private long downSince;
     /** On the network's clock. */
-    private long refusingSince = SavedGuards.NOT;
+    private long failingSince = SavedGuards.NOT;
 
     private boolean stoppedRelaying;
     private long backoffUntil = Long.MIN_VALUE;
     private long distrustedUntil = Long.MIN_VALUE;
     private int strikes;
+    /** Like the strikes, but not forgiven when trust is restored. */
+    private int silentTunnels;
+
+    private long silentUntil = Long.MIN_VALUE;
     private double failures;
     private long failuresAt;
 
@@ -55,7 +59,7 @@ public final class Guard {
     /** One that was down is not waited for, but is probed at once, and has its place back if it answers. */
     static Guard restored(SavedGuards.Member saved, Environment env, Links links) {
         var guard = new Guard(saved.relay(), false, env, links);
-        guard.refusingSince = saved.refusingSince();
+        guard.failingSince = saved.failingSince();
         if (saved.downSince() != SavedGuards.NOT) {
             guard.down = true;
             guard.downSince = env.now() - Math.max(0, env.time().now() - saved.downSince());
@@ -66,7 +70,7 @@ public final class Guard {
 
     SavedGuards.Member saved() {
         return new SavedGuards.Member(
-                relay, isDown() ? env.time().now() - downForMillis() : SavedGuards.NOT, refusingSince);
+                relay, isDown() ? env.time().now() - downForMillis() : SavedGuards.NOT, failingSince);
     }
 
     public Contact contact() {
@@ -107,16 +111,10 @@ public final class Guard {
 
     /** It has itself refused a tunnel of the smallest class. */
     public void onRefused() {
-        if (refusingSince == SavedGuards.NOT) refusingSince = env.time().now();
-        stoppedRelaying = env.time().now() - refusingSince >= MAX_REFUSING_MILLIS;
+        onNotRelaying();
     }
 
-    public void onAccepted() {
-        refusingSince = SavedGuards.NOT;
-        stoppedRelaying = false;
-    }
-
-    /** Whether it answers, but has refused every build for so long that it must not keep others out. */
+    /** Whether it answers, but has refused or carried nothing for so long that it must not keep others out. */
     boolean hasStoppedRelaying() {
         return stoppedRelaying;
     }
@@ -140,12 +138,23 @@ public final class Guard {
 
     public void onTunnelWorked() {
         strikes = 0;
+        silentTunnels = 0;
+        silentUntil = Long.MIN_VALUE;
+        failingSince = SavedGuards.NOT;
+        stoppedRelaying = false;
     }
 
     public void onTunnelCarriedNothing() {
+        onNotRelaying();
+        if (++silentTunnels >= MAX_STRIKES) silentUntil = env.now() + LONGEST_RETRY_MILLIS;
         if (++strikes < MAX_STRIKES) return;
         strikes = MAX_STRIKES - 1;
         distrustedUntil = env.now() + LONGEST_RETRY_MILLIS;
+    }
+
+    /** Whether its last tunnels all carried nothing, whichever hop was at fault. */
+    boolean isSilent() {
+        return env.now() < silentUntil;
     }
 
     boolean isDistrusted() {
@@ -176,6 +185,11 @@ public final class Guard {
 
     void forget() {
         retry.cancel();
+    }
+
+    private void onNotRelaying() {
+        if (failingSince == SavedGuards.NOT) failingSince = env.time().now();
+        stoppedRelaying = env.time().now() - failingSince >= MAX_FAILING_MILLIS;
     }
 
     private void addFailures(double count) {

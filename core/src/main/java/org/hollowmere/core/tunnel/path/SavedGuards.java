@@ -16,8 +16,8 @@ public record SavedGuards(List<Member> sample, long nextExchangeAt) {
     /** In place of a time, for what is not the case. */
     public static final long NOT = 0;
 
-    /** A guard, since when it has not answered, and since when it has refused every build. */
-    public record Member(RelayList.Entry relay, long downSince, long refusingSince) {}
+    /** A guard, since when it has not answered, and since when it has refused builds or carried nothing. */
+    public record Member(RelayList.Entry relay, long downSince, long failingSince) {}
 
     /** A sample of which nothing bad is known. */
     public static SavedGuards of(List<RelayList.Entry> relays) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
@@ -65,16 +66,54 @@ class GuardSetTest {
     void aGuardThatHasRefusedEveryBuildForADayGivesUpItsPlace() {
         guards.keepToFirst();
         triedWhileAllRefuse();
-        List<SavedGuards.Member> dayOld = guards.saved().sample().stream()
-                .map(guard ->
-                        new SavedGuards.Member(guard.relay(), SavedGuards.NOT, guard.refusingSince() - 86_400_000))
-                .toList();
-        var restarted = new GuardSet(env, bystander.links, selector);
-        restarted.keepToFirst();
-        restarted.restore(new SavedGuards(dayOld, 0));
+        GuardSet restarted = restartedADayLater();
         Objects.requireNonNull(restarted.choose(RateClass.CHAT, 2, _ -> 0)).onRefused();
         restarted.choose(RateClass.CHAT, 2, _ -> 0);
         assertThat(restarted.saved().sample()).hasSize(5);
+    }
+
+    @Test
+    void soDoesOneWhoseTunnelsHaveCarriedNothingForADay() {
+        guards.keepToFirst();
+        Objects.requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0)).onTunnelCarriedNothing();
+        GuardSet restarted = restartedADayLater();
+        for (int tunnel = 0; tunnel < 100; tunnel++) {
+            Objects.requireNonNull(restarted.choose(RateClass.CHAT, 2, _ -> 0)).onTunnelCarriedNothing();
+        }
+        assertThat(restarted.saved().sample()).hasSize(5);
+    }
+
+    @Test
+    void silenceBringsInTwoGuardsButNoneForAVisitor() {
+        guards.keepToFirst();
+        assertThat(triedWhileAllAreSilent(guards)).isEqualTo(4);
+        assertThat(triedWhileAllAreSilent(new GuardSet(env, bystander.links, selector)))
+                .isEqualTo(6);
+    }
+
+    @Test
+    void aReserveCarriesBusyTunnelsIfAllFourAreTooNarrow() {
+        guards.restore(fourNarrowGuards());
+        assertThat(guards.choose(RateClass.HOT, 16, _ -> 0)).isNull();
+        assertThat(guards.choose(RateClass.BUSY, 16, _ -> 0)).isNotNull();
+        assertThat(guards.saved().sample()).hasSize(5);
+    }
+
+    @Test
+    void butNotForAVisitor() {
+        guards.keepToFirst();
+        guards.restore(fourNarrowGuards());
+        assertThat(guards.choose(RateClass.BUSY, 16, _ -> 0)).isNull();
+    }
+
+    /** The rest of the sample is left from times when guards were down. */
+    @Test
+    void aPeerWhoRulesOutTheFirstGuardsBringsNoOtherIntoUse() {
+        guards.keepToFirst();
+        guards.restore(SavedGuards.of(possibleGuards().limit(12).toList()));
+        List<Contact> first = guards.saved().contacts().subList(0, 4);
+        assertThat(guards.chooseAmong(first.getLast()::equals)).isNotNull();
+        assertThat(guards.chooseAmong(guard -> !first.contains(guard))).isNull();
     }
 
     @Test
@@ -128,6 +167,36 @@ class GuardSetTest {
             Objects.requireNonNull(guard).onTunnelCarriedNothing();
         }
         assertThat(guards.saved().sample()).hasSizeLessThan(12);
+    }
+
+    private GuardSet restartedADayLater() {
+        List<SavedGuards.Member> dayOld = guards.saved().sample().stream()
+                .map(guard -> guard.failingSince() == SavedGuards.NOT
+                        ? guard
+                        : new SavedGuards.Member(guard.relay(), SavedGuards.NOT, guard.failingSince() - 86_400_000))
+                .toList();
+        var restarted = new GuardSet(env, bystander.links, selector);
+        restarted.keepToFirst();
+        restarted.restore(new SavedGuards(dayOld, 0));
+        return restarted;
+    }
+
+    private SavedGuards fourNarrowGuards() {
+        return SavedGuards.of(possibleGuards()
+                .limit(4)
+                .map(relay -> new RelayList.Entry(relay.contact(), 400))
+                .toList());
+    }
+
+    private Stream<RelayList.Entry> possibleGuards() {
+        return relays.stream().filter(relay -> selector.roles().allow(relay.contact(), RelayRoles.Role.GUARD));
+    }
+
+    private static int triedWhileAllAreSilent(GuardSet set) {
+        for (int tunnel = 0; tunnel < 1_000; tunnel++) {
+            Objects.requireNonNull(set.choose(RateClass.CHAT, 2, _ -> 0)).onTunnelCarriedNothing();
+        }
+        return set.saved().sample().size();
     }
 
     private int triedWhileAllRefuse() {
