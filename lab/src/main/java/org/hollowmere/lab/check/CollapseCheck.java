@@ -26,6 +26,9 @@ final class CollapseCheck {
     /** A message that is accepted this long before or after a fault may fail for it. */
     private static final long FAULT_MARGIN_MS = 60_000;
 
+    /** A newcomer needs a bootstrap peer for this long. */
+    private static final long JOINING_MS = 10_000;
+
     private record Period(int target, long from) {}
 
     private record Span(long from, long until) {}
@@ -45,6 +48,7 @@ final class CollapseCheck {
 
     private final Timeline timeline;
     private final Table ready;
+    private final int[] founders;
     private final List<Span> faults = new ArrayList<>();
     private final Map<Period, Tally> tallies = new ConcurrentHashMap<>();
 
@@ -52,6 +56,7 @@ final class CollapseCheck {
     CollapseCheck(Events network, Timeline timeline, JsonNode scenario) {
         this.ready = network.of(Kind.READY);
         this.timeline = timeline;
+        this.founders = founders(network, timeline);
         for (JsonNode event : scenario.path("events")) {
             String kind = event.path("kind").asText();
             if (kind.equals("surge")) continue;
@@ -69,11 +74,10 @@ final class CollapseCheck {
         if (conversation.isToDeadAddress()) return;
         int sender = timeline.hostOf(conversation.sender());
         int receiver = timeline.hostOf(conversation.target());
-        // A newcomer whose bootstrap peers have all died never joins, and the daemon would refuse what it sends.
-        long bothReadyAt = Math.max(
-                ready.next(conversation.sender(), Long.MIN_VALUE), ready.next(conversation.target(), Long.MIN_VALUE));
+        if (founders[sender] != founders[receiver]) return;
+        long readyAt = ready.next(conversation.sender(), Long.MIN_VALUE); // Until then, the daemon refuses to send.
         for (Fate fate : conversation.messages()) {
-            if (!fate.wasAccepted() || fate.acceptedAt < bothReadyAt) continue;
+            if (!fate.wasAccepted() || fate.acceptedAt < readyAt) continue;
             if (timeline.excuses(sender, fate.scheduledAt) || timeline.excuses(receiver, fate.scheduledAt)) continue;
             var period = new Period(conversation.target(), fate.acceptedAt - Math.floorMod(fate.acceptedAt, PERIOD_MS));
             if (isNearFault(period)) continue;
@@ -91,6 +95,29 @@ final class CollapseCheck {
                             .formatted(at(period.from), tally.timedOut, tally.accepted, period.target);
             findings.violate(Promise.ADMISSION, period.from, story);
         });
+    }
+
+    /**
+     * For each router, the first of the network that it joined. A newcomer's bootstrap list has only the plan's
+     * floodfills that are up. With none, it founds a network of its own, which is a partition that never heals.
+     */
+    private static int[] founders(Events network, Timeline timeline) {
+        Table routers = network.of(Kind.ROUTER);
+        int[] founders = new int[timeline.routers()];
+        var floodfills = new ArrayList<Integer>();
+        for (int row = 0; row < routers.size(); row++) {
+            int router = routers.who(row);
+            long born = network.of(Kind.STARTED).next(router, Long.MIN_VALUE);
+            if (born >= 0 && born != Timeline.NEVER) {
+                founders[router] = floodfills.stream()
+                        .filter(floodfill -> !timeline.wasDown(floodfill, born, born + JOINING_MS))
+                        .map(floodfill -> founders[floodfill])
+                        .findFirst()
+                        .orElse(router);
+            }
+            if (routers.is(row, Kind.ROUTER.column("floodfill"))) floodfills.add(router);
+        }
+        return founders;
     }
 
     /** Whether the receiving application had a message of this stream, and did not acknowledge it before it failed. */

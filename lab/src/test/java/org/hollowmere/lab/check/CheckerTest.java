@@ -187,6 +187,19 @@ class CheckerTest {
     }
 
     @Test
+    void catchesTimeoutsToANewcomerThatNeverBecameReady() throws IOException {
+        timeOutToANewcomer();
+        assertStories("admission", "5 of the 5 messages accepted for destination 10 timed out");
+    }
+
+    @Test
+    void acceptsThemIfNoFloodfillWasLeftToLetItJoin() throws IOException {
+        for (int floodfill = 0; floodfill < 4; floodfill++) history.killed(0, floodfill);
+        timeOutToANewcomer();
+        assertThat(run.report().get("stories")).isEmpty();
+    }
+
+    @Test
     void aNetworkOfSixSubnetsMustForm(@TempDir Path out) throws IOException {
         history.close();
         run = new HandmadeRun(out, 6);
@@ -211,6 +224,19 @@ class CheckerTest {
                 history.handed(500, conversation, 0, 0, 0, true);
                 history.delivered(900, conversation, 0);
             }
+        }
+    }
+
+    private void timeOutToANewcomer() {
+        history.router(10, 0, 0, false, 10, false);
+        history.destination(10, 10, false);
+        history.started(1_000, 10, false);
+        run.add(Kind.READY, 5, -110_000);
+        for (int conversation = 0; conversation < 5; conversation++) {
+            history.conversation(120_000, conversation, 5, 10);
+            history.scheduled(120_000, conversation, 0, 100);
+            history.accepted(120_000, conversation, 0, 0, 0);
+            history.failed(172_000, conversation, 0, UNKNOWN, TIMEOUT);
         }
     }
 
