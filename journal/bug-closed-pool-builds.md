@@ -9,3 +9,5 @@
 **Fix.** `DirectionalPool` knows that it is closed, and then builds nothing, whoever wakes it. Clearing the list of unproven tunnels would have mended only this one way in.
 
 It costs nothing. The review's test was rerun; the race was never seen on real processes.
+
+**Attacked.** By reading: `maintain` and `provide` are the only ways to a build, and both look at `closed`.

@@ -19,3 +19,5 @@ never left, so a full sample was the normal state.
 
 **Rerun,** on real processes: a testnet of twelve, two hosts, one tip, and a desk whose vault was given 24 dead guards. Before, three tries of `desk list` each failed after 46 s. Now the first takes 26 s and
 gets the tip, and the next two take 4 and 5 s. The review's runs of many hours with turnover were not repeated.
+
+**Attacked.** By reading: a loan that is used up, a saved time from a wrong clock, and a line that is blocked between runs. Nothing was found. Saved guards that answer and forward nothing were [a new bug](bug-silent-guards.md).

@@ -19,3 +19,6 @@ The first try kept the rule about middle hops, and relied on a pool having its t
 The search counts those apart by `Connectivity`, which reads only the faults. `status` also still waits for `relays` among four or five, since a network that small hides nobody.
 
 **Rerun,** simulated: the five seeds, and the plans with three to five relays among 3,000 new seeds. None misses.
+
+**Attacked.** The fault search found no linkage and no miss in its redrawn plans ([the runs](fault-search-after-the-merge.md)). By reading, making relays seem dead can force the rules for under six among 17 subnets or fewer, which the threat model now says. It gives no relay both ends: `hasGuard` and `PathConflicts` do not depend on them.
+One hostile guard can blame only a few middle hops before its failures have it skipped. No test plays that attacker.

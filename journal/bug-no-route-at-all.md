@@ -17,3 +17,6 @@ each of the two, as an owner, has only the other: one relay would see both the r
 The fault search recognises both from the plan alone.
 
 **Rerun,** on real processes: twelve routers, four behind NAT, half killed, so that two relays were left. The restarted destination was reached after 121 s, when others had come back. The isolated case was not rerun.
+
+**Attacked.** A second reader agrees that no design reaches an isolated router, nor any router while no relay at all is up. With one or two relays, promise 2 could be kept only if routers behind NAT relayed, by hole punching, which is a new feature and fails behind symmetric NATs.
+With exactly three, the argument shows a cost and not an impossibility: tunnels of two hops would keep both promises. Declining that is reasonable, but it is why the status stays `open`.

@@ -20,3 +20,5 @@ The review suggested failing at once if there is no such guard. The stream keeps
 that is heeded can rule a tunnel out.
 
 **Rerun.** Both seeds, which are unchanged up to the moment of the request: no message fails. Two real rounds of `verify/audit/small` passed, which shows little, since it appeared in 2 to 5% of them.
+
+**Attacked.** The guard for a request came from the whole sample, so in a small network a peer could bring a guard into use that had no place, even at a source. It now comes from those that have one (`GuardSetTest`). By reading, no request gives a relay both ends: `PathConflicts` judges the tunnel again when it is used.

@@ -27,3 +27,5 @@ that nothing has used waits for its router's other pools, and stops at its first
 The pools share guards, a line and a view of congestion, so a flood of the published one can show in the twin's timing.
 
 **Rerun.** The review's test: none of 268 tunnels showed two addresses. On real processes, the tests of the application socket and of delivery pass; the attack was not run there.
+
+**Attacked.** By reading: every lookup of another address or alias goes through `caller()`, the published pool asks only for its own record, and no prekey of the twin is sent anywhere. Nothing was found beyond what is left above. On real processes the second pool adds to the load of a router with many destinations: one with a 2 Mbit/s line had 130 tunnels in a surge.

@@ -1,0 +1,17 @@
+# Four guards that forwarded nothing stopped a router for good
+
+    Findings: new
+    Status: fixed
+    Test: SilentGuardsTest, GuardSetTest
+
+**How it showed.** Among 132 relays, a router's four guards accepted every build and dropped every cell. After a restart its destination tried 120 paths in 45 s, all through those four, and was never ready. At `557cbaf4` it was ready in time, through a fifth guard.
+
+**Cause.** [The cure for herding](bug-herding-to-new-guards.md). Reserves were tried only while no guard was usable, and at most one guard is distrusted at a time, so three were always usable. The limit of a day counted only refusals, and each accepted build reset it.
+
+The first test, among 48 relays, passed without a cure. There the far ends that were blamed probably moved the roles past a guard.
+
+**Fix.** A guard is silent for ten minutes when its last three tunnels carried nothing. While all that are usable are silent, the two reserves are tried. The day now counts silent tunnels too, and only a tunnel that works ends it.
+
+**Cost.** Whoever can silence all four guards gets the two draws that refusals already gave. `PathAttackTest`'s share of both ends did not rise. A source or a desk has no reserves, so a desk with four such guards waits a day, and a source must start again.
+
+**Rerun,** in virtual time only.
