@@ -117,6 +117,36 @@ class GuardSetTest {
     }
 
     @Test
+    void provisionalGuardsThatAllRefuseAreNotWaitedForOnceOthersAreListed() {
+        var preferred = new ArrayList<RelayList.Entry>();
+        var growing = new RelayList() {
+            @Override
+            public List<Entry> candidates() {
+                return relays;
+            }
+
+            @Override
+            public List<Entry> guardCandidates() {
+                return isProvisional() ? relays : preferred;
+            }
+
+            @Override
+            public boolean isProvisional() {
+                return preferred.isEmpty();
+            }
+        };
+        var young = new GuardSet(
+                env, bystander.links, new PathSelector(env.random(), Internet.PUBLIC, growing, new Reputation(timers)));
+        for (int build = 0; build < 6; build++) {
+            Objects.requireNonNull(young.choose(RateClass.CHAT, 2, _ -> 0)).backOff(20_000);
+        }
+        List<Contact> full = young.saved().contacts();
+        relays.stream().filter(relay -> !full.contains(relay.contact())).forEach(preferred::add);
+
+        assertThat(Objects.requireNonNull(young.choose(RateClass.CHAT, 2, _ -> 0)).contact()).isNotIn(full);
+    }
+
+    @Test
     void aSecondDrawDropsNoSavedGuard() {
         guards.choose(RateClass.CHAT, 2, _ -> 0);
         SavedGuards saved = guards.saved();
