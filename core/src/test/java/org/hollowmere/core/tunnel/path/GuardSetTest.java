@@ -143,7 +143,9 @@ class GuardSetTest {
         List<Contact> full = young.saved().contacts();
         relays.stream().filter(relay -> !full.contains(relay.contact())).forEach(preferred::add);
 
-        assertThat(Objects.requireNonNull(young.choose(RateClass.CHAT, 2, _ -> 0)).contact()).isNotIn(full);
+        assertThat(Objects.requireNonNull(young.choose(RateClass.CHAT, 2, _ -> 0))
+                        .contact())
+                .isNotIn(full);
     }
 
     @Test
