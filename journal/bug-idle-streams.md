@@ -25,5 +25,16 @@ The review's test filled the table to 65,536, which can no longer happen. It now
 **Rerun,** on real routers. In the review's `idle_streams` no honest message failed or took a second. Its `streams` attack was slowed by
 proof of work, and was stopped after eight minutes and over 30,000 tries, of which 20,520 were accepted. An honest message of 1 MiB was then delivered.
 
-**Not rerun.** The scenarios `crowd` and `strangers` keep about 8,000 and 16,000 streams open at one address, by arithmetic. That is more than the
-shipped heap now allows, and simulated routers have no other, so their recorded rates will not be reached.
+**What it costs a crowd.** `crowd` and `strangers` keep about 8,000 and 16,000 streams open at one address, which is more than the shipped heap allows.
+No message failed in their recorded runs. Simulated, one run each:
+
+| run | failed | median and p90 of the wait |
+| --- | --- | --- |
+| `strangers.json --routers 1000 --duration 20 --set traffic.messages_per_router_minute=288`, half its usual load | 1,280 of 86,657, all `peer_full` | 803 and 3,628 ms |
+| the same, with 16 times the memory for streams | 0 | 737 and 1,368 ms |
+| `crowd.json --duration 40`, with half of the pool and not 15/32 | at least 19,236, beside 189,985 delivered | not known |
+
+The run of `crowd` was killed 2 s after its traffic ended, apparently for lack of memory, so it has no report. Its failures began after 13 s. An address that expects such a crowd needs a larger heap.
+
+**Attacked.** Evictions broke no promise in [a search under short memory](bug-memory-for-sending.md). But the weights [missed some records](bug-settled-fragments-not-weighed.md),
+the pool [links destinations](bug-shared-memory-links-destinations.md), and a flood [can end streams that pause for seconds](bug-flood-ends-paused-streams.md). The last two are open.
