@@ -2,7 +2,7 @@
 
     Findings: K19
     Status: open
-    Test: HoardingTest, verify/siege/run
+    Test: HoardingTest
 
 A peer that knows an address, and keeps sending it about 140 KB a second, can keep other people's messages of over 64 KiB out. A flood can also slow or bar new contacts. The senders are told that their messages failed, and nothing is lost or changed.
 
@@ -18,7 +18,7 @@ The numbers are those of [the review](../docs/review.md). 31 and the flood of st
 | 31: messages that are never finished | **Open**, and the worst here. The test shows it |
 | 36: a flood through many endpoints fills a gateway | **Open.** The flood must outrun the tunnel, and senders are told `busy` |
 | A flood that holds the published share low | **Open.** New contacts wait, and no proof of work is asked: [what was tried](surge.md#a-flood-that-bars-newcomers) |
-| A flood of new streams | **Open.** One peer that opens some 450 a second made 30 of 72 first messages fail with `peer_full`, on real processes: `verify/siege/run --attacks streams --minutes 1.2`. Which limit refuses them was not traced, and there is no unit test |
+| A flood of new streams | [Open](bug-flood-of-new-streams.md), in a file of its own |
 | 37: reserving is turned off | The timed sweep is [mended](bug-reservations-held-by-waiting.md). **Open:** four datagrams still turn reserving off for five minutes, and seven senders of 1 MiB at once can then get `peer_full` |
 | 38: a cached "not found" | It [can no longer be renewed](bug-false-not-found.md) without the replicas. **Open:** 16 `WATCH` frames from a floodfill's subnet still push a replica's subscriptions out, and a cache node then misses a returning record for up to 30 s |
 | 39: a full floodfill never says "not found" | Not serious. The message fails after 60 s instead of at once, and no answer is wrong |
