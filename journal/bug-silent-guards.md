@@ -12,6 +12,6 @@ The first test, among 48 relays, passed without a cure. There the far ends that 
 
 **Fix.** A guard is silent for ten minutes when its last three tunnels carried nothing. While all that are usable are silent, the two reserves are tried. The day now counts silent tunnels too, and only a tunnel that works ends it.
 
-**Cost.** Whoever can silence all four guards gets the two draws that refusals already gave. `PathAttackTest`'s share of both ends did not rise. A source or a desk has no reserves, so a desk with four such guards waits a day, and a source must start again.
+**Cost.** Whoever can silence all four guards gets the two draws that refusals already gave. `PathAttackTest`'s share of both ends is 7.3% with 10,000 routers, against its limit of 8%. A source or a desk has no reserves, so a desk with four such guards waits a day, and a source must start again.
 
 **Rerun,** in virtual time only.
