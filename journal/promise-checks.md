@@ -13,6 +13,7 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 4e1dd2ff | router, the 17 default plans | 7101 | R30, R45, R48 |
 | 4e1dd2ff | newsroom | 7102 | none |
 | 28d972bc | router, the other plans but `calm` | 7103 | R30, R41, R42 |
+| 7fcf2c88 | newsroom | 7104 | none |
 
 ## 4e1dd2ff and 28d972bc, 2027-01-05
 
@@ -37,5 +38,7 @@ Neither check cut a real machine's power. Each shut an ext4 image down without f
 | --- | --- | --- | --- | --- | --- |
 | 28d972bc | a mailbox (R31), with [`verify/powercut/run`](../verify/powercut/README.md) | 19 | 65,800 | 0 | 0 |
 | 28d972bc | its control, with syncing disabled | 19 | 29,917 | 28,957 | 0 |
+| 7fcf2c88 | a newsroom's hosts (T55), with `verify/powercut/newsroom` | 12 | 17 | 0 | 0 |
+| 7fcf2c88 | its control | 2 | 4 | 2 | 0 |
 
 The mailbox's cuts caught 584 messages on their way. Nobody read or acknowledged mail during them.
