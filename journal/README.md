@@ -6,6 +6,13 @@ describes the code as it was when it was written. [The protocol](../docs/protoco
 Up to `cc99feb`, real routers' CPU and memory were measured with the JVM options of `--testnet`, unless an entry says otherwise. Those that shipped
 then cost more. [Now there is one set](router-cpu-and-memory.md).
 
+## The review of `557cbaf4`
+
+- [The bugs](bugs.md): one entry for each, open or mended.
+- [The checks of every promise](promise-checks.md) on real processes, the bad runs too.
+- [What the fixes cost](cost-of-the-fixes.md).
+- Second readings of the tests that changed: [daemon](changed-tests-daemon.md), [desk](changed-tests-desk.md), [hosts](changed-tests-hosts.md), [membership](changed-tests-membership.md), [relays](changed-tests-relays.md), [streams](changed-tests-streams.md), [time](changed-tests-time.md), [tunnels](changed-tests-tunnels.md).
+
 ## The job, and how well it is done
 
 - [The job](the-job.md): what is measured, the target, and the first choices.
