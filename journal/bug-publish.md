@@ -28,4 +28,4 @@ an earlier removal. Refusing would keep today's leaver in the roster for as long
 **Rerun.** Both cases on real processes, and the replacement of every host, one at a time. `adopt`, `--abandon` and the sibling only in tests and the search.
 
 **Attacked.** Both bugs came back by other ways. With both old hosts silent for 30 s, `publish` dropped them, and all their mail; that now needs `--abandon` (`twoSilentHosts…`). And while only a host with an empty disk answered,
-a spare folder's renewal was given to it before the command failed, and Ben was back; the command now fails first (`aHostWithAnOldDiskDoesNotVouch…`). Both tests failed. Neither case was run on real processes.
+a spare folder's renewal was given to it before the command failed, and Ben was back; the command now fails first (`aHostWithAnOldDiskDoesNotVouch…`). Both tests failed. Neither case was run on real processes, but the three earlier ones were run again, and hold.

@@ -9,7 +9,7 @@ The changes since `557cbaf4`, by reading each against the code.
 | `reportingNotSentNeedsARefusalFromEveryHost` | The hosts still give the directory | As strict. Otherwise the tip would never be offered |
 | `aReceiptFromOneHostBecomesTwo…` | The host stops before the visit | As strict. `aWarningThatIsNewStopsOneTry` has the old order |
 | G15's test | Moved to `RemovedJournalistTest` | Stricter: a new invitation must refuse the roster, and an old one must warn |
-| G5's two tests | A second visit sends the second tip | The same assertions. One visit no longer shares files |
+| G5's two tests | The second letter is given the first one's link directly | The same assertions. A visit no longer shares files |
 | `oneHostCannotMakeADeskSay…`, `aDeskIsWarnedWhen…`, two stories of old disks | "Have lost mail" is gone | As strict for desks |
 | `AdministrationTest`, `SealedLetterTest`, `JunkTest`, `HostileHostTest`, the vectors | New fields and names | As strict |
 | `nobodyIsWarnedWhenDisks…` | The desks check once more, before the hosts are changed | **Weaker.** A desk that misses both the restarts and the change is now warned. A host with an empty disk cannot show that it restarted before its new peer was added. The warning says only "cannot confirm", and [its cost](bug-epoch.md) is recorded |
@@ -22,3 +22,8 @@ The changes since `557cbaf4`, by reading each against the code.
 | After seed 9101431 | The warning of loss may outlast the faults | As strict. Each time that it is shown after them, it needs a new cause |
 | `KEPT` | Files whose letter has no honest copy may be deleted | Sound, and the rest of the rule is stricter |
 | `READERS` | A source who consents in advance counts as warned | Sound: that is `--send-unchecked` |
+
+## New seeds under this judge
+
+None of 20,000 new seeds of `lab newsroom` failed (simulated): 4,000 from 9600000 at `fae93fc7`, 2,000 from 9610000 with all but the last of the cures for hosts and sources, and 14,000 from 9612000 at `aa36bc78`, which has them all.
+The desk and the resuming of files have changed since.
