@@ -15,3 +15,6 @@
 The salted digest changed one vector, and gave `FloodfillTableTest` and the fuzzer a salt to pass.
 `PlantedFaultsTest`'s first fault of freshness caused one violation in its run, and none once the run was drawn again. It now has a scenario in which every floodfill is stale, and causes 69.
 Nobody else has checked these changes.
+
+The tests of these fixes, 28 in all, passed on 20 other seeds. `small` at 12 routers, seeds 8800 to 8811, failed no message, but seed 8804 is now another run, so its old failure stays untraced.
+On real processes, three tips arrived after the new fixes, and their routers again dialled only three cards and two or three others.
