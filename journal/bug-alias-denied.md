@@ -20,3 +20,6 @@ The last two were found because the test still failed on three seeds of four.
 **Not shown.** Lease lookups skip floodfills in the same way. I tried the last cause on them, on ten seeds, with and without a stalled owner, and got no false answer, so they are unchanged.
 
 **Rerun.** The tests, in virtual time, the second on eight seeds. It was not run on real processes.
+
+**Attacked.** By reading only. A change of the table stays unsettled for longer than a lookup lasts, so an earlier denial cannot count by that way. But `saidNo` is kept when the day changes. A lookup that is still open at midnight
+can count denials of yesterday's slot against today's, and does not ask those floodfills again. It was not reproduced.

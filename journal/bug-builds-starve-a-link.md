@@ -16,3 +16,5 @@ And a build is refused while signals for its next hop wait 250 ms for the uplink
 **Cost.** On a full line, a burst of over 5 KB of signals on one link leaves at half the speed.
 
 **Rerun.** The case, in virtual time: no cell waits 2 s.
+
+**Attacked.** By reading only. Signals still leave when no other frame can, and the new refusal is explicit. I found no way to starve either kind.

@@ -14,3 +14,5 @@ timeout at the honest gateway, `RouteSelector` avoided it for 20 s, since only a
 
 **Cost.** At gateways that are really full, a stream that also meets a timeout is refused later, or times out. The tests of that case still pass.
 Only virtual time was run.
+
+**Attacked.** By reading only. The change decides only when a stream gives up, and not what it reports as delivered. I found no wrong outcome.

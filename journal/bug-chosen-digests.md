@@ -14,3 +14,5 @@ So each router could be left with the version, and the port, of the second in wh
 **The cost.** Digests are computed for each question, in one pass over the table, and a router info is 16 bytes larger in memory. Routers of older commits exchange whole tables with newer ones.
 
 **What was run.** The first test failed before. The second could not show the old fault in a short time, and guards the new rule. Nothing was run on real processes.
+
+**Attacked.** By reading only. Gossip draws a new salt for each question, and a verifier's question keeps the salt of its digests. I found no way to hide a difference for long.

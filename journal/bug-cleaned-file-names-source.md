@@ -22,3 +22,6 @@
 **Attacked.** Four kinds of file were still called clean, and named the source. LibreOffice saves a link as `../../../home/jbloggs/ledger.pdf`, in .odt and .docx alike, and the search took that for part of
 a web address. Word doubles the backslashes in a field, and may split it. A range's permitted editor was in no list. And a WAV that was called .mp3 kept its artist. Now any link that names a folder and is not to the web holds a file back, and so does
 a local path in a field. Each has a test that failed. Seven ordinary files that LibreOffice saved are still cleaned. Video and HEIC were not tried.
+
+**Attacked.** A later reader ran more cases. The links of footnotes, which are now put back, are inspected too: `file:` and relative paths in them name nobody. But a link to the web is kept, and called clean, even if it names its owner,
+as `https://corp-my.sharepoint.com/personal/jbloggs/a.pdf` does. It is found only if the original gives that name away elsewhere. That is the limit above, but footnotes did not have it while mat2 dropped their links.

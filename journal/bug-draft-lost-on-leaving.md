@@ -19,3 +19,5 @@ A sibling could leave the script at the same place: `desk.js` noted a new versio
 the page stayed out of date until the next change. It now tries again.
 
 The script plays both cases, and prints where it is every 55 seconds. No limit was changed.
+
+**Attacked.** By reading only. `desk.js` still notes the new version if its request is answered with an error page, since `update` does not look at the status. The page is then out of date until the next change. I found no lost draft.

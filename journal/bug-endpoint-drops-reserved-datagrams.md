@@ -19,3 +19,5 @@ And an `Outlet` took a datagram's own wait of 20 s to mean that its link takes n
 **Cost.** A tunnel keeps its reserved datagrams for as long as others crowd their link, and gets less credit when they fill its memory. Those of a burst are best effort on the link, and can wait until the crowding ends.
 
 **Rerun.** The three cases. They were not run on real processes.
+
+**Attacked.** By reading only. What waits for a dial is charged to its tunnel. A link that works, but takes fewer frames in 20 s than one outlet holds, still has that outlet's old datagrams dropped as undeliverable. I found nothing else.

@@ -12,4 +12,6 @@
 
 **Cost.** One more wake-up a second in a quiet router. With every budget full, what is in use can still pass 300 MB. That is the price of the larger heap, and the guide says so.
 
-**Rerun.** The same plan and seed (`verify/promises/router/record applications --seed 7101`) peaked at 233 MiB. Nobody else has attacked this fix.
+**Rerun.** The same plan and seed (`verify/promises/router/record applications --seed 7101`) peaked at 233 MiB.
+
+**Attacked.** By reading only. Above 192 MB nothing spaces the forced collections but the look every 200 ms, and they stop the router. A load that keeps regrowing the heap by a quarter could cause several a second. That was not measured.

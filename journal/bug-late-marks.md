@@ -13,3 +13,5 @@ Both ways came with the cures for [one contact card](bug-one-contact-card.md) an
 **The cost.** A captured router needs two live peers outside its table to get free, as the protocol already said.
 
 **What was run.** Both tests failed before. The first passed at first, because the card answered last; an attacker would take care to be near. Nothing was run on real processes.
+
+**Attacked.** By reading only. A cancelled verification never reports, but the next round of gossip has its own timer, so nothing waits for it. I found no third way in.

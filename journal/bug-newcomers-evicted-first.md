@@ -14,3 +14,5 @@
 **Cost.** When the table is full, forged initiations can push out some links of a crowded honest subnet. Never one that carries a tunnel.
 
 **Rerun.** The case, in virtual time: none of 40 fails.
+
+**Attacked.** By reading only. The cure needs a crowded subnet in the sample. Forged initiations from many subnets rank with honest newcomers, as before.

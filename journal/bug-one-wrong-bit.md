@@ -20,3 +20,5 @@ Both of the review's cases were run again with the real commands, and passed.
 can still be decrypted. Both are now erased. The hosts' copy is still fetched, since its tombstone could not be read. And one wrong bit in
 SQLite's index hid a letter with no warning, after which its files were tidied away. Each unlock now checks SQLite's structures, which costs one
 more reading of the file; the desk then warns and keeps its files, and a backup brings the letter back. A thread whose every letter is damaged cannot be listed or deleted.
+
+**Attacked.** A later reader only read it. A damaged letter is erased only with its own thread, and a failed check of the index keeps files and erases none. I found no loss.

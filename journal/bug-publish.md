@@ -29,3 +29,5 @@ an earlier removal. Refusing would keep today's leaver in the roster for as long
 
 **Attacked.** Both bugs came back by other ways. With both old hosts silent for 30 s, `publish` dropped them, and all their mail; that now needs `--abandon` (`twoSilentHosts…`). And while only a host with an empty disk answered,
 a spare folder's renewal was given to it before the command failed, and Ben was back; the command now fails first (`aHostWithAnOldDiskDoesNotVouch…`). Both tests failed. Neither case was run on real processes, but the three earlier ones were run again, and hold.
+
+**Attacked.** A later reader ran more cases. Both bugs still come back while only stale hosts answer: [an open bug of its own](bug-publish-through-stale-hosts.md).

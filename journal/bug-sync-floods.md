@@ -14,3 +14,5 @@
 **What is left.** Many subnets can still use up a router's answers, and honest proxies count as many. [The threat model](../docs/threat-model.md#floods) says so.
 
 **What was run.** The three tests failed before. Nothing was run on real processes.
+
+**Attacked.** By reading only. A few subnets cannot empty the reserve. A stranger in a source's own /16 can keep that subnet's bucket in debt at every card, and the source's calls are then ignored: a sibling of [the shared subnet](bug-shared-subnet.md).

@@ -14,3 +14,5 @@ Two liars could do that, or two machines on the same host that were paused with 
 **A test was replaced.** `twoPeersConfirmATimeThatIsInDoubt` required the old behaviour.
 
 **Rerun.** The unit tests, and `PausedMachineTest` on four seeds. No liar was played in a whole network.
+
+**Attacked.** By reading only. Two liars are still enough for whoever can also delay the honest answers for 2 s. They can confirm only the time that the router already had.

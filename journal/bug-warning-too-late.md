@@ -16,3 +16,5 @@ later, the command asks then, and a page's try fails with it.
 **Cost.** One question. **Rerun.** `CommandsIT` runs it under `script`, on real routers, with one host killed.
 
 **Attacked.** A person at a terminal was not asked if the warnings went to a file, nor on any system but Linux. The console is now used then, and `CommandsIT` tries the first. A command whose output is all piped away still counts as a script.
+
+**Attacked.** A later reader only read it. After a new warning the roster is fetched again, and `seal` checks for consent itself. A visit warns only once, so a second and different doubt is not shown before sending.

@@ -14,6 +14,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [After a restart, some destinations waited for a tunnel while others had several](bug-many-destinations-restart.md) | A7 |
 | [One machine can tell whether an address is hosted on a given floodfill](bug-marked-floodfill.md) | new |
 | [Promise 4 cannot be kept with too few relays, or with no live address](bug-no-route-at-all.md) | A9 |
+| [`publish` gives a removal to hosts that cannot vouch for their roster](bug-publish-through-stale-hosts.md) | new |
 | [One machine finds the relay that hosts a known address, at its next restart](bug-relay-restart-unmasks.md) | new |
 | [A restart among overloaded relays can take over 45 s](bug-restart-among-overloaded-relays.md) | K1 |
 | [Failures that were seen once, and not explained](bug-seen-once.md) | K18 |

@@ -13,4 +13,4 @@ Read by someone who wrote neither the tests nor the fixes.
 | the lab's hot routers have `--max-guards 20` | They had up to 16 with no option | The same load as before, but no scenario judges the default. That [hid a collapse](bug-collapse-on-narrow-gateways.md), which `GuardSetTest` now covers |
 | `PathAttackTest` | Unchanged | Its limit of 8% holds |
 
-The replacement in `CollapseCheck` is the second reader's own, and nobody else has checked it. `CheckerTest` has a case on each side of it.
+The replacement in `CollapseCheck` is the second reader's own, and [a third has read it](changed-tests-second-reading.md). `CheckerTest` has a case on each side of it.
