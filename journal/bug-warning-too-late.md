@@ -17,4 +17,4 @@ later, the command asks then, and a page's try fails with it.
 
 **Attacked.** A person at a terminal was not asked if the warnings went to a file, nor on any system but Linux. The console is now used then, and `CommandsIT` tries the first. A command whose output is all piped away still counts as a script.
 
-**Attacked.** A later reader only read it. After a new warning the roster is fetched again, and `seal` checks for consent itself. A visit warns only once, so a second and different doubt is not shown before sending.
+**Attacked.** A later reader only read it. After a new warning the roster is fetched again, and `seal` checks for consent itself. Once one warning has been shown, a different doubt that arises during the upload is not.
