@@ -14,6 +14,7 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 4e1dd2ff | newsroom | 7102 | none |
 | 28d972bc | router, the other plans but `calm` | 7103 | R30, R41, R42 |
 | 7fcf2c88 | newsroom | 7104 | none |
+| 344f737d | router: `isolated`, `half-nat`, `one-core`, `narrow`, `crowd` | 7105 | R16, R30, R41, R42 |
 
 ## 4e1dd2ff and 28d972bc, 2027-01-05
 
@@ -29,6 +30,10 @@ Every broken row was the product's fault, and none the checker's.
 The router's last two plans of seed 7101 overlapped with the start of the newsroom's checker, and the machine then ran out of memory. Messages in `applications` took up to 40 s, and no other rule broke.
 
 In the newsroom's run, `publish` refused to replace both hosts at once, and so that story judged nothing. It now goes on until `publish` agrees.
+
+## 344f737d, after the changes to guards and relays
+
+R30, R41 (79 to 82 s) and R42 (up to 73 s) broke as before. **R16** was new: in `one-core`, [a mailbox that was taking mail refused its reader](bug-mailbox-opens-late.md).
 
 ## Power cuts
 
