@@ -1,15 +1,19 @@
 package org.hollowmere.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Lineage;
+import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.testing.Disks;
@@ -18,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A desk is warned whenever two hosts may have lost the same mail, and not otherwise. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -96,6 +101,43 @@ class LossWarningTest {
             newsroom.publish();
             newsroom.awaitCaughtUp();
             assertThat(newsroom.sync(ada)).contains(WARNING);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A receipt still counts after its host has lost the letter and caught up without it")
+    void aDiskThatIsLostBetweenTwoReceiptsCounts(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            List<Address> hosts = List.of(newsroom.key(1).address(), newsroom.key(2).address());
+            var firstPut = new CompletableFuture<Thread>();
+            var once = new AtomicBoolean(true);
+            newsroom.network.tap = (from, to, bytes) -> {
+                Request request = newsroom.parse(bytes);
+                if (hosts.contains(from) && request instanceof Request.Get) throw new IOException("copying is slow");
+                if (!(request instanceof Request.Put)) return;
+                if (to.equals(hosts.getFirst())) firstPut.complete(Thread.currentThread());
+                else if (once.getAndSet(false))
+                    assertThatCode(() -> {
+                                // That thread ends when the source has host 1's receipt.
+                                firstPut.get().join();
+                                loseDisks(newsroom, 1);
+                                newsroom.awaitCaughtUp();
+                            })
+                            .doesNotThrowAnyException();
+            };
+            int copies = newsroom.send(newsroom.newSource(), "tip");
+            newsroom.stop(2);
+            newsroom.network.tap = (_, _, _) -> {};
+            Disks.wipe(newsroom.disk(2));
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+
+            boolean warned = newsroom.sync(ada).contains(WARNING);
+            boolean arrived = FakeNewsroom.texts(ada).contains("tip");
+            assertThat(copies < 2 || arrived || warned)
+                    .as("a tip with two receipts arrives, or the desk is warned")
+                    .isTrue();
         }
     }
 

@@ -2,6 +2,7 @@ package org.hollowmere.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.text.Text;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Publishing a roster undoes no other change, and loses no mail. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -108,6 +111,26 @@ class PublicationTest {
     }
 
     @Test
+    @ExpectedToFail("One silent host is taken to be dead, even if the host that stays has not caught up")
+    void aSilentHostIsNotDroppedWithTheLastCopyOfATip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
+            newsroom.stop(2);
+            newsroom.stop(1);
+            Disks.wipe(newsroom.disk(1));
+            newsroom.start(1);
+            newsroom.admin.removeHost(2);
+            boolean refused = catchThrowable(() -> publish(newsroom, newsroom.admin)) != null;
+
+            newsroom.start(2);
+            if (refused) publish(newsroom, newsroom.admin);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
     void aHostThatIsDownCanBeRemovedThoughTheOtherCannotCatchUp(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.stop(2);
@@ -156,6 +179,36 @@ class PublicationTest {
             newsroom.awaitCaughtUp();
             assertThat(newsroom.dial().directory(0).roster().terms().journalists())
                     .hasSize(1);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A roster that removes someone is published on the word of a stale host")
+    void aSpareFolderThatRemovesOneJournalistDoesNotBringBackAnother(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben", "Cy")) newsroom.hire(name);
+            Disks.copy(root.resolve("admin"), root.resolve("spare"));
+            newsroom.stop(1);
+            Disks.copy(newsroom.disk(1), root.resolve("old"));
+            newsroom.start(1);
+            newsroom.awaitCaughtUp();
+            newsroom.admin.removeJournalist("Ben");
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(2);
+            newsroom.stop(1);
+            newsroom.stop(2);
+            Disks.wipe(newsroom.disk(1));
+            Disks.copy(root.resolve("old"), newsroom.disk(1));
+            newsroom.start(1);
+            Administration spare = Administration.open(root.resolve("spare"), Days.of(newsroom.network.now()));
+            spare.renew(35, 30);
+            spare.removeJournalist("Cy");
+            var _ = catchThrowable(() -> publish(newsroom, spare));
+
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.dial().directory(0).roster().terms().journalists())
+                    .extracting(Journalist::name)
+                    .doesNotContain("Ben");
         }
     }
 

@@ -15,6 +15,7 @@ import org.hollowmere.lab.newsroom.machine.SimNetwork;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the search has found, each cut down to the steps that show it. Every rule is checked in every story. */
 @Tag("slow")
@@ -332,6 +333,27 @@ class RegressionStoriesTest {
                 new Fetch(0, 1),
                 new Fetch(1, 1),
                 DONE,
+                new Step.ChangeHosts(0),
+                DONE,
+                new Wait(90_000),
+                new Step.ChangeHosts(0),
+                DONE);
+        assertThat(log.lines()).noneMatch(line -> line.contains("have lost"));
+    }
+
+    @Test
+    @ExpectedToFail("A host that has lost its disk cannot show that it did so before its new peer was added")
+    void nobodyIsWarnedWhenDisksAndThenHostsAreReplacedBetweenTwoChecks() throws Exception {
+        Log log = play(
+                3,
+                new Tip(0, FILE, 1, 0),
+                DONE,
+                new Begin(0, new Fault.EmptyDisk(0)),
+                new Wait(90_000),
+                new Begin(0, new Fault.OldDisk(1)),
+                new Wait(90_000),
+                new Begin(0, new Fault.EmptyDisk(2)),
+                new Wait(90_000),
                 new Step.ChangeHosts(0),
                 DONE,
                 new Wait(90_000),
