@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: none yet
+    Test: PublicationTest
 
 While no host that is up to date answers, `publish` can report a failure and take effect all the same. From an old spare folder it can then bring back a removed journalist,
 and removing two silent hosts one at a time drops their mail without `--abandon`.

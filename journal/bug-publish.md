@@ -22,6 +22,7 @@ only hosts that are silent.
 **What remains.** One host that does not answer for 30 s
 is taken to be dead, and is removed. If the other has lost its disk too, desks are warned. A spare folder that removes someone is published even if only a host with an old disk answers, which cannot know of
 an earlier removal. Refusing would keep today's leaver in the roster for as long as a host is down.
+Both are open bugs, with tests: [the silent host](bug-silent-host-dropped.md) and [the spare's removal](bug-spare-removal-undoes-another.md).
 
 **Cost.** One more round trip for `publish`, up to 30 s more to remove a dead host, and up to 60 s of waiting for each host that is removed. The file `roster` grows by a roster with each change, up to 256.
 

@@ -6,10 +6,12 @@ The ids are those of the review of that commit. A bug that was found later is "n
 
 | bug | findings |
 | --- | --- |
+| [A desk is warned of a loss after disks and hosts were replaced one at a time](bug-false-warning-after-new-host.md) | new |
 | [Some earlier fixes have no test](bug-fixes-without-tests.md) | K20 |
 | [A flood from many addresses can end streams that pause](bug-flood-ends-paused-streams.md) | new |
 | [A flood of new streams fails other people's first messages](bug-flood-of-new-streams.md) | new |
 | [When a peer's gateways were full, messages timed out and were not refused](bug-full-gateways-time-out.md) | Q3 |
+| [A disk that is lost between two receipts can lose a tip with no warning](bug-loss-between-receipts.md) | new |
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
 | [After a restart, some destinations waited for a tunnel while others had several](bug-many-destinations-restart.md) | A7 |
 | [One machine can tell whether an address is hosted on a given floodfill](bug-marked-floodfill.md) | new |
@@ -20,7 +22,9 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Failures that were seen once, and not explained](bug-seen-once.md) | K18 |
 | [Filling destinations with streams shows which share a router](bug-shared-memory-links-destinations.md) | new |
 | [An attacker in a router's own /16 can spend its shares at a relay](bug-shared-subnet.md) | new |
+| [`publish` drops a silent host that has the last copy of confirmed mail](bug-silent-host-dropped.md) | new |
 | [Small holes that a peer can still use](bug-small-holes.md) | K19 |
+| [A spare stick's removal of one journalist can bring back another](bug-spare-removal-undoes-another.md) | new |
 | [A surge stalls conversations](bug-surge-stalls-conversations.md) | K15 |
 | [Two programs that send one upload at once share its files](bug-two-programs-share-files.md) | new |
 

@@ -12,8 +12,8 @@ The changes since `557cbaf4`, by reading each against the code.
 | G5's two tests | The second letter is given the first one's link directly | The same assertions. A visit no longer shares files |
 | `oneHostCannotMakeADeskSay…`, `aDeskIsWarnedWhen…`, two stories of old disks | "Have lost mail" is gone | As strict for desks |
 | `AdministrationTest`, `SealedLetterTest`, `JunkTest`, `HostileHostTest`, the vectors | New fields and names | As strict |
-| `nobodyIsWarnedWhenDisks…` | The desks check once more, before the hosts are changed | **Weaker.** A desk that misses both the restarts and the change is now warned. A host with an empty disk cannot show that it restarted before its new peer was added. The warning says only "cannot confirm", and [its cost](bug-epoch.md) is recorded |
-| `LOSS` for sources, here and in `verify/newsroom` | The standing sentence is enough | **Weaker**, and nearly empty: the sentence that it judged is gone. The count of stored tips is still judged |
+| `nobodyIsWarnedWhenDisks…` | The desks check once more, before the hosts are changed | **Weaker.** A desk that misses both the restarts and the change is now warned. A host with an empty disk cannot show that it restarted before its new peer was added. The warning says only "cannot confirm", and [its cost](bug-epoch.md) is recorded. The old story is back beside the new one, and fails: [an open bug](bug-false-warning-after-new-host.md) |
+| `LOSS` for sources, here and in `verify/newsroom` | The standing sentence is enough | **Weaker**, and nearly empty: the sentence that it judged is gone. The count of stored tips is still judged. See below |
 | "Have lost mail" in the judge, `rules.py` and `selftest.py` | Removed | The sentence is gone |
 | `REASON` for "may have lost" | Two hosts must have had a break, and two changes of the roster count as one | Stricter than "any restart", except after four changes with no restart |
 | After seed 9301357 | A check under a fault is not the last full one | It narrows a new rule. The desk does keep the earlier run of a host that was slow |
@@ -22,6 +22,19 @@ The changes since `557cbaf4`, by reading each against the code.
 | After seed 9101431 | The warning of loss may outlast the faults | As strict. Each time that it is shown after them, it needs a new cause |
 | `KEPT` | Files whose letter has no honest copy may be deleted | Sound, and the rest of the rule is stricter |
 | `READERS` | A source who consents in advance counts as warned | Sound: that is `--send-unchecked` |
+
+## What `LOSS` no longer judges
+
+At `557cbaf4`, a source who missed a confirmed letter, because faults had destroyed every copy, had to get a warning that other visits do not get: that the servers may have lost a message or a reply,
+that nothing is stored, or that a host has not caught up. The standing sentence ("…or been lost, and so may any reply") was enough only if every earlier tip was gone too. `verify/newsroom` never accepted it alone.
+
+Both now accept the standing sentence, which a complete visit shows whether or not anything was lost. The search also accepts any visit that says that there may be more. So nothing judges:
+
+- **that a source can tell a lost reply from no reply.** If a reply is destroyed while a tip of theirs is still stored, the visit reads as if nobody had answered, and passes. The program no longer gives such a warning;
+- **that a source is alerted to a lost tip while another is still stored.** They must compare the count with what they remember sending.
+
+For sources, the rule still checks that the standing sentence is shown, and that the count of stored tips includes no lost one. So a pass of T15 says only that much about sources. Desks must still get the real warning.
+The old rule was not restored, since the sentence that it looked for went with [the epoch](bug-epoch.md).
 
 ## New seeds under this judge
 

@@ -213,6 +213,60 @@ class PublicationTest {
     }
 
     @Test
+    @ExpectedToFail("Against a stale roster, a mere renewal looks like a removal")
+    void norDoesOneWhoseDiskIsOlderThanARemovalThatTheSpareKnows(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben", "Cy")) newsroom.hire(name);
+            newsroom.stop(1);
+            Disks.copy(newsroom.disk(1), root.resolve("snapshot"));
+            newsroom.start(1);
+            newsroom.awaitCaughtUp();
+            newsroom.admin.removeJournalist("Cy");
+            publish(newsroom, newsroom.admin);
+            Disks.copy(root.resolve("admin"), root.resolve("spare"));
+            newsroom.admin.removeJournalist("Ben");
+            publish(newsroom, newsroom.admin);
+            newsroom.stop(1);
+            newsroom.stop(2);
+            Disks.wipe(newsroom.disk(1));
+            Disks.copy(root.resolve("snapshot"), newsroom.disk(1));
+            newsroom.start(1);
+            Administration spare = Administration.open(root.resolve("spare"), Days.of(newsroom.network.now()));
+            spare.renew(35, 30);
+            spare.renew(35, 30);
+            assertThatThrownBy(() -> publish(newsroom, spare)).isInstanceOf(Problem.class);
+
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.dial().directory(0).roster().terms().journalists())
+                    .extracting(Journalist::name)
+                    .containsExactly("Ada");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A stale host takes each removal, so only one silent host is ever leaving")
+    void twoSilentHostsAreNotDroppedOneAtATime(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip", InMemory.random("a", 600_000));
+            List<Response.Listing.Entry> items = newsroom.itemsAt(1);
+            List<Integer> added = List.of(newsroom.admin.addHost(), newsroom.admin.addHost());
+            for (int old = 1; old <= 2; old++) newsroom.stop(old);
+            for (int host : added) newsroom.start(host);
+            newsroom.admin.removeHost(1);
+            assertThatThrownBy(() -> publish(newsroom, newsroom.admin)).isInstanceOf(Problem.class);
+            newsroom.admin.removeHost(2);
+            assertThatThrownBy(() -> publish(newsroom, newsroom.admin)).isInstanceOf(Problem.class);
+
+            for (int old = 1; old <= 2; old++) newsroom.start(old);
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(2);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.itemsAt(3)).containsExactlyInAnyOrderElementsOf(items);
+        }
+    }
+
+    @Test
     void startingTheirSuccessorsDropsNoHosts(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
