@@ -109,7 +109,8 @@ class LossWarningTest {
     void aDiskThatIsLostBetweenTwoReceiptsCounts(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            List<Address> hosts = List.of(newsroom.key(1).address(), newsroom.key(2).address());
+            List<Address> hosts =
+                    List.of(newsroom.key(1).address(), newsroom.key(2).address());
             var firstPut = new CompletableFuture<Thread>();
             var once = new AtomicBoolean(true);
             newsroom.network.tap = (from, to, bytes) -> {
