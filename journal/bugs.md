@@ -13,6 +13,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [When a peer's gateways were full, messages timed out and were not refused](bug-full-gateways-time-out.md) | Q3 |
 | [A disk that is lost between two receipts can lose a tip with no warning](bug-loss-between-receipts.md) | new |
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
+| [A mailbox that was taking mail refused its reader](bug-mailbox-opens-late.md) | new |
 | [After a restart, some destinations waited for a tunnel while others had several](bug-many-destinations-restart.md) | A7 |
 | [One machine can tell whether an address is hosted on a given floodfill](bug-marked-floodfill.md) | new |
 | [Promise 4 cannot be kept with too few relays, or with no live address](bug-no-route-at-all.md) | A9 |
@@ -27,6 +28,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A spare stick's removal of one journalist can bring back another](bug-spare-removal-undoes-another.md) | new |
 | [A surge stalls conversations](bug-surge-stalls-conversations.md) | K15 |
 | [Two programs that send one upload at once share its files](bug-two-programs-share-files.md) | new |
+| [A link to the web in a cleaned document can name the source](bug-web-links-name-source.md) | new |
 
 ## No fix is possible
 
