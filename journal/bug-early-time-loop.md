@@ -17,3 +17,7 @@ yet, `Timers.run` throws after 100,000 actions, plus 16 for each that was waitin
 **Cost.** A network in which fewer than three subnets know the year never gets the time.
 
 **Rerun.** `EarlyTimeTest`, in virtual time. It was not run on real processes.
+
+**Attacked.** Whole networks were started 10 s before 2020, and just before 2038, 2106 and 2200. None looped or threw. From February 2106 no message is
+delivered, though the clock accepts such times: a message's deadline is 32 bits of seconds. In 36 tests of floods, crowds and overload the longest turn
+had 3,214 actions, so none came near the guard in `Timers.run`. The daemon's own timers were not measured.

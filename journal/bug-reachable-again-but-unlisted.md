@@ -12,3 +12,6 @@ only when the registrars changed.
 **Fix.** That return forgets the registrars, so the next `refresh` registers. It costs nothing.
 
 **Rerun.** The test, in virtual time. It was not run on real processes.
+
+**Attacked.** Dial-backs were blocked and let through again, twice over, for a relay among 10 and among 36 routers, and for a floodfill. Each was listed
+within about a second of being found reachable. That check itself came about 15 minutes after the firewall opened.

@@ -16,3 +16,7 @@ while it has the time. Counting a late answer as silence would not do: silence i
 **Cost.** Such a relay still delays a start in a small network by 5 s.
 
 **Rerun.** The two `oneSlowRelay…` tests, in virtual time. It was not run on real processes.
+
+**Attacked.** In virtual time, with three relays that took turns at being slow, with 10 and 15 slow ones beside 5 and 8 honest routers, with 60
+invented relays or floodfills, and with half of the network down. A restarted router always had the time within 6 s, so this cure held.
+Peers that are also wrong found three other bugs: they can [answer first](bug-quick-liars-set-the-clock.md), [answer last](bug-late-liars-renew-the-doubt.md), or [leave no majority](bug-no-majority-for-an-hour.md).

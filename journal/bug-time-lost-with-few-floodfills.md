@@ -14,3 +14,5 @@ and the quorum stayed at nine.
 **Cost.** In a network of under ten subnets, each router pings every other once a minute.
 
 **Rerun.** `aCalmNetworkWithFewFloodfillsNeverLosesTheTime`, in virtual time. It was not run on real processes.
+
+**Attacked.** Calm networks of 4, 10 and 11 subnets, with two to four floodfills, ran for 130 virtual minutes. No router lacked the time at any second.

@@ -11,13 +11,16 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A flood from many addresses can end streams that pause](bug-flood-ends-paused-streams.md) | new |
 | [A flood of new streams fails other people's first messages](bug-flood-of-new-streams.md) | new |
 | [When a peer's gateways were full, messages timed out and were not refused](bug-full-gateways-time-out.md) | Q3 |
+| [Three liars that answer last keep the time in doubt](bug-late-liars-renew-the-doubt.md) | new |
 | [A disk that is lost between two receipts can lose a tip with no warning](bug-loss-between-receipts.md) | new |
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
 | [A mailbox that was taking mail refused its reader](bug-mailbox-opens-late.md) | new |
 | [After a restart, some destinations waited for a tunnel while others had several](bug-many-destinations-restart.md) | A7 |
 | [One machine can tell whether an address is hosted on a given floodfill](bug-marked-floodfill.md) | new |
+| [A router that finds no majority for the time waits an hour](bug-no-majority-for-an-hour.md) | new |
 | [Promise 4 cannot be kept with too few relays, or with no live address](bug-no-route-at-all.md) | A9 |
 | [`publish` gives a removal to hosts that cannot vouch for their roster](bug-publish-through-stale-hosts.md) | new |
+| [A minority that answers first sets the clock for a moment](bug-quick-liars-set-the-clock.md) | new |
 | [One machine finds the relay that hosts a known address, at its next restart](bug-relay-restart-unmasks.md) | new |
 | [A restart among overloaded relays can take over 45 s](bug-restart-among-overloaded-relays.md) | K1 |
 | [Failures that were seen once, and not explained](bug-seen-once.md) | K18 |

@@ -1,6 +1,6 @@
 # Changed tests: time, floodfills and reachability
 
-Checked by a reader who did not change them, except for the last row.
+Checked by a reader who did not change them.
 
 | test | change | verdict |
 | --- | --- | --- |
@@ -14,4 +14,4 @@ Checked by a reader who did not change them, except for the last row.
 | `UninvitedPeersTest` | The liars invented 6 relays and not 12 | The change was made so that it failed on the old code. It now runs with both |
 | The audit's `send_is_answered` | Counts from waking | [Right](bug-audit-counts-frozen-time.md). Its self-test fails without it |
 | `./check` after a suspend | Lists what is excused | Stricter, after [two holes](bug-void-run-hides-failures.md) were mended. A run that passed is no longer repeated, which hides no failure |
-| `NetworkClockTest.twoPeersConfirm…` | Replaced by two tests | It required [a bug](bug-two-peers-confirm-a-wrong-time.md). Nobody else has checked this |
+| `NetworkClockTest.twoPeersConfirm…` | Replaced by two tests | It required [a bug](bug-two-peers-confirm-a-wrong-time.md). Right, and both fail without the cure. But they no longer showed that one peer is too few, which `onePeerNeverConfirmsIt` now does |

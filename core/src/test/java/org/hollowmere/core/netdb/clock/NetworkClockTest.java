@@ -92,6 +92,17 @@ class NetworkClockTest {
     }
 
     @Test
+    void onePeerNeverConfirmsIt() {
+        hear(15, 0);
+        timers.advance(100);
+        clock.doubt();
+        hearNow(1, 0);
+        timers.advance(60_000);
+        clock.settle(NetworkClock.QUORUM);
+        assertThat(clock.isSynchronised()).isFalse();
+    }
+
+    @Test
     void aTimeInDoubtIsReplacedByAQuorumOfNewSamplesButNotByTheQuickest() {
         hear(15, 0);
         timers.advance(100);

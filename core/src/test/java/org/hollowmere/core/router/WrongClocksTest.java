@@ -1,0 +1,95 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.hollowmere.core.time.NetworkTime;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Some peers' clocks are wrong. What a router makes of that must not depend on when they answer. */
+@Tag("slow")
+class WrongClocksTest {
+    private static final long YEAR = 365 * 86_400_000L;
+    private static final int STEP_MILLIS = 5;
+
+    @Test
+    @ExpectedToFail("A router that lacks the time does not ask a subnet again until its sample expires, after an hour")
+    void aRouterHasTheTimeSoonAfterItsPeersClocksAreCorrected() {
+        var network = new VirtualNetwork(5, 0);
+        Machine restarted = network.floodfills.getFirst();
+        List<Machine> wrong = network.floodfills.subList(1, 3);
+        wrong.forEach(peer -> peer.stepWallClock(60_000));
+        restarted.restart();
+        network.run(10_000);
+        wrong.forEach(peer -> peer.stepWallClock(-60_000));
+        network.run(45_000);
+        assertThat(hasTheTime(restarted)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("The late answers to one doubt's pings are the three warnings that cause the next")
+    void threeLiarsOfFourteenWhoAnswerLastDoNotKeepTheTimeInDoubt() {
+        var network = new VirtualNetwork(15, 0);
+        Machine victim = network.floodfills.getFirst();
+        List<Machine> liars = network.floodfills.subList(12, 15);
+        liars.forEach(liar -> liar.stepWallClock(50_000));
+        delay(network, liars, victim, 100);
+        victim.restart();
+        network.run(10_000);
+        assertThat(millisWhile(network, () -> !hasTheTime(victim)))
+                .as("milliseconds without the time")
+                .isLessThan(500);
+    }
+
+    @Test
+    @ExpectedToFail("The first nine answers set the clock at once, and later ones only take that back")
+    void fiveLiarsOfFourteenWhoAnswerFirstDoNotSetTheClock() {
+        var network = new VirtualNetwork(15, 0);
+        Machine victim = network.floodfills.getFirst();
+        network.floodfills.subList(1, 6).forEach(liar -> liar.stepWallClock(YEAR));
+        delay(network, network.floodfills.subList(10, 15), victim, 100);
+        victim.stepWallClock(1_000);
+        BooleanSupplier misled = () -> hasTheTime(victim)
+                && Math.abs(victim.router().status().wallClockErrorMillis()) > NetworkTime.MAX_ERROR_MILLIS;
+        assertThat(millisWhile(network, misled))
+                .as("milliseconds synchronised and a year wrong")
+                .isZero();
+    }
+
+    private static boolean hasTheTime(Machine machine) {
+        return machine.router().status().clockSynchronised();
+    }
+
+    /** Of the next five seconds. */
+    private static long millisWhile(VirtualNetwork network, BooleanSupplier condition) {
+        long millis = 0;
+        for (long end = network.now() + 5_000; network.now() < end; ) {
+            network.run(STEP_MILLIS);
+            if (condition.getAsBoolean()) millis += STEP_MILLIS;
+        }
+        return millis;
+    }
+
+    private static void delay(VirtualNetwork network, List<Machine> senders, Machine receiver, long millis) {
+        var held = new ArrayDeque<VirtualNetwork.Packet>();
+        network.settle(receiver.endpoint, new VirtualNetwork.Resident() {
+            @Override
+            public void hear(VirtualNetwork.Packet packet) {
+                if (senders.stream().anyMatch(sender -> sender.endpoint.equals(packet.from()))) held.add(packet);
+                else receiver.hear(packet);
+            }
+
+            @Override
+            public void turn() {
+                while (!held.isEmpty() && held.element().sentAt() + millis <= network.now()) {
+                    receiver.hear(held.remove());
+                }
+                receiver.turn();
+            }
+        });
+    }
+}
