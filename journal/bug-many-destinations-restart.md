@@ -13,3 +13,5 @@ A restart can take over 45 s when the routers are starved of CPU during a surge,
 **Cost.** Destinations that open together get their second tunnels a round trip later, and their first without a parallel try.
 
 **Why it is open.** It did not cure the real case. Twenty real routers on one core, once each: the slowest restart took 74 s before, and 72 s with this change. Where the time now goes was not traced. The sender's side of it is K1.
+
+**On two cores too.** At 15a2d0e4, [the check of the promises](promise-checks.md) broke R42 in the plan `two-cores`, seed 7106: one of eight addresses took 56 s.

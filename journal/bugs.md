@@ -15,6 +15,8 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A disk that is lost between two receipts can lose a tip with no warning](bug-loss-between-receipts.md) | new |
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
 | [A mailbox that was taking mail refused its reader](bug-mailbox-opens-late.md) | new |
+| [A source is told to try again for a reply's file that no host has](bug-source-not-told-of-lost-files.md) | new |
+| [A message timed out although three later ones got through](bug-stream-misses-last-route.md) | new |
 | [After a restart, some destinations waited for a tunnel while others had several](bug-many-destinations-restart.md) | A7 |
 | [One machine can tell whether an address is hosted on a given floodfill](bug-marked-floodfill.md) | new |
 | [A router that finds no majority for the time waits an hour](bug-no-majority-for-an-hour.md) | new |

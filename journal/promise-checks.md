@@ -1,7 +1,7 @@
 # Checks of every promise, on real processes
 
 Each run of [the two checkers](../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit.
-*Kept* means only that no run broke a row. The checkers had 8 of the machine's 32 cores. **The rest of it was busy**, so none of this shows what an idle machine does.
+*Kept* means only that no run broke a row. The checkers had 8 of the machine's 32 cores, and in the last check 8 each. **The rest of it was busy**, so none of this shows what an idle machine does.
 
 **Not covered by the checkers:** hostile routers and hosts (R60, T54), hot keys (R37), and power cuts (R31, T55), which were [checked apart](#power-cuts).
 R44 is judged only by the routers' own counters, and R57 only by searching relays' memory and disks.
@@ -15,6 +15,8 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 28d972bc | router, the other plans but `calm` | 7103 | R30, R41, R42 |
 | 7fcf2c88 | newsroom | 7104 | none |
 | 344f737d | router: `isolated`, `half-nat`, `one-core`, `narrow`, `crowd` | 7105 | R16, R30, R41, R42 |
+| **15a2d0e4** | router, the 17 default plans | 7106 | R14, R30, R42, R45 |
+| **15a2d0e4** | newsroom | 7107 | T17 |
 
 ## 4e1dd2ff and 28d972bc, 2027-01-05
 
@@ -34,6 +36,18 @@ In the newsroom's run, `publish` refused to replace both hosts at once, and so t
 ## 344f737d, after the changes to guards and relays
 
 R30, R41 (79 to 82 s) and R42 (up to 73 s) broke as before. **R16** was new: in `one-core`, [a mailbox that was taking mail refused its reader](bug-mailbox-opens-late.md).
+
+## 15a2d0e4, after the last fix
+
+- **R14**, new: in `floodfills`, [one message timed out although three later ones got through](bug-stream-misses-last-route.md). The two ends could talk for only 4 s more, so the rule may ask too much. It was not changed.
+- **R30**, in six plans, as before.
+- **R42**, now also in `two-cores`: one of eight addresses took 56 s to [come back](bug-many-destinations-restart.md).
+- **R45.** In `surge`, 193 of 3,198 ordinary messages failed, in 11 streams of two routers. It is [the same stall](bug-surge-stalls-conversations.md).
+- **T17**, new: [a source is told at every visit to try again](bug-source-not-told-of-lost-files.md) for a file that had one receipt, and was lost with that host's disk.
+
+R48 is [mended](bug-garbage-fills-heap.md): `applications` peaked at 212 MiB. The plans that broke R16 and R41 were not run on this commit. Nothing was done about either since 344f737d, so they count as broken.
+
+A row that is kept here can still be broken by [an open bug](bugs.md) that no plan provokes. [Publishing through stale hosts](bug-publish-through-stale-hosts.md) breaks T36 and T38, for example.
 
 ## Power cuts
 
