@@ -45,7 +45,7 @@ R30, R41 (79 to 82 s) and R42 (up to 73 s) broke as before. **R16** was new: in 
 - **R45.** In `surge`, 193 of 3,198 ordinary messages failed, in 11 streams of two routers. It is [the same stall](bug-surge-stalls-conversations.md).
 - **T17**, new: [a source is told at every visit to try again](bug-source-not-told-of-lost-files.md) for a file that had one receipt, and was lost with that host's disk.
 
-R48 is [mended](bug-garbage-fills-heap.md): `applications` peaked at 212 MiB. The plans that broke R16 and R41 were not run on this commit. Nothing was done about either since 344f737d, so they count as broken.
+R48 is [mended](bug-garbage-fills-heap.md): `applications` peaked at 212 MiB. The plans that broke R16 and R41 were run on 344f737d, whose product code is the same, so those rows are broken too.
 
 A row that is kept here can still be broken by [an open bug](bugs.md) that no plan provokes. [Publishing through stale hosts](bug-publish-through-stale-hosts.md) breaks T36 and T38, for example.
 
