@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: verify/promises/newsroom/record
+    Test: TruthfulnessTest, verify/promises/newsroom/record
 
 If a reply's file was on only one host, and that host loses its disk, `tip replies --to` fails at every visit. It says that the file "may have been deleted, or the newsroom's servers cannot be reached", and to try again, although no host has it. The replies' texts and other files are still shown and saved.
 
@@ -14,4 +14,4 @@ The record also shows an empty `.draft` file left in the source's folder. Nothin
 So `--delete` never takes that reply either, and the failure lasts until it expires. `ReplyExport.save` does not remove its draft when the fetch fails.
 
 **To try next.** Nothing was tried. When every host has answered and none has the files, say so as a warning, as a desk does, and ask the source to tell the journalist.
-There is no unit test: the load is the test, and it meets this only by chance. One can be built directly: a reply with one receipt, and that host's disk emptied.
+`aSourceIsNotToldThatHostsMayBeDown…` shows the false reason, and is marked as expected to fail.

@@ -15,8 +15,6 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A disk that is lost between two receipts can lose a tip with no warning](bug-loss-between-receipts.md) | new |
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
 | [A mailbox that was taking mail refused its reader](bug-mailbox-opens-late.md) | new |
-| [A source is told to try again for a reply's file that no host has](bug-source-not-told-of-lost-files.md) | new |
-| [A message timed out although three later ones got through](bug-stream-misses-last-route.md) | new |
 | [After a restart, some destinations waited for a tunnel while others had several](bug-many-destinations-restart.md) | A7 |
 | [One machine can tell whether an address is hosted on a given floodfill](bug-marked-floodfill.md) | new |
 | [A router that finds no majority for the time waits an hour](bug-no-majority-for-an-hour.md) | new |
@@ -30,7 +28,9 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [An attacker in a router's own /16 can spend its shares at a relay](bug-shared-subnet.md) | new |
 | [`publish` drops a silent host that has the last copy of confirmed mail](bug-silent-host-dropped.md) | new |
 | [Small holes that a peer can still use](bug-small-holes.md) | K19 |
+| [A source is told to try again for a reply's file that no host has](bug-source-not-told-of-lost-files.md) | new |
 | [A spare stick's removal of one journalist can bring back another](bug-spare-removal-undoes-another.md) | new |
+| [A message timed out although three later ones got through](bug-stream-misses-last-route.md) | new |
 | [A surge stalls conversations](bug-surge-stalls-conversations.md) | K15 |
 | [Two programs that send one upload at once share its files](bug-two-programs-share-files.md) | new |
 | [A link to the web in a cleaned document can name the source](bug-web-links-name-source.md) | new |

@@ -3,6 +3,7 @@ package org.hollowmere.newsroom;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What people are told is never stronger than what is known. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -355,6 +357,36 @@ class TruthfulnessTest {
             newsroom.network.networkErrorDays = 0;
             assertThat(newsroom.send(newsroom.newSource(), "the prekeys are still there"))
                     .isEqualTo(2);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A source's side does not tell files that no host has from hosts that are down")
+    void aSourceIsNotToldThatHostsMayBeDownWhenAllSayThatAFileIsGone(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            newsroom.connect(ada).reply(source.thread().id(), "reply", List.of(FILE), Upload.ProgressListener.NONE);
+            ItemId lost = requireNonNull(newsroom.visit(source)
+                            .read()
+                            .replies()
+                            .getFirst()
+                            .letter()
+                            .files())
+                    .item(newsroom.invitation.newsroom());
+            for (int host = 1; host <= 2; host++) {
+                newsroom.tamper(
+                        host,
+                        (request, honest) -> request.equals(new Request.Get(lost))
+                                ? new Response.Refused(Response.Refusal.NOT_HELD)
+                                : honest);
+            }
+            Path folder = Files.createDirectory(root.resolve("saved"));
+            var export = new ReplyExport(newsroom.visit(source), folder, new Transcript(new ArrayList<>()));
+
+            assertThat(String.valueOf(catchThrowable(() -> export.run(false)))).doesNotContain("cannot be reached");
         }
     }
 
