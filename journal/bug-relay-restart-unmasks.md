@@ -1,17 +1,30 @@
-# One machine finds the relay that hosts a known address, at its next restart
+# One machine found the relay that hosted a known address, at its next restart
 
     Findings: new
-    Status: open
-    Test: StrangerAtFloodfillsTest
+    Status: fixed
+    Test: StrangerAtFloodfillsTest, RoleTest, HiddenServerTest
 
-Anyone who knows an address can find its router when that restarts, if the router is also a relay, as one with a public IP address is by default. If an address's location matters, start its router with `--client`.
-
-**How it shows.** An address's lease set says when it started, and a router info says when it was issued, both to the second. Floodfills list router infos to anyone.
-A stranger that asks for the lists once after each restart found 10 hosts of 10, among 48 routers (`norByTheDatesOfRelays`). In a large network it would take a second restart.
-This is [F3](bug-strangers-as-diallers.md) by another way. It does not touch sources, desks, or routers behind NAT, which are not listed.
+**How it showed.** An address's lease set says when it started, and a router info says when it was issued, both to the second. Floodfills list router infos to anyone, and any router with a public IP address was a relay.
+A stranger that asked for the lists once after each restart found 10 hosts of 10, among 48 routers. This is [F3](bug-strangers-as-diallers.md) by another way.
 
 **Why blurring the dates is no cure.** The router info also has a new 0-RTT key after each start, so polling the lists shows the same. Without that, a stranger can keep a link to every relay and see which one breaks.
-An address's restart cannot be hidden either: its streams fail with `peer_restarted`, and promise 4 has it back within 45 s.
+An address's restart cannot be hidden either: its streams fail with `peer_restarted`, and promise 4 has it back within 45 s. A first answer, to advise `--client`, was only a warning.
 
-**What should be tried next.** Do not publish an address on a listed relay unless its operator says that its location is no secret. That changes the default for every server, and takes relays from
-small networks, so it is a decision about the design. The threat model and the guide to hosting a site now say to use `--client`, which is a warning and not a fix.
+**Fix.** `Role` keeps the two apart.
+
+- A router is unlisted unless it has `--relay` or `--floodfill`.
+- A relay opens no destination unless it has `--public-location`. That includes unpublished ones, since a site sees its visitor's streams end. Options that need one stop it from starting, and the socket says `relay_only`. Behind those hints, its limit on tunnels is 0.
+- The role belongs to the data directory, which is a relay's once it has `router.key`. Such a directory does not host even with `--client`, and one with destinations' keys does not start to relay.
+- An older directory has that key. So it goes on relaying if it has no addresses, and otherwise does not start until its operator has chosen. Its mail is not touched.
+- `--testnet` implies both options. The simulator makes its own settings, and its routers both relay and host.
+
+Relaying by default and leaving the lists at the first `open` was rejected: the relay that leaves points at the address that arrives. So was refusing with "restart unlisted", for the same reason.
+
+**Two siblings.** An unlisted server, as a newsroom's host already was, still dialled some thirty floodfills at each start, and any of those could make the same match. It now asks through its cards and guards, as a source does.
+And in a small network it drew ten new holders for its peer backups at each start: 28 routers of 48 saw one of five restarts. It now saves its holders, and at most 17 do.
+
+**What is inherent.** Cards, guards and those holders see it restart, and two routers on one machine reboot together. The stop of an older program that both relayed and hosted is seen as all its earlier stops were.
+
+**Cost.** Users no longer relay for each other, so a network needs volunteers, and a user's traffic is not mixed with relayed traffic. An upgrade needs a decision from whoever hosts. A router whose cards and guards are dead starts 2 s later.
+
+**The test** runs the same attack twice, with the same limits: it finds at least 9 of 10 addresses on relays, and under 2 on unlisted routers. `RoleTest` shows that the second is what no options give.

@@ -81,7 +81,8 @@ class Router:
                 FAKETIME_DISABLE_SHM="1",
                 NO_FAKE_STAT="1",
             )
-        command = [self.launcher, "router", *["--testnet"] * self.testnet, "--log-level", "trace", *self._place()]
+        mode = ["--testnet"] if self.testnet else ["--relay", "--public-location"]
+        command = [self.launcher, "router", *mode, "--log-level", "trace", *self._place()]
         command += ["--bootstrap", self.bootstrap, *self.options]
         self.record.add("start", router=self.index, disk=disk, copied_at=self.copied_at)
         with open(self.log, "ab") as log:

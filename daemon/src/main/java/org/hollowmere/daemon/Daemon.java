@@ -1,5 +1,6 @@
 package org.hollowmere.daemon;
 
+import org.hollowmere.daemon.config.Role;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -68,7 +69,8 @@ public final class Daemon implements AutoCloseable {
         directory = new DataDirectory(settings.data());
         parts.push(directory.lock());
         Crypto crypto = new SodiumCrypto();
-        loop = newLoop(settings, harness, crypto);
+        Role role = Role.of(settings, directory);
+        loop = newLoop(settings, role, harness, crypto);
         disk = new Worker("disk", loop);
         upkeep = new Upkeep(loop, directory, disk);
         new HeapTrimmer(loop, Runtime.getRuntime()::totalMemory, System::gc).start();
@@ -81,7 +83,7 @@ public final class Daemon implements AutoCloseable {
         Supplier<List<String>> hostWarnings =
                 () -> host.map(NewsroomHost::warnings).orElse(List.of());
         parts.push(ApiServer.open(
-                new Services(loop, directory, disk, arrivals, mailboxes, sites, hostWarnings, settings.testnet()),
+                new Services(loop, directory, disk, arrivals, mailboxes, sites, hostWarnings, role, settings.testnet()),
                 memory));
         Integer consolePort = settings.apps().consolePort();
         if (consolePort != null) openConsole(consolePort, settings, () -> host.flatMap(NewsroomHost::status));
@@ -186,15 +188,13 @@ public final class Daemon implements AutoCloseable {
         }
     }
 
-    private RouterLoop newLoop(Settings settings, Harness harness, Crypto crypto) throws Problem {
+    private RouterLoop newLoop(Settings settings, Role role, Harness harness, Crypto crypto) throws Problem {
         // With a new identity, a host that used to be a relay cannot be dialled by its old contact card.
-        Seed identity = settings.client() || settings.isHiddenHost()
-                ? Seed.generate(new SecureRandom())
-                : directory.routerIdentity();
+        Seed identity = role.listed() ? directory.routerIdentity() : Seed.generate(new SecureRandom());
         byte[] savedPeers = directory.savedPeers();
         InetSocketAddress listen = settings.listen();
         Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
-        RouterConfig config = config(settings, internet).withMaxGuards(settings.maxGuards());
+        RouterConfig config = config(settings, role, internet).withMaxGuards(settings.maxGuards());
         try {
             UdpSocket socket = UdpSocket.bind(listen);
             parts.push(socket);
@@ -219,13 +219,14 @@ public final class Daemon implements AutoCloseable {
         }
     }
 
-    private static RouterConfig config(Settings settings, Internet internet) {
+    private static RouterConfig config(Settings settings, Role role, Internet internet) {
         Endpoint endpoint = UdpSocket.endpointOf(settings.listen());
         int upKbit = settings.upKbit();
-        if (settings.client()) return RouterConfig.client(endpoint, internet, upKbit, settings.maxTunnels());
-        if (settings.isHiddenHost())
-            return RouterConfig.hiddenServer(endpoint, internet, upKbit, settings.maxTunnels());
-        return new RouterConfig(endpoint, internet, settings.floodfill(), upKbit, settings.maxTunnels());
+        // No way of opening a destination gets past a limit of no tunnels.
+        int maxTunnels = role.mayHaveDestinations() ? settings.maxTunnels() : 0;
+        if (settings.client()) return RouterConfig.client(endpoint, internet, upKbit, maxTunnels);
+        if (!role.listed()) return RouterConfig.hiddenServer(endpoint, internet, upKbit, maxTunnels);
+        return new RouterConfig(endpoint, internet, settings.floodfill(), upKbit, maxTunnels);
     }
 
     /**

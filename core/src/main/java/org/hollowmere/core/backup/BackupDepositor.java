@@ -1,5 +1,6 @@
 package org.hollowmere.core.backup;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -45,7 +46,10 @@ final class BackupDepositor {
     private final PeerLists lists;
     private final Timer review;
     private final Map<Link, Deposit> deposits = new LinkedHashMap<>();
-    private final List<Link> extraHolders = new ArrayList<>();
+    private final Map<Link, Contact> extraHolders = new LinkedHashMap<>();
+
+    /** Those of the last run, until they are dialled again. A holder sees us stop and start, so few should ever be one. */
+    private final List<Contact> formerHolders = new ArrayList<>();
 
     /** Whether the router has had guards, or been a relay. It stays true when all guards have just died. */
     private boolean established;
@@ -71,6 +75,14 @@ final class BackupDepositor {
         deposit();
     }
 
+    List<Contact> holdersToSave() {
+        return Stream.concat(formerHolders.stream(), extraHolders.values().stream()).distinct().limit(HOLDERS_IF_SMALL).toList();
+    }
+
+    void restoreHolder(Contact holder) {
+        if (formerHolders.size() < HOLDERS_IF_SMALL) formerHolders.add(holder);
+    }
+
     /** A later date would outrank every honest list. Without the network's time, the next review checks it. */
     private long latestDate() {
         return env.time().isSynchronised() ? env.time().now() + MAX_AHEAD_MILLIS : Long.MAX_VALUE;
@@ -82,13 +94,16 @@ final class BackupDepositor {
         if (env.now() >= fetchAt || lists.isEmpty() || source.isNetworkSmall()) fetch();
         established |= source.isRelay() || !source.guardLinks().isEmpty();
         boolean wantsExtra = !established || source.isNetworkSmall();
-        for (Link extra : List.copyOf(extraHolders)) {
+        for (Link extra : List.copyOf(extraHolders.keySet())) {
             if (wantsExtra && extra.isAlive()) continue;
             extraHolders.remove(extra);
             extra.release();
         }
         if (!lists.isEmpty()) {
-            if (established && wantsExtra) addExtraHolders(HOLDERS_IF_SMALL, source.relays());
+            if (established && wantsExtra) {
+                while (!formerHolders.isEmpty()) addExtraHolder(formerHolders.removeFirst());
+                addExtraHolders(HOLDERS_IF_SMALL, source.relays());
+            }
             deposit();
         }
         review.after(env.jitter(interval));
@@ -114,12 +129,14 @@ final class BackupDepositor {
         for (Contact relay : env.sample(candidates, candidates.size())) {
             if (counted.size() >= wanted) return;
             if (isBootstrapPeer(relay.id()) || relay.id().equals(links.id()) || counted.contains(relay.id())) continue;
-            Link link = links.dial(relay.withoutZeroRttKey());
-            if (link == null) continue;
-            link.hold();
-            extraHolders.add(link);
-            counted.add(relay.id());
+            if (addExtraHolder(relay.withoutZeroRttKey())) counted.add(relay.id());
         }
+    }
+
+    private boolean addExtraHolder(Contact relay) {
+        Link link = links.dial(relay);
+        if (link != null && extraHolders.putIfAbsent(link, relay) == null) link.hold();
+        return link != null;
     }
 
     /** A holder must be alive to return its list, so a list that names the holder always leads to a live peer. */
@@ -149,7 +166,7 @@ final class BackupDepositor {
 
     private List<Link> holders() {
         var holders = new ArrayList<>(source.guardLinks());
-        holders.addAll(extraHolders);
+        holders.addAll(extraHolders.keySet());
         return holders;
     }
 

@@ -52,18 +52,22 @@ public final class PeerBackups {
         restorer.start();
     }
 
-    /** The lists cannot be fetched again once their signers are dead, so they are kept on disk. */
+    /** The lists cannot be fetched again once their signers are dead, so they are kept on disk. An empty blob ends them, and the holders follow. */
     public byte[] save() {
         var out = new WireWriter();
         for (PeerList list : lists.all()) out.blob(list.toBytes());
+        out.blob(new byte[0]);
+        depositor.holdersToSave().forEach(holder -> holder.write(out));
         return out.toBytes();
     }
 
     public void load(byte[] saved) {
         try {
-            for (var in = new WireReader(saved); in.remaining() > 0; ) lists.add(PeerList.read(in.blob()));
+            var in = new WireReader(saved);
+            for (byte[] list = in.blob(); list.length > 0; list = in.blob()) lists.add(PeerList.read(list));
+            while (in.remaining() > 0) depositor.restoreHolder(Contact.read(in));
         } catch (Malformed _) {
-            // A damaged copy is treated as none.
+            // What came before the damage is kept. An older file ends after its lists.
         }
     }
 

@@ -53,7 +53,7 @@ public record RouterConfig(
         return new RouterConfig(endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true);
     }
 
-    /** A client-only router at a lasting address. No other router has a reason to dial it, so it has no record of any. */
+    /** A client-only router at a lasting address, as any is unless it is asked to relay. No other has a reason to dial it. */
     public static RouterConfig hiddenServer(Endpoint endpoint, Internet internet, int upKbit, int maxTunnels) {
         return new RouterConfig(
                 endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true, true, DEFAULT_MAX_GUARDS);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A router's health, with nothing in it that names an address or a path.
  *
  * @param awaited null once it knows the time and enough routers to build tunnels
+ * @param listed whether it is a relay, or becomes one when others can reach it; if not, it never tests whether they can
  * @param wallClockErrorMillis how far the machine's clock is ahead of the network's
  * @param knownRelays counting one for each subnet, as does {@code knownFloodfills}
  * @param size null until it has heard enough to tell
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RouterStatus(
         @Nullable Awaited awaited,
+        boolean listed,
         Reachability reachability,
         boolean floodfill,
         boolean clockSynchronised,

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.api;
 
+import java.util.Set;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import org.hollowmere.core.crypto.Seed;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Interprets and dispatches the requests of one connection. */
 final class ApiSession {
+    private static final Set<String> OPEN_A_DESTINATION = Set.of("open", "serve", "lookup", "ping");
+
     private final Services services;
     private final OutputQueue outputQueue;
     private final Runnable onUnblocked;
@@ -41,7 +44,9 @@ final class ApiSession {
     void onRequest(ApiRequest request) {
         ApiReply reply = request.reply();
         try {
-            switch (request.text("op")) {
+            String op = request.text("op");
+            if (OPEN_A_DESTINATION.contains(op) && !services.role().mayHaveDestinations()) throw Rejection.relayOnly();
+            switch (op) {
                 case "send" -> send(request);
                 case "ack" -> ack(request);
                 case "credit" -> credit(request);

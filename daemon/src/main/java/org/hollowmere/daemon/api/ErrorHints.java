@@ -72,9 +72,9 @@ public final class ErrorHints {
     public static Optional<String> onSize(@Nullable NetworkSize size) {
         if (size == null || !size.isTooSmall()) return Optional.empty();
         String lack = size.relays() < NetworkSize.MIN_RELAYS
-                ? "it needs %d routers that others can reach, in different subnets, and has %d. Start more, or open their UDP ports."
+                ? "it needs %d routers that others can reach, in different subnets, and has %d. Start more with --relay, or open their UDP ports."
                         .formatted(NetworkSize.MIN_RELAYS, size.relays())
-                : "it needs %d floodfills in different subnets, and has %d. Start more routers without --never-floodfill."
+                : "it needs %d floodfills in different subnets, and has %d. Start more relays without --never-floodfill."
                         .formatted(NetworkSize.MIN_FLOODFILLS, size.floodfills());
         return Optional.of("The network is too small: " + lack);
     }

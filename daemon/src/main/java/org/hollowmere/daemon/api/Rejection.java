@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.api;
 
+import org.hollowmere.daemon.config.Role;
 import java.util.Set;
 import org.hollowmere.client.Refusal;
 import org.hollowmere.core.netdb.membership.NetworkSize;
@@ -28,6 +29,10 @@ final class Rejection extends Exception {
 
     static Rejection inUse(String hint) {
         return new Rejection("in_use", hint);
+    }
+
+    static Rejection relayOnly() {
+        return new Rejection("relay_only", Role.WHY_NO_DESTINATIONS + " " + Role.HOW_TO_HAVE_DESTINATIONS);
     }
 
     static Rejection taken() {

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.api;
 
+import org.hollowmere.daemon.config.Role;
 import java.util.List;
 import java.util.function.Supplier;
 import org.hollowmere.daemon.mail.Mailboxes;
@@ -18,4 +19,5 @@ public record Services(
         Mailboxes mailboxes,
         Sites sites,
         Supplier<List<String>> hostWarnings,
+        Role role,
         boolean testnet) {}

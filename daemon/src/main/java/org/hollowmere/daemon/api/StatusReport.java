@@ -29,6 +29,7 @@ final class StatusReport {
         Map<String, Object> report = Json.object("ready", status.ready());
         Awaited awaited = status.awaited();
         if (awaited != null) report.put("waiting_for", awaited.name().toLowerCase(Locale.ROOT));
+        report.put("listed", status.listed());
         report.put("reachability", status.reachability().name().toLowerCase(Locale.ROOT));
         report.put("floodfill", status.floodfill());
         report.put(

@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
         name = "card",
         description = {
             "Print the router's contact card, for others' bootstrap files.",
-            "Creates the router's identity if it has none. The router need not be running."
+            "Creates the router's identity if it has none, which makes it a relay. The router need not be running."
         })
 @SuppressWarnings("NullAway.Init") // picocli fills the fields.
 final class CardCommand implements Callable<Integer> {
@@ -42,7 +42,7 @@ final class CardCommand implements Callable<Integer> {
         var identity = data.directory().routerIdentity();
         if (isNew)
             System.err.println(
-                    "Made a new router identity in " + data.directory().root() + ".");
+                    "Made a new router identity in " + data.directory().root() + ", so a router with that directory is a relay.");
         System.out.println(RouterInfo.introduction(identity, UdpSocket.endpointOf(listen), new SodiumCrypto())
                 .revealText());
         return 0;

@@ -20,7 +20,7 @@ final class StatusCommand extends ClientCommand {
                 Destinations  %d, with %d inbound and %d outbound tunnels""".formatted(
                         status.flag("ready") ? "ready" : "not ready",
                         status.flag("floodfill") ? ", floodfill" : "",
-                        reachability(status.text("reachability")),
+                        status.flag("listed") ? reachability(status.text("reachability")) : "not listed (it sends and hosts, but does not relay)",
                         status.number("known_relays"),
                         status.number("known_floodfills"),
                         status.number("links"),
@@ -39,7 +39,7 @@ final class StatusCommand extends ClientCommand {
     private static String reachability(String code) {
         return switch (code) {
             case "reachable" -> "reachable by others";
-            case "behind_nat" -> "behind NAT (it sends and hosts, but does not relay)";
+            case "behind_nat" -> "behind NAT (so it does not relay)";
             default -> "testing whether others can reach it";
         };
     }

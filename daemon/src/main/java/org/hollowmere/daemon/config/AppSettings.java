@@ -25,4 +25,8 @@ public record AppSettings(
     public static final int DEFAULT_NEWSROOM_QUOTA_MIB = 51_200;
     public static final AppSettings NONE = new AppSettings(
             null, null, null, List.of(), null, false, DEFAULT_NEWSROOM_QUOTA_MIB, null, Notifier.DEFAULT_HOUR);
+
+    boolean needDestinations() {
+        return socksPort != null || samPort != null || !services.isEmpty() || newsroomHost != null;
+    }
 }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bootstrap a file of contact cards; a router that has saved peers needs none
  * @param client whether it only dials out, under a new identity at each start
+ * @param relay whether it was asked to relay; {@link Role} says whether it does
+ * @param publicLocation whether anyone may know where its destinations are
  * @param mailQuotaMib the most disk that each mailbox may fill
  */
 public record Settings(
@@ -19,6 +21,8 @@ public record Settings(
         @Nullable Path bootstrap,
         boolean testnet,
         boolean client,
+        boolean relay,
+        boolean publicLocation,
         FloodfillPolicy floodfill,
         int upKbit,
         int maxTunnels,
@@ -26,15 +30,6 @@ public record Settings(
         int mailQuotaMib,
         AppSettings apps) {
     public static final int DEFAULT_MAIL_QUOTA_MIB = 2048;
-
-    /**
-     * Whether it is a newsroom's host that does nothing for other routers. A relay or floodfill is dialled by sources,
-     * and would hold a source's IP address at the moment when the tip arrives.
-     */
-    public boolean isHiddenHost() {
-        boolean askedToServe = apps.newsroomRelay() || floodfill == FloodfillPolicy.ALWAYS;
-        return apps.newsroomHost() != null && !askedToServe && !client;
-    }
 
     /** A router of a private network, with defaults for all else. */
     public static Settings testnet(Path data, InetSocketAddress listen, Path bootstrap, boolean floodfill, int upKbit) {
@@ -44,6 +39,7 @@ public record Settings(
                 bootstrap,
                 true,
                 false,
+ true, true,
                 FloodfillPolicy.of(floodfill),
                 upKbit,
                 RouterConfig.DEFAULT_MAX_TUNNELS,

@@ -28,7 +28,7 @@ record Finding(Level level, String title, String advice) {
     /** Always reports on the network, reachability and the clock; on the rest only if something is wrong. */
     static List<Finding> all(SampleHistory history, long now) {
         RouterStatus status = history.latest().status();
-        var findings = new ArrayList<>(List.of(network(history), reachability(status.reachability()), clock(status)));
+        var findings = new ArrayList<>(List.of(network(history), role(status), clock(status)));
         if (now - history.latest().at() > STALLED_MILLIS) {
             findings.addFirst(new Finding(
                     Level.TROUBLE,
@@ -62,8 +62,12 @@ record Finding(Level level, String title, String advice) {
                 : new Finding(Level.TROUBLE, "The router cannot send or receive", ErrorHints.whyNotReady(status));
     }
 
-    private static Finding reachability(Reachability verdict) {
-        return switch (verdict) {
+    private static Finding role(RouterStatus status) {
+        if (!status.listed()) {
+            return new Finding(
+                    Level.GOOD, "Not listed", "It sends and hosts. It does not relay, so no list shows where it is.");
+        }
+        return switch (status.reachability()) {
             case REACHABLE -> new Finding(Level.GOOD, "Reachable by others", "It can relay their tunnels.");
             case UNKNOWN ->
                 new Finding(
@@ -74,7 +78,7 @@ record Finding(Level level, String title, String advice) {
                 new Finding(
                         Level.NOTE,
                         "Not reachable by others",
-                        "It can send and host, but cannot relay. To relay, let its UDP port (see `--listen`) through"
+                        "It cannot relay. To relay, let its UDP port (see `--listen`) through"
                                 + " your firewall, and forward it on your home router.");
         };
     }

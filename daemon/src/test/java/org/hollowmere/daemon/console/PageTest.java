@@ -82,6 +82,7 @@ class PageTest {
     private static RouterStatus joining(NetworkSize size) {
         return new RouterStatus(
                 size.isTooSmall() ? Awaited.RELAYS : Awaited.RELAY_LISTS,
+ true,
                 Reachability.REACHABLE,
                 false,
                 true,
@@ -102,7 +103,7 @@ class PageTest {
         int known = ready ? 20 : 0;
         return new RouterStatus(
                 ready ? null : Awaited.PEERS,
-                reachability,
+ true, reachability,
                 false,
                 ready,
                 clockError,

@@ -45,7 +45,7 @@ public final class TunnelRpcClient {
 
     private final Environment env;
     private final Tunnels tunnels;
-    private final Set<Contact> visitorsCards;
+    private final Set<Contact> cardsToAvoid;
     private final RpcTimeout margin = new RpcTimeout();
     private final TokenBucket retries;
     private final TokenBucket congestedRequests;
@@ -57,9 +57,9 @@ public final class TunnelRpcClient {
      */
     private final ExpiringMap<Long, Boolean> silent;
 
-    /** @param visitorsCards the contact cards of a source's or a desk's router */
-    public TunnelRpcClient(Environment env, Tunnels tunnels, Set<Contact> visitorsCards) {
-        this.visitorsCards = visitorsCards;
+    /** @param cardsToAvoid the contact cards of an unlisted router, which see its address */
+    public TunnelRpcClient(Environment env, Tunnels tunnels, Set<Contact> cardsToAvoid) {
+        this.cardsToAvoid = cardsToAvoid;
         this.env = env;
         this.tunnels = tunnels;
         retries = new TokenBucket(env.timers(), 6, 120);
@@ -162,7 +162,7 @@ public final class TunnelRpcClient {
 
     /** A card has seen this router start, and could match that with a lookup. */
     boolean isCard(RouterInfo floodfill) {
-        return visitorsCards.contains(floodfill.contact().withoutZeroRttKey());
+        return cardsToAvoid.contains(floodfill.contact().withoutZeroRttKey());
     }
 
     void onSilent(long floodfill) {

@@ -14,8 +14,9 @@ import org.hollowmere.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls of a source's or a desk's router. It dials only its {@link Proxies}, and asks everyone else through them.
- * Otherwise some floodfill would see its address, and seconds later its lookup of the newsroom.
+ * The calls of an unlisted router. It dials only its {@link Proxies}, and asks everyone else through them.
+ * Otherwise some floodfill would see its address, and seconds later a source's lookup of the newsroom, or the
+ * return of a known address.
  */
 public final class ProxiedRpc extends PeerRpc {
     /** A call is hedged through another proxy after this long, or sooner if the first is not known to answer. */

@@ -15,7 +15,7 @@ import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routers to which a source or a desk shows its address: its contact cards and its guards. A desk outlives those,
+ * The routers to which an unlisted router shows its address: its contact cards and its guards. A desk or a server outlives those,
  * so while too few of them answer, its saved peers may stand in. A source has none.
  */
 public final class Proxies {
@@ -45,6 +45,11 @@ public final class Proxies {
         this.guards = guards;
         this.savedPeers = new LinkedHashSet<>(savedPeers);
         shortSince = env.now();
+    }
+
+    /** Adds peers from a backup. */
+    public void restore(List<Contact> peers) {
+        peers.stream().limit(Math.max(0, KnownPeers.MAX_INTRODUCERS - savedPeers.size())).forEach(savedPeers::add);
     }
 
     /** Whether a call to this router goes directly. */

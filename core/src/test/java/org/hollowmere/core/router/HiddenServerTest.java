@@ -1,0 +1,83 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Endpoint;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** An unlisted router that hosts an address. Whoever sees it restart, and knows the address, has found it. */
+@Tag("slow")
+class HiddenServerTest {
+    @Test
+    void onlyItsCardsAndGuardsSeeItRestart() {
+        var network = new VirtualNetwork(20, 100);
+        List<Machine> cards = network.relays.subList(0, 3);
+        Machine server = hiddenServer(network, cards);
+        Seed keys = Seed.generate(network.random);
+        server.host(keys);
+        network.run(30_000);
+
+        Set<Endpoint> seenBy = whoSeesARestart(network, server, keys);
+
+        cards.forEach(card -> seenBy.remove(card.endpoint));
+        server.guards().forEach(guard -> seenBy.remove(guard.endpoint()));
+        assertThat(seenBy).isEmpty();
+    }
+
+    /** There it also has holders for its peer backups. If they changed, every relay would soon have been one. */
+    @Test
+    void inASmallNetworkTheSameFewSeeEveryRestart() {
+        var network = new VirtualNetwork(8, 40);
+        Machine server = hiddenServer(network, network.relays.subList(0, 3));
+        Seed keys = Seed.generate(network.random);
+        server.host(keys);
+        network.run(60_000);
+
+        var seenBy = new HashSet<Endpoint>();
+        for (int restart = 0; restart < 5; restart++) seenBy.addAll(whoSeesARestart(network, server, keys));
+
+        assertThat(seenBy.size()).as("three cards, four guards and ten holders").isLessThanOrEqualTo(17);
+    }
+
+    @Test
+    void itComesBackInTimeWithAnEmptyDiskWhenItsCardsAndHalfOfAllRoutersAreDead() {
+        var network = new VirtualNetwork(8, 16);
+        List<Machine> cards = network.relays.subList(0, 3);
+        Machine server = hiddenServer(network, cards);
+        Seed keys = Seed.generate(network.random);
+        server.host(keys);
+        network.run(60_000);
+
+        var dead = new ArrayList<>(network.relays.subList(0, 8));
+        dead.addAll(network.floodfills.subList(0, 4));
+        dead.forEach(router -> network.cutOff.add(router.endpoint));
+        long startedAt = network.now();
+        server.wipe().host(keys);
+
+        assertThat(network.now() - startedAt).isLessThan(35_000);
+    }
+
+    private static Machine hiddenServer(VirtualNetwork network, List<Machine> cards) {
+        Machine server = network.join(cards.stream().map(Machine::introduction).toList());
+        server.becomeHiddenServer();
+        return server;
+    }
+
+    private static Set<Endpoint> whoSeesARestart(VirtualNetwork network, Machine server, Seed keys) {
+        List<VirtualNetwork.Packet> packets = network.capture();
+        server.restart();
+        server.host(keys);
+        network.run(20_000);
+        return packets.stream()
+                .filter(packet -> packet.from().equals(server.endpoint))
+                .map(VirtualNetwork.Packet::to)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+}

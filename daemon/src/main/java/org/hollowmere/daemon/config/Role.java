@@ -1,0 +1,47 @@
+package org.hollowmere.daemon.config;
+
+import org.hollowmere.core.netdb.record.FloodfillPolicy;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.DataDirectory;
+
+/**
+ * Whether a router serves other routers, and whether it has destinations. Anyone can see a relay stop and start, and a
+ * destination's peers see the same of it. So a router does both only if its location is no secret.
+ *
+ * <p>The role belongs to the data directory, which is a relay's once it has a router identity. If it could change, a
+ * relay that left the lists would point at the address that came online just then.
+ *
+ * @param listed whether it is a relay or floodfill, or becomes one as soon as others can reach it
+ */
+public record Role(boolean listed, boolean mayHaveDestinations) {
+    public static final String WHY_NO_DESTINATIONS =
+            "A relay opens no destinations: anyone can see it restart, and so find an address that is on it.";
+    public static final String HOW_TO_HAVE_DESTINATIONS =
+            "Leave the relay running, and use a second router, with another --data and no --relay, best on another machine."
+                    + " Or, if it is no secret where this machine's addresses are, start it with --public-location.";
+
+    /** @throws Problem if the router would give away where its destinations are */
+    public static Role of(Settings settings, DataDirectory directory) throws Problem {
+        boolean known = directory.hasRouterIdentity();
+        boolean listed = isListed(settings, known);
+        if (settings.testnet() || settings.publicLocation() || !(listed || known)) return new Role(listed, true);
+        if (listed
+                && !settings.apps().needDestinations()
+                && directory.destinationNames().isEmpty()) return new Role(true, false);
+        if (!known) throw new Problem(WHY_NO_DESTINATIONS, "Leave out --relay and --floodfill, or add --public-location.");
+        throw new Problem(
+                "%s is a relay's data directory, since it has a router.key. %s Nothing was changed."
+                        .formatted(directory.root(), WHY_NO_DESTINATIONS),
+                "If it is no secret where its addresses are, add --public-location. Otherwise move its folders destinations,"
+                        + " mail and newsroom, and the options that use them, to another router. If it has not relayed"
+                        + " for some days, as behind NAT, you can instead remove router.key.");
+    }
+
+    private static boolean isListed(Settings settings, boolean known) {
+        if (settings.client()) return false;
+        if (settings.floodfill() == FloodfillPolicy.ALWAYS) return true;
+        // Sources dial relays, so a host that was one would hold a source's IP address when the tip arrives.
+        if (settings.apps().newsroomHost() != null) return settings.apps().newsroomRelay();
+        return settings.relay() || settings.testnet() || known;
+    }
+}

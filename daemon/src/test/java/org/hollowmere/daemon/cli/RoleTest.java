@@ -1,0 +1,124 @@
+package org.hollowmere.daemon.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.client.Client;
+import org.hollowmere.client.Refusal;
+import org.hollowmere.daemon.Daemon;
+import org.hollowmere.daemon.fixture.FreePorts;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.DataDirectory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Routers of a real network, with nobody to dial. */
+class RoleTest {
+    private final DataDirectory directory;
+
+    RoleTest(@TempDir Path data) throws Exception {
+        directory = new DataDirectory(data);
+        directory.savePeers(new byte[1]);
+    }
+
+    @Test
+    void withNoOptionsARouterHostsAndIsNotListed() throws Exception {
+        try (Daemon _ = start("--serve=blog=127.0.0.1:8080");
+                Client client = Client.connect(directory.root())) {
+            assertThat(client.status().flag("listed")).isFalse();
+            assertThat(client.status().objects("destinations")).hasSize(1);
+        }
+        assertThat(directory.hasRouterIdentity()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--relay", "--floodfill"})
+    void aRelayRefusesEveryRequestForADestination(String role) throws Exception {
+        try (Daemon _ = start(role);
+                Client client = Client.connect(directory.root())) {
+            assertThat(client.status().flag("listed")).isTrue();
+            for (String op : List.of("open", "serve", "lookup", "ping")) {
+                assertThatThrownBy(() -> Client.await(client.request(op, "name", "box", "mailbox", true)))
+                        .isInstanceOfSatisfying(Refusal.class, refusal -> {
+                            assertThat(refusal.code()).isEqualTo("relay_only");
+                            assertThat(refusal.hint()).contains("--public-location");
+                        });
+            }
+        }
+        assertThat(directory.destinationNames()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--serve=blog=127.0.0.1:8080", "--sam=7656", "--socks=7480"})
+    void norDoesItStartWithOptionsThatNeedOne(String option) {
+        assertRefused("--relay", option);
+        assertThat(directory.hasRouterIdentity()).isFalse();
+    }
+
+    /** Its leaving the lists would point at the address. */
+    @Test
+    void aRelayDoesNotTurnIntoAHost() throws Exception {
+        start("--relay").close();
+
+        assertRefused("--serve=blog=127.0.0.1:8080");
+        assertRefused("--newsroom-host=host.key");
+        assertRefused("--client");
+        try (Daemon _ = start();
+                Client client = Client.connect(directory.root())) {
+            assertThat(client.status().flag("listed")).isTrue();
+        }
+    }
+
+    /** Its joining the lists would point at the address that went offline. */
+    @Test
+    void norAHostIntoARelay() throws Exception {
+        directory.destinationKeys("blog");
+
+        assertRefused("--relay");
+    }
+
+    /** Every router used to have an identity, and to relay if it could. */
+    @Test
+    void anOlderDirectoryKeepsItsMailUntilItsOperatorHasChosen() throws Exception {
+        directory.routerIdentity();
+        directory.destinationKeys("box");
+        Path mail = directory.mailFile("box");
+        Files.createDirectories(mail.getParent());
+        Files.writeString(mail, "letters");
+
+        assertRefused();
+        assertThat(mail).hasContent("letters");
+    }
+
+    @Test
+    void aRelayHostsIfItsLocationIsNoSecret() throws Exception {
+        try (Daemon _ = start("--relay", "--public-location", "--serve=blog=127.0.0.1:8080");
+                Client client = Client.connect(directory.root())) {
+            assertThat(client.status().flag("listed")).isTrue();
+            assertThat(client.status().objects("destinations")).hasSize(1);
+        }
+    }
+
+    private void assertRefused(String... options) {
+        assertThatThrownBy(() -> start(options).close())
+                .isInstanceOfSatisfying(
+                        Problem.class, problem -> assertThat(problem.hint()).contains("--public-location"));
+    }
+
+    private Daemon start(String... options) throws Exception {
+        var arguments = new ArrayList<>(
+                List.of("router", "--data=" + directory.root(), "--listen=127.0.0.1:" + FreePorts.next()));
+        arguments.addAll(List.of(options));
+        var command = Main.commandLine("router")
+                .parseArgs(arguments.toArray(String[]::new))
+                .subcommand()
+                .commandSpec();
+        return Daemon.start(((RouterCommand) command.userObject()).settings());
+    }
+}
