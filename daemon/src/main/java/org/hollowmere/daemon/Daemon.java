@@ -1,6 +1,5 @@
 package org.hollowmere.daemon;
 
-import org.hollowmere.daemon.config.Role;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -26,6 +25,7 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.daemon.api.ApiServer;
 import org.hollowmere.daemon.api.Services;
 import org.hollowmere.daemon.config.AppSettings;
+import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.console.Console;
 import org.hollowmere.daemon.mail.Mailboxes;

@@ -1,12 +1,12 @@
 package org.hollowmere.core.backup;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
@@ -76,7 +76,10 @@ final class BackupDepositor {
     }
 
     List<Contact> holdersToSave() {
-        return Stream.concat(formerHolders.stream(), extraHolders.values().stream()).distinct().limit(HOLDERS_IF_SMALL).toList();
+        return Stream.concat(formerHolders.stream(), extraHolders.values().stream())
+                .distinct()
+                .limit(HOLDERS_IF_SMALL)
+                .toList();
     }
 
     void restoreHolder(Contact holder) {

@@ -1,8 +1,8 @@
 package org.hollowmere.daemon.api;
 
-import java.util.Set;
 import java.nio.file.Files;
 import java.security.SecureRandom;
+import java.util.Set;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.mail.Mailbox;

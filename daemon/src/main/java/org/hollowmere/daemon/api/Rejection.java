@@ -1,11 +1,11 @@
 package org.hollowmere.daemon.api;
 
-import org.hollowmere.daemon.config.Role;
 import java.util.Set;
 import org.hollowmere.client.Refusal;
 import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;

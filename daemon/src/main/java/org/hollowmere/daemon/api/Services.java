@@ -1,8 +1,8 @@
 package org.hollowmere.daemon.api;
 
-import org.hollowmere.daemon.config.Role;
 import java.util.List;
 import java.util.function.Supplier;
+import org.hollowmere.daemon.config.Role;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.serve.Sites;
 import org.hollowmere.node.Budget;

@@ -41,8 +41,8 @@ final class CardCommand implements Callable<Integer> {
         boolean isNew = !data.directory().hasRouterIdentity();
         var identity = data.directory().routerIdentity();
         if (isNew)
-            System.err.println(
-                    "Made a new router identity in " + data.directory().root() + ", so a router with that directory is a relay.");
+            System.err.println("Made a new router identity in "
+                    + data.directory().root() + ", so a router with that directory is a relay.");
         System.out.println(RouterInfo.introduction(identity, UdpSocket.endpointOf(listen), new SodiumCrypto())
                 .revealText());
         return 0;

@@ -20,7 +20,9 @@ final class StatusCommand extends ClientCommand {
                 Destinations  %d, with %d inbound and %d outbound tunnels""".formatted(
                         status.flag("ready") ? "ready" : "not ready",
                         status.flag("floodfill") ? ", floodfill" : "",
-                        status.flag("listed") ? reachability(status.text("reachability")) : "not listed (it sends and hosts, but does not relay)",
+                        status.flag("listed")
+                                ? reachability(status.text("reachability"))
+                                : "not listed (it sends and hosts, but does not relay)",
                         status.number("known_relays"),
                         status.number("known_floodfills"),
                         status.number("links"),

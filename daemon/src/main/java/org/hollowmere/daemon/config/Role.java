@@ -28,7 +28,8 @@ public record Role(boolean listed, boolean mayHaveDestinations) {
         if (listed
                 && !settings.apps().needDestinations()
                 && directory.destinationNames().isEmpty()) return new Role(true, false);
-        if (!known) throw new Problem(WHY_NO_DESTINATIONS, "Leave out --relay and --floodfill, or add --public-location.");
+        if (!known)
+            throw new Problem(WHY_NO_DESTINATIONS, "Leave out --relay and --floodfill, or add --public-location.");
         throw new Problem(
                 "%s is a relay's data directory, since it has a router.key. %s Nothing was changed."
                         .formatted(directory.root(), WHY_NO_DESTINATIONS),

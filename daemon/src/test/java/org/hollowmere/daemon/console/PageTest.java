@@ -82,7 +82,7 @@ class PageTest {
     private static RouterStatus joining(NetworkSize size) {
         return new RouterStatus(
                 size.isTooSmall() ? Awaited.RELAYS : Awaited.RELAY_LISTS,
- true,
+                true,
                 Reachability.REACHABLE,
                 false,
                 true,
@@ -103,7 +103,8 @@ class PageTest {
         int known = ready ? 20 : 0;
         return new RouterStatus(
                 ready ? null : Awaited.PEERS,
- true, reachability,
+                true,
+                reachability,
                 false,
                 ready,
                 clockError,

@@ -52,7 +52,8 @@ public final class RouterProcess {
                 home.resolve(BOOTSTRAP),
                 true,
                 false,
- true, true,
+                true,
+                true,
                 FloodfillPolicy.of(sharedState.is(router, Column.FLOODFILL)),
                 sharedState.is(router, Column.TOLD)
                         ? (int) sharedState.get(router, Column.UP_KBIT)

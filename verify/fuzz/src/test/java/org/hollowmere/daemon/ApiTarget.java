@@ -25,7 +25,19 @@ public final class ApiTarget implements Target {
     public ApiTarget() throws IOException, Problem {
         var listen = new InetSocketAddress(LocalPorts.LOOPBACK, 0);
         daemon = Daemon.start(new Settings(
-                data, listen, null, true, false, true, true, FloodfillPolicy.ALWAYS, 8_000, 32, 4, 1, AppSettings.NONE));
+                data,
+                listen,
+                null,
+                true,
+                false,
+                true,
+                true,
+                FloodfillPolicy.ALWAYS,
+                8_000,
+                32,
+                4,
+                1,
+                AppSettings.NONE));
     }
 
     @Override

@@ -49,7 +49,9 @@ public final class Proxies {
 
     /** Adds peers from a backup. */
     public void restore(List<Contact> peers) {
-        peers.stream().limit(Math.max(0, KnownPeers.MAX_INTRODUCERS - savedPeers.size())).forEach(savedPeers::add);
+        peers.stream()
+                .limit(Math.max(0, KnownPeers.MAX_INTRODUCERS - savedPeers.size()))
+                .forEach(savedPeers::add);
     }
 
     /** Whether a call to this router goes directly. */
