@@ -59,6 +59,9 @@ async def experiment():
         put_behind_nat(r)
     for r in run.ends[: args.clients]:
         r.options.append("--client")
+    unlisted = run.ends[args.clients :][: args.unlisted]
+    for r in routers:
+        r.options += ["--relay", "--public-location"] * (r not in unlisted)
     if args.midnight:
         run.epoch = int((86_400 - now() % 86_400 - args.midnight) * 1e9)
     for r in routers:

@@ -22,6 +22,7 @@ PLANS = {
 }  # The longest come first.
 
 EXTRA_PLANS = {
+    "unlisted": "--nemesis kill-ends,wipe,half,dead-bootstrap --routers 18 --ends 4 --unlisted 4 --load 0.6 --warm 40 --seconds 1 --delay 20",
     "isolated": "--nemesis isolated --nat --routers 16 --warm 40 --seconds 1",
     "one-core": PLANS["two-cores"] + " --cores 1",
     "half-nat": "--nemesis half --nat --ends 4 --routers 12 --seconds 100",

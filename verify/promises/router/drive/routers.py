@@ -38,7 +38,7 @@ class Router:
         self.n, self.dir, self.process, self.down, self.conns, self.mood = n, args.out / str(n), None, None, set(), None
         self.ip, self.port, self.floodfill = f"44.{n + 1}.0.1", 7470, n < (args.floodfills or max(4, args.routers // 4))
         self.options = ["--floodfill"] if self.floodfill else ["--never-floodfill"] * bool(args.floodfills)
-        self.options += ["--testnet"] * args.testnet + ["--relay", "--public-location", "--console", str(CONSOLE_PORT + n)]
+        self.options += ["--testnet"] * args.testnet + ["--console", str(CONSOLE_PORT + n)]
         self.options += ["--up-kbit", str(args.kbit)] * bool(args.kbit) + ["--log-level", args.log_level]
         self.busy, self.tags, self.wants_reader, self.sam, self.outside = False, set(), False, None, None
         self.dir.mkdir(0o700)

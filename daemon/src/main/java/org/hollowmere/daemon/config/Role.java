@@ -20,7 +20,7 @@ public record Role(boolean listed, boolean mayHaveDestinations) {
             "Leave the relay running, and use a second router, with another --data and no --relay, best on another machine."
                     + " Or, if it is no secret where this machine's addresses are, start it with --public-location.";
 
-    /** @throws Problem if the router would give away where its destinations are */
+    /** Refuses settings with which the router would give away where its destinations are. */
     public static Role of(Settings settings, DataDirectory directory) throws Problem {
         boolean known = directory.hasRouterIdentity();
         boolean listed = isListed(settings, known);
