@@ -1,13 +1,24 @@
-# A link to the web in a cleaned document can name the source
+# A link to the web in a cleaned document could name the source
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: CleanedCopyTest
 
-A cleaned document keeps its links to the web, and their addresses are hidden behind their words. One such as `https://corp-my.sharepoint.com/personal/jbloggs/a.pdf` names its owner.
+**How it showed.** In an attack on [the cure for cleaned files](bug-cleaned-file-names-source.md). A cleaned document kept its links to the web, whose addresses are hidden behind their words. One such as
+`https://corp-my.sharepoint.com/personal/jbloggs/a.pdf` names its owner.
 
-**How it showed.** In an attack on [the cure for cleaned files](bug-cleaned-file-names-source.md). The name is found only if the original gives it away somewhere else too.
+**Cause.** Only links to folders were looked for, and no pattern can tell which part of a web address is a person.
 
-**Cause.** No pattern can tell which part of an address is a person. A pattern for SharePoint alone would be one more entry in a list of known places.
+**Fix.** Every address that a file holds and does not show now goes, whatever it says. `LinkSearch` takes the target of any link that leaves the file, and any address in an attribute, a field's instruction, a formula or a
+picture's description. `LinkRemoval` takes those out of an office file before mat2 sees it. A link keeps its words and leads to `about:blank`, and a cell keeps its value and loses its formula. The cleaned copy is searched again, and
+held back if one is left. The source is told that the addresses were removed, and is shown the first three. A PDF already lost its links, since its pages become pictures.
 
-**To try next.** No cure was tried. Either remove every link's address, which loses content, or show the addresses to the source and hold the file back until they have agreed.
+**Option that lost.** Showing the addresses and asking for consent. A report can have hundreds, and an opaque sharing link identifies its owner without looking like it.
+
+**Cost.** A journalist no longer gets the addresses, so the source is told to put a needed one in the message. A web page or SVG picture with a link is held back, alone or in an archive. An office file that links to a local folder is now mostly cleaned, where it was held back.
+
+**Limits.** An address that a document shows stays, like any of its words. Outside a link's target, an address is known by its scheme, so `corp/jbloggs` in a tooltip is just hidden text. The removal is trusted not to change words: the comparison of contents starts from its result.
+
+**Rerun.** Files that LibreOffice 7.4 saved as .odt, .docx, .ods, .xlsx, .pptx and PDF, each with such a link, were cleaned and no longer had the name. The texts and spreadsheets opened with their words and values. Word and Excel were not tried.
+
+**Changed test.** `theLinksOfFootnotesStay` required the address. It now requires the link without it.

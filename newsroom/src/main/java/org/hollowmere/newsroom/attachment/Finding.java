@@ -15,6 +15,7 @@ public record Finding(Kind kind, String field, String value) {
         NAME("(?i:author|artist|lastModifiedBy|initial-creator|printed-by|by-line|copyright|company|manager|uname)"
                 + "|Creator|dc:creator|XPAuthor|(Camera)?OwnerName"),
         COMMENTS("(User|XP)?Comment"),
+        LINK("hidden link"),
         DEVICE("Make|Model|(Body|Lens|Internal)?SerialNumber|HostComputer|Software|Application|creator|producer"),
         TIME("DateTimeOriginal|CreateDate|ModifyDate|creation-date|mod-date|created|modified"),
         OTHER(".*");

@@ -65,6 +65,7 @@ public final class MetadataCleaner implements AutoCloseable {
         var findings = new LinkedHashSet<Finding>();
         try {
             findings.addAll(OfficeFiles.findings(copy));
+            findings.addAll(LinkSearch.findings(copy));
         } catch (IOException _) {
             // If mat2 can clean it, the result must still pass this inspection.
         }
@@ -82,14 +83,17 @@ public final class MetadataCleaner implements AutoCloseable {
 
     private static Verdict tryToClean(Path copy, boolean risky, List<Finding> found) {
         try {
+            boolean links = found.stream().anyMatch(finding -> finding.kind() == Finding.Kind.LINK);
+            if (links && OfficeRepair.appliesTo(copy)) LinkRemoval.applyTo(copy);
             Contents before = Contents.of(copy);
             Path original = Files.copy(copy, copy.resolveSibling("original"));
             if (!Mat2.clean(copy)) return Verdict.NOT_CLEANED;
             if (OfficeRepair.appliesTo(copy)) OfficeRepair.finish(original, copy);
-            boolean changed = Files.mismatch(original, copy) >= 0;
+            boolean changed = links || Files.mismatch(original, copy) >= 0;
             // Plain text hides nothing, whatever it says.
             if (!changed && !risky && found.isEmpty()) return Verdict.NOTHING_FOUND;
             if (hasIdentifyingFields(copy)) return Verdict.NOT_CLEANED;
+            if (!LinkSearch.findings(copy).isEmpty()) return Verdict.LINK_REMAINS;
             if (NameSearch.findsAny(found, copy)) return Verdict.NAME_REMAINS;
             if (!Contents.of(copy).equals(before)) return Verdict.CONTENT_CHANGED;
             return changed ? Verdict.CLEANED : Verdict.NOTHING_FOUND;

@@ -54,6 +54,10 @@ final class OfficeFiles {
         return List.copyOf(scan.found);
     }
 
+    static boolean leavesPackage(String link) {
+        return LEAVES_PACKAGE.matcher(link).matches();
+    }
+
     private void read(XMLStreamReader xml) throws XMLStreamException {
         String element = "";
         var field = new StringBuilder();
@@ -101,7 +105,7 @@ final class OfficeFiles {
     private static boolean isLinkToFolder(XMLStreamReader xml, String attribute, String value) {
         boolean external = attribute.equals("Target")
                 ? "External".equals(xml.getAttributeValue(null, "TargetMode"))
-                : attribute.equals("href") && LEAVES_PACKAGE.matcher(value).matches();
+                : attribute.equals("href") && leavesPackage(value);
         return external && LINK_TO_FOLDER.matcher(value).matches();
     }
 

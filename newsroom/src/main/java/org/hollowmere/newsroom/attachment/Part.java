@@ -50,7 +50,11 @@ record Part(String archives, String name, int depth, FileFormat format, InputStr
 
     /** Whether it is one of the XML parts of an office file. */
     boolean isXml() {
-        return depth > 0 && format == FileFormat.OTHER && name.matches("(?s).*\\.(xml|rels|rdf)");
+        return depth > 0 && format == FileFormat.OTHER && isXml(name);
+    }
+
+    static boolean isXml(String name) {
+        return name.matches("(?s).*\\.(xml|rels|rdf)");
     }
 
     private static Part of(String archives, String name, int depth, InputStream in) throws IOException {

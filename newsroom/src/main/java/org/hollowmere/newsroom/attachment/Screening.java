@@ -25,6 +25,8 @@ public record Screening(Verdict verdict, List<Finding> findings, Optional<Cleane
         NOT_CLEANED,
         /** The cleaned copy still has a home folder, or a name that was among the hidden details. */
         NAME_REMAINS,
+        /** The cleaned copy still has an address that it does not show. */
+        LINK_REMAINS,
         /** The cleaned copy lacks some of what the original shows, or has it in another order. */
         CONTENT_CHANGED,
         TOO_LARGE,
@@ -48,9 +50,9 @@ public record Screening(Verdict verdict, List<Finding> findings, Optional<Cleane
         return Text.of("findings", first.isEmpty() ? kinds.getLast() : Text.of("list_and", first, kinds.getLast()));
     }
 
-    /** A few of the places and names, for their owner to recognise. */
+    /** A few of the places, names and addresses, for their owner to recognise. */
     public List<String> examples() {
-        return Stream.of(Finding.Kind.LOCATION, Finding.Kind.NAME)
+        return Stream.of(Finding.Kind.LOCATION, Finding.Kind.NAME, Finding.Kind.LINK)
                 .map(kind -> findings.stream()
                         .filter(finding -> finding.kind() == kind)
                         .map(Finding::value)
@@ -63,10 +65,10 @@ public record Screening(Verdict verdict, List<Finding> findings, Optional<Cleane
 
     /** What will happen to the file, and if it is held back, what its owner can do. */
     public String outcome() {
-        if (cleaned.isPresent())
-            return (Text.of("screening_cleaned") + " "
-                            + sideEffect(cleaned.get().name()))
-                    .strip();
+        if (cleaned.isPresent()) {
+            String links = kinds().contains(Finding.Kind.LINK) ? " " + Text.of("file_links") : "";
+            return (Text.of("screening_cleaned") + links + " " + sideEffect(cleaned.get().name())).strip();
+        }
         boolean comments = verdict == Verdict.NOT_CLEANED && kinds().contains(Finding.Kind.COMMENTS);
         return Text.of(
                 comments ? "screening_comments" : "screening_" + verdict.name().toLowerCase(Locale.ROOT));
