@@ -47,7 +47,8 @@ final class LinkRemoval {
                 LinkSearch search = Part.isXml(part.getName()) && part.getSize() > 0
                         ? LinkSearch.in(archive.getInputStream(part))
                         : null;
-                if (search != null && search.foundAny()) new LinkRemoval().copy(archive.getInputStream(part), search, out);
+                if (search != null && search.foundAny())
+                    new LinkRemoval().copy(archive.getInputStream(part), search, out);
                 else archive.getInputStream(part).transferTo(out);
             }
         } catch (XMLStreamException | IllegalArgumentException e) {

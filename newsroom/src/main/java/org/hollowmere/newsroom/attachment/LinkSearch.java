@@ -24,25 +24,28 @@ final class LinkSearch {
     private static final int MAX_FINDINGS = 200;
 
     /** Those that the formats use as their own identifiers are left out. */
-    private static final Pattern ADDRESS = Pattern.compile("(?i)(?<=\\w)://(?!(schemas\\.(openxmlformats\\.org|microsoft"
-            + "\\.com)|www\\.w3\\.org|purl\\.(oclc\\.)?org|docs\\.oasis-open\\.org|openoffice\\.org"
-            + "|customooxmlschemas\\.google\\.com)/)|\\b(mailto|tel|sip|file):[^\\s\\d$.]|\\b(mailto|tel|sip):\\d{3}");
+    private static final Pattern ADDRESS = Pattern.compile(
+            "(?i)(?<=\\w)://(?!(schemas\\.(openxmlformats\\.org|microsoft"
+                    + "\\.com)|www\\.w3\\.org|purl\\.(oclc\\.)?org|docs\\.oasis-open\\.org|openoffice\\.org"
+                    + "|customooxmlschemas\\.google\\.com)/)|\\b(mailto|tel|sip|file):[^\\s\\d$.]|\\b(mailto|tel|sip):\\d{3}");
 
     /** PowerPoint's buttons, such as "next slide". */
     private static final String OWN_ACTION = "ppaction://";
 
     /** Their targets need not look like addresses. With \l a field leads to a place in the document. */
     private static final Pattern LINKING_INSTRUCTION = Pattern.compile("(?i)\\b(HYPERLINK|WEBSERVICE)\\s*\\("
-            + "|(^|\\s)(HYPERLINK|INCLUDEPICTURE|INCLUDETEXT|IMPORT|LINK|DDE|DDEAUTO|RD)\\s++(?!\\\\l\\b|\"" + NOWHERE + "\"\\s*$)");
+            + "|(^|\\s)(HYPERLINK|INCLUDEPICTURE|INCLUDETEXT|IMPORT|LINK|DDE|DDEAUTO|RD)\\s++(?!\\\\l\\b|\"" + NOWHERE
+            + "\"\\s*$)");
 
-    private static final Set<String> FORMULAS = Set.of("f", "formula", "formula1", "formula2", "definedName", "calculatedColumnFormula");
+    private static final Set<String> FORMULAS =
+            Set.of("f", "formula", "formula1", "formula2", "definedName", "calculatedColumnFormula");
     private static final Set<String> DESCRIPTIONS = Set.of("title", "desc");
 
     /** These are not parsed, and so cannot be mended. */
     private static final Pattern OTHER_MARKUP = Pattern.compile("(?is).*\\.([sx]?html?|svg|css|vml|ncx|opf|torrent)");
 
-    private static final Pattern IN_OTHER_MARKUP =
-            Pattern.compile(ADDRESS.pattern() + "|\\b(href|src)\\s*=\\s*+[\"']?+(?!#|data:)|\\burl\\([\"']?+(?!#|data:)");
+    private static final Pattern IN_OTHER_MARKUP = Pattern.compile(
+            ADDRESS.pattern() + "|\\b(href|src)\\s*=\\s*+[\"']?+(?!#|data:)|\\burl\\([\"']?+(?!#|data:)");
 
     /** The elements that hold an address, or a piece of one, numbered in the order of their start tags. */
     final BitSet inText = new BitSet();
@@ -149,7 +152,9 @@ final class LinkSearch {
         if (isInstruction(element)) {
             field.append(text);
             pieces.add(number);
-        } else if (FORMULAS.contains(element) ? links(text) : DESCRIPTIONS.contains(element) && ADDRESS.matcher(text).find()) {
+        } else if (FORMULAS.contains(element)
+                ? links(text)
+                : DESCRIPTIONS.contains(element) && ADDRESS.matcher(text).find()) {
             add(text);
             inText.set(number);
             if (element.equals("f") && !formulaGroup.isEmpty()) sharedFormulas.add(formulaGroup);

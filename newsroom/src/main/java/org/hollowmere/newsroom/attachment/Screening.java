@@ -67,7 +67,9 @@ public record Screening(Verdict verdict, List<Finding> findings, Optional<Cleane
     public String outcome() {
         if (cleaned.isPresent()) {
             String links = kinds().contains(Finding.Kind.LINK) ? " " + Text.of("file_links") : "";
-            return (Text.of("screening_cleaned") + links + " " + sideEffect(cleaned.get().name())).strip();
+            return (Text.of("screening_cleaned") + links + " "
+                            + sideEffect(cleaned.get().name()))
+                    .strip();
         }
         boolean comments = verdict == Verdict.NOT_CLEANED && kinds().contains(Finding.Kind.COMMENTS);
         return Text.of(
