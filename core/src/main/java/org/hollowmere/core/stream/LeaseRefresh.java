@@ -21,11 +21,9 @@ final class LeaseRefresh {
         return isNew;
     }
 
-    /**
-     * While all leases are backed off nothing is sent, so no timeout would trigger a lookup. This does so periodically.
-     */
-    boolean requestIfStuck(long waitingSince, long now) {
-        return now - Math.max(waitingSince, lookedUpAt) >= STUCK_MILLIS && request();
+    /** While all leases are backed off nothing is sent, so no timeout would trigger a lookup. One is due at this time. */
+    long dueWhileStuckAt(long waitingSince) {
+        return Math.max(waitingSince, lookedUpAt) + STUCK_MILLIS;
     }
 
     /** Returns whether the version is newer than any seen before. */

@@ -417,8 +417,9 @@ final class StreamSender {
             }
             case WINDOW -> {}
             case BACKOFF -> {
-                retryAt = routes.backoffEndsAt();
-                if (refresh.requestIfStuck(sendBuffer.oldestAcceptedAt(), env.now())) owner.wake();
+                long lookupAt = refresh.dueWhileStuckAt(sendBuffer.oldestAcceptedAt());
+                retryAt = env.sooner(routes.backoffEndsAt(), lookupAt);
+                if (env.now() >= lookupAt && refresh.request()) owner.wake();
             }
             case NO_LEASE -> {
                 // A new peer's reply leases may arrive just after its first fragment.
