@@ -98,10 +98,12 @@ final class LinkWindow {
         if (busyRounds <= 2 && wasFull && queueMillis > TARGET_MILLIS) {
             phase = Phase.DRAINING;
         }
-        // Slow start ends on the latest sample, because the round's minimum is one doubling out of date.
-        slowStart &= !wasFull || latestMillis - externalMillis < TARGET_MILLIS;
+        // Growth ends on the latest sample, because the round's minimum is one increase out of date.
+        boolean hasReachedTarget = latestMillis - externalMillis >= TARGET_MILLIS;
+        slowStart &= !wasFull || !hasReachedTarget;
         // An application-limited link neither causes the queue nor shows that it could use a larger window.
         double next = wasFull ? sizeForDelay(rtt) : size;
+        if (hasReachedTarget) next = Math.min(next, size);
         double loss = lost / (double) Math.max(acked + lost, Math.max(MIN_LOSS_SAMPLE, size / 2));
         if (loss > CONGESTION_LOSS) {
             next = Math.min(next, BACKOFF * size);

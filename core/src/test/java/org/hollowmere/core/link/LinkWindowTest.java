@@ -60,6 +60,16 @@ class LinkWindowTest {
         assertThat(size()).isEqualTo(2 * before);
     }
 
+    /** On a long path, one more increase of a quarter would add hundreds of milliseconds to the queue. */
+    @Test
+    void aWindowDoesNotGrowAfterARoundThatEndedWithAQueue() {
+        for (int i = 0; i < 3; i++) round(size(), 0, 0);
+        int before = size();
+        window.onSample(packet - 1, packet + 1, 0, 100, delay); // The round's least delay is none.
+        round(before, 60, 0);
+        assertThat(size()).isEqualTo(before);
+    }
+
     private void round(int inFlight, int delayMillis, double loss) {
         window.onSent(inFlight);
         window.onLost((int) (inFlight * loss));
