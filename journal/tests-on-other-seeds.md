@@ -91,13 +91,13 @@ remembers. On a busy machine a seed still costs 4 to 12 core-minutes in `core`, 
 | `CapacityEstimatorTest`, a short buffer | trains overflowed the modem and lost their second ping, and the gap then doubled as if there had been no queue | such a train is repeated after 0.7 s; 100 of 100 seeds pass |
 | `PlantedFaultsTest`, a late outcome | the test was wrong, by reading: it needs an application that fails to acknowledge, and 24 destinations may draw none | all are drawn unruly for the faults that need one |
 | `ShaperTest`, stalls | the test was wrong: 0.5 s after every 10 s is 4.76% of the time, not 5% | the same tolerance, about the right value |
+| `link.CongestionTest`, a satellite, seed 115 | [the window grew for one round too many](bug-window-overshoots.md) | growth ends on the latest sample |
+| `stream.CongestionTest`, jitter, 3 of 200 seeds | the test was wrong: its limit of 2% resent lay inside the usual spread | the same limit on the mean of eight transfers, and the same 6 s on each; seeds 0 to 200 pass |
 
 These are open, or have not been run again. A seed shows a failure only on the commit where it was found.
 
 | test | how often |
 | --- | --- |
-| `link.CongestionTest`, a satellite: a mean queue of 223 ms, against 200. The window grows for one round too many. Ending growth on the latest sample, as slow start does, gave 83 ms for 143 on 15 seeds, but has had no other trial | seed 115 at `b88443eb` |
-| `stream.CongestionTest`, jitter, by 0.2% of a limit | seed 103 at `b88443eb` |
 | `LoadTest`, two cases, before [the surge](surge.md) was reworked | seed 6 at `60323357` |
 | `DeadHotKeyTest`: a lookup ended with two replicas not asked. It now waits for all | seed 6 at `60323357` |
 | `FloodfillPromotionTest`, `LyingFloodfillTest` and `InventedRelaysTest` | 2 or 3 of about 50 seeds each, before `b5796cc` or at it; not in the four seeds since |
