@@ -12,7 +12,7 @@ which changed the share of a full line that was used by 0.2%.
 
 **A wrong guess.** Letting a check raise the estimate to a measured rate survived its first new test too, and was nearly deleted. That test's line happened to have the rate that a train with no spread also gives.
 
-**Still without a test.** They were kept, since there was no time to run whole networks without them.
+**Left without a test** at the time. These, and those that were not checked, [now have one](bug-fixes-without-tests.md).
 
 | rule | meant for |
 | --- | --- |

@@ -14,7 +14,7 @@
 | **Limit each list by its floodfill's share of the key space** | The table gives the share, so each list estimates the size of the network, and the median estimate is honest while half of the lists are. |
 
 Among twelve honest routers, three liars now get three invented relays counted, where they got all that they listed (`InventedRelaysTest`). A newcomer to a small network waits for more than half of the lists, or the liars would
-only need to answer first. Floodfills that a bootstrap peer invents were confirmed by one accomplice; they now need a lead of three subnets over those that lack them. No test plays that accomplice.
+only need to answer first. Floodfills that a bootstrap peer invents were confirmed by one accomplice; they now need a lead of three subnets over those that lack them. `AccompliceTest` plays that accomplice.
 
 One liar can still get an invented relay drawn (`InventedRelaysTest`, 1 of 20 other seeds), probably by leaving honest relays out, which raises the limit on unconfirmed ones. `05638e8d` gave relays that only one list names a limit of their own.
 That passed the seed, but six newcomers among 80 routers then counted 64 to 76 of them, where they had counted 71 or more, so it was removed. Doubting a relay only when another of its registrars has answered without it has not been tried.

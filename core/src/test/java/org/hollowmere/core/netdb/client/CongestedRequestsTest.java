@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.netdb.record.DailyKeys;
 import org.hollowmere.core.netdb.record.Replication;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Intruder;
+import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.client.CongestionState;
 import org.hollowmere.core.tunnel.client.Tunnel;
 import org.hollowmere.core.tunnel.client.Tunnels;
@@ -22,7 +27,7 @@ class CongestedRequestsTest {
     private final App app = network.relays.getFirst().host();
     private final Intruder owner = new Intruder(network);
     private final CongestionState load = new CongestionState(owner.env.timers());
-    private final Set<Object> asked = new HashSet<>();
+    private final Map<Object, Integer> bytesPosted = new HashMap<>();
     private boolean jammed;
 
     /** The application's tunnels, but they carry nothing, and are as congested as the test says. */
@@ -57,13 +62,38 @@ class CongestedRequestsTest {
                 .onTunnelsChanged();
         network.run(500);
 
-        assertThat(asked).hasSize(3);
+        assertThat(bytesPosted).hasSize(3);
+    }
+
+    /** Their requests for it would be lost too, and the leases that they hold may be dead. */
+    @Test
+    void whenEveryReplicaIsSuspectedAQuorumIsSentTheNewVersionUnasked() {
+        var publication = new Publication(
+                owner.env,
+                network.relays.getFirst().netDb().floodfills(),
+                tunnelRpc,
+                new LookupObserver() {},
+                proxy(Publication.Listener.class, (_, _, _) -> null),
+                app.keys,
+                app.destination().address(),
+                DailyKeys.day(owner.now()));
+        LeaseSet old = app.leaseSet();
+        publication.renew(old);
+        for (Machine replica : network.floodfills)
+            publication.onNack(replica.contact().id().revealPrefix(), Nack.UNREACHABLE);
+        bytesPosted.clear();
+
+        publication.renew(
+                new LeaseSet(old.version() + 1, old.incarnation(), old.startedBy(), old.preKey(), old.leases()));
+        assertThat(bytesPosted.values())
+                .filteredOn(bytes -> bytes > old.preKey().kemPublic().length)
+                .hasSize(3);
     }
 
     private Tunnel.Outbound observed(Tunnel.Outbound real) {
         return proxy(Tunnel.Outbound.class, (_, method, arguments) -> switch (method.getName()) {
             case "isJammed" -> jammed;
-            case "post" -> asked.add(arguments[0]);
+            case "post" -> bytesPosted.merge(arguments[0], ((byte[]) arguments[1]).length, Integer::sum);
             default -> method.invoke(real, arguments);
         });
     }

@@ -42,6 +42,17 @@ class NetworkClockTest {
         assertThat(clock.now()).isEqualTo(TRUE_TIME);
     }
 
+    /** Nine voices may take longer than a message can wait, and the step would then fail it. */
+    @Test
+    void onePeerThatAgreesWithTheOldTimeShowsThatAJumpWasOnlyAStep() {
+        hear(9, 0);
+        clock.onWallClock(TRUE_TIME + HOUR);
+        assertThat(clock.suspendPresumedAt()).isLessThan(Timers.NEVER);
+        hear(1, 0);
+        assertThat(clock.isSynchronised()).isFalse();
+        assertThat(clock.suspendPresumedAt()).isEqualTo(Timers.NEVER);
+    }
+
     @Test
     void clocksThatWereNeverSetOrAreAbsurdHaveNoVote() {
         hear(5, -TRUE_TIME);

@@ -81,6 +81,24 @@ class DeadChoiceTest implements Tunnels.Listener {
         assertThat(paths).anyMatch(honest::containsAll);
     }
 
+    /** Or whoever lists such relays could rest one honest guard after another. */
+    @Test
+    void anInvalidKeyFurtherOnDoesNotCountAgainstTheGuard() {
+        var owner = new Intruder(network);
+        var circuits = new CircuitManager(owner.env, Internet.PUBLIC, owner.links, this::honestRelays);
+        circuits.reviewRoles();
+        Guard guard = requireNonNull(circuits.guards().choose(RateClass.CHAT, 2, _ -> 0));
+        var results = new ArrayList<TunnelObserver.BuildResult>();
+        for (int build = 0; build < 5; build++, network.run(100)) {
+            List<RelayList.Entry> invalid = Stream.generate(() -> new RelayList.Entry(undialable(), 8_000))
+                    .limit(21)
+                    .toList();
+            circuits.build(guard, false, RateClass.CHAT, invalid, (_, _) -> 1, (_, result) -> results.add(result));
+        }
+        assertThat(results).hasSize(5).doesNotContain(TunnelObserver.BuildResult.BUILT);
+        assertThat(circuits.guards().chooseAmong(guard.contact()::equals)).isSameAs(guard);
+    }
+
     @Test
     void guardsThatFailEveryBuildDoNotWinForCarryingNothing() {
         Machine victim = network.relays.getFirst();

@@ -1,13 +1,10 @@
 package org.hollowmere.core.tunnel.client;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.hollowmere.core.link.Link;
 import org.hollowmere.core.router.VirtualNetwork;
-import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Notice;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.junit.jupiter.api.Test;
@@ -78,15 +75,22 @@ class QueueReportsTest {
         assertThat(pool.claimed()).isGreaterThan(TunnelPool.MIN_TUNNELS);
     }
 
+    @Test
+    void aGuardThatGivesLittleCreditAndSendsNoNoticeShowsAsAQueue() {
+        var wide = new TunnelOwner(network, 100_000);
+        network.run(2_000);
+        wide.ignored.add(TunnelFrame.NOTICE);
+        Tunnel.Outbound tunnel = wide.pool.outbound().getFirst();
+        for (int step = 0; step < 10 && tunnel.queueDelayMillis() == 0; step++, network.run(100)) {
+            for (int i = 0; i < 100; i++)
+                tunnel.send(wide.pool.inbound().getFirst().lease(), new byte[900], TraceTag.of(TraceTag.Purpose.PROBE));
+        }
+        assertThat(tunnel.queueDelayMillis()).isPositive();
+    }
+
     /** With about three seconds of frames. */
     private void fillUplink() {
-        for (int i = 0; i < 300; i++) {
-            Link link = requireNonNull(
-                    owner.links.dial(network.floodfills.get(i % 4).contact()));
-            link.send(TunnelFrame.start(TunnelFrame.KEEPALIVE, 0)
-                    .zeros(CellFormat.MAX_SIZE)
-                    .toBytes());
-        }
+        owner.fillUplink(300);
         network.run(500);
     }
 

@@ -1,12 +1,20 @@
 package org.hollowmere.core.tunnel.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.router.Intruder;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Nack;
+import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
@@ -14,9 +22,15 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
 /** One pool of tunnels through a network's relays, with no destination above it. */
-final class TunnelOwner extends Intruder implements Tunnels.Listener {
+final class TunnelOwner extends Intruder implements Tunnels.Listener, TunnelObserver {
     final TunnelPool pool;
     final List<Long> nacked = new ArrayList<>();
+    /** The types of frame that it acts as if it had never received. */
+    final Set<Integer> ignored = new HashSet<>();
+    /** For each build that has timed out, or whose tunnel never answered. */
+    final List<Long> millisToTimeOut = new ArrayList<>();
+
+    private final Map<Integer, Long> startedAt = new HashMap<>();
     private final CircuitManager circuits;
 
     /** Returns once all four tunnels are in service. */
@@ -26,7 +40,7 @@ final class TunnelOwner extends Intruder implements Tunnels.Listener {
                 .map(relay -> new RelayList.Entry(relay.contact(), 8_000))
                 .toList();
         circuits = new CircuitManager(env, Internet.PUBLIC, links, () -> relays);
-        pool = new TunnelPool(circuits, () -> 100, new TunnelObserver() {}, this);
+        pool = new TunnelPool(circuits, () -> 100, this, this);
         network.runUntil(() -> pool.outbound().size() + pool.inbound().size() == TunnelPool.MIN_TUNNELS);
     }
 
@@ -35,8 +49,30 @@ final class TunnelOwner extends Intruder implements Tunnels.Listener {
         return circuits.savedGuards().contacts();
     }
 
+    /** With frames of the largest size, which no tunnel sends. */
+    void fillUplink(int frames) {
+        for (int i = 0; i < frames; i++) {
+            Link link = requireNonNull(links.dial(network.floodfills.get(i % 4).contact()));
+            link.send(TunnelFrame.start(TunnelFrame.KEEPALIVE, 0)
+                    .zeros(CellFormat.MAX_SIZE)
+                    .toBytes());
+        }
+    }
+
+    @Override
+    public void onBuildStarted(int tunnel, boolean inbound, List<Contact> hops) {
+        startedAt.put(tunnel, network.now());
+    }
+
+    @Override
+    public void onBuildEnded(int tunnel, BuildResult result) {
+        long start = requireNonNull(startedAt.remove(tunnel));
+        if (result == BuildResult.TIMED_OUT) millisToTimeOut.add(network.now() - start);
+    }
+
     @Override
     protected void onFrame(Link link, int type, WireReader body) throws Malformed {
+        if (ignored.contains(type)) return;
         byte[] frame =
                 new WireWriter().u8(type).bytes(body.bytes(body.remaining())).toBytes();
         circuits.onFrame(link, frame, 0, frame.length);
