@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.hollowmere.daemon.bytes.TestReactor;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapTrimmerTest {
     private static final long MB = 1 << 20;
@@ -20,10 +22,12 @@ class HeapTrimmerTest {
         new HeapTrimmer(reactor, () -> live + garbage, this::collect).start();
     }
 
-    @Test
-    void aBurstOfGarbageDoesNotFillTheHeap() {
+    /** At 100 MB a second, a look once a second would happen to come in time. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 10})
+    void aBurstOfGarbageDoesNotFillTheHeap(int megabytesPerStep) {
         for (int step = 0; step < 200; step++) {
-            garbage += 10 * MB;
+            garbage += megabytesPerStep * MB;
             reactor.runFor(100);
             assertThat(live + garbage).isLessThan(HeapTrimmer.USUAL_HEAP_BYTES + 30 * MB);
         }

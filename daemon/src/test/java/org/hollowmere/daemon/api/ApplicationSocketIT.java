@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
@@ -15,6 +19,7 @@ import java.util.concurrent.Executors;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.client.Fields;
+import org.hollowmere.client.SocketPath;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.daemon.fixture.Events;
@@ -99,6 +104,22 @@ class ApplicationSocketIT {
             assertThat(Events.next(desk, Event.Message.class).data())
                     .asString(UTF_8)
                     .isEqualTo("hi");
+        }
+    }
+
+    /** Or every connection could hold 3 MiB. */
+    @Test
+    void onlyAFewConnectionsReadALongLineAtOnce() throws IOException {
+        var stalled = new ArrayList<SocketChannel>();
+        try (var selector = Selector.open()) {
+            while (stalled.size() < 8) {
+                stalled.add(SocketPath.use(NETWORK.data(13).resolve("api.sock"), SocketChannel::open));
+                stalled.getLast().write(ByteBuffer.wrap(" ".repeat(100_000).getBytes(UTF_8)));
+                stalled.getLast().configureBlocking(false).register(selector, SelectionKey.OP_READ);
+            }
+            assertThat(selector.select(60_000)).as("closed to make room").isPositive();
+        } finally {
+            for (SocketChannel channel : stalled) channel.close();
         }
     }
 

@@ -17,9 +17,11 @@ class LongLinesTest {
 
     private final class App implements LongLines.Connection {
         final String name;
+        final LongLines turns;
 
-        App(String name) {
+        App(String name, LongLines turns) {
             this.name = name;
+            this.turns = turns;
         }
 
         @Override
@@ -30,20 +32,28 @@ class LongLinesTest {
         @Override
         public void close() {
             heard.add(name + " is closed");
-            longLines.release(this);
+            turns.release(this);
         }
     }
 
     @Test
     void anUnfinishedLineKeepsItsTurnOnlyWhileNobodyWaits() {
-        assertThat(longLines.request(new App("stalled"))).isTrue();
+        assertThat(longLines.request(new App("stalled", longLines))).isTrue();
         reactor.runFor(60_000);
-        assertThat(longLines.request(new App("next"))).isFalse();
+        assertThat(longLines.request(new App("next", longLines))).isFalse();
         reactor.runFor(LongLines.LONGEST_TURN_SECONDS * 1_000 - 500);
         assertThat(heard).isEmpty();
 
         reactor.runFor(60_000);
 
         assertThat(heard).containsExactly("stalled is closed", "next reads");
+    }
+
+    @Test
+    void noMoreAreClosedThanAreWaiting() {
+        var twoTurns = new LongLines(2, reactor);
+        for (String name : List.of("first", "second", "next")) twoTurns.request(new App(name, twoTurns));
+        reactor.runFor(60_000);
+        assertThat(heard).containsExactly("first is closed", "next reads");
     }
 }
