@@ -8,6 +8,7 @@ import re
 import subprocess
 from asyncio import sleep
 
+from drive.faults.hostile import corrupt
 from drive.messages import receiver, sender
 from drive.nemeses import torment
 from drive.network import add_distance, nft, put_behind_nat
@@ -62,6 +63,8 @@ async def experiment():
     unlisted = run.ends[args.clients :][: args.unlisted]
     for r in routers:
         r.options += ["--relay", "--public-location"] * (r not in unlisted)
+    if args.hostile:
+        corrupt()
     if args.midnight:
         run.epoch = int((86_400 - now() % 86_400 - args.midnight) * 1e9)
     for r in routers:

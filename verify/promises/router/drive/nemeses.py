@@ -5,6 +5,7 @@ from asyncio import sleep
 
 from drive.faults.applications import app_crash, crowd, hog, slow_reader, slow_visitor, starve, surge
 from drive.faults.disks import damage, full_disk, io_error, keys_and_clocks, kill_in_write, quota, slow_disk
+from drive.faults.hostile import betray, hot_key, misdirect
 from drive.faults.lines import (
     cut_end,
     cut_floodfills,
@@ -128,6 +129,9 @@ NEMESES = {
         starve,
         crowd,
         manners,
+        betray,
+        misdirect,
+        hot_key,
     )
 }
 

@@ -3,6 +3,7 @@
 
 PLANS = {
     "two-cores": "--nemesis surge+half-restart+starve --routers 20 --ends 7 --kbit 2000 --largest 1500 --load 0.5 --cores 2 --seconds 90 --warm 35",
+    "hostile": "--nemesis betray+misdirect+none,none,none,kill-ends,none,none,none,kill-ends --hostile 4 --routers 24 --floodfills 8 --largest 20000 --load 0.6 --seconds 1",
     "surge": "--nemesis surge+surge-restarts --eager --routers 20 --ends 7 --kbit 2000 --largest 1500 --load 0.5 --seconds 120 --warm 35",
     "storm": "--nemesis kill-ends,wipe,rollback,term+kill-relays,pause-short+one-way,loss,cut-end+clock-step,app-crash --routers 16 --ends 4 --clients 1 --load 0.6 --seconds 130 --delay 20",
     "freeze": "--nemesis freeze,freeze-at-write --steady 100 --seconds 100",
@@ -23,6 +24,7 @@ PLANS = {
 
 EXTRA_PLANS = {
     "unlisted": "--nemesis kill-ends,wipe,half,dead-bootstrap --routers 18 --ends 4 --unlisted 4 --load 0.6 --warm 40 --seconds 1 --delay 20",
+    "hot-key": "--nemesis hot-key --routers 68 --floodfills 50 --ends 4 --largest 1500 --load 0.1 --warm 45 --seconds 1",
     "isolated": "--nemesis isolated --nat --routers 16 --warm 40 --seconds 1",
     "one-core": PLANS["two-cores"] + " --cores 1",
     "half-nat": "--nemesis half --nat --ends 4 --routers 12 --seconds 100",

@@ -41,6 +41,7 @@ class Router:
         self.options += ["--testnet"] * args.testnet + ["--console", str(CONSOLE_PORT + n)]
         self.options += ["--up-kbit", str(args.kbit)] * bool(args.kbit) + ["--log-level", args.log_level]
         self.busy, self.tags, self.wants_reader, self.sam, self.outside = False, set(), False, None, None
+        self.environment = {"LD_PRELOAD": str(args.out / "shim.so"), "RECORD_KNOBS": f"{self.dir}.knobs"}
         self.dir.mkdir(0o700)
         with open(f"{self.dir}.knobs", "w+b") as file:
             file.write(bytes(64))
@@ -85,7 +86,7 @@ class Router:
                 ],
                 stdout=log,
                 stderr=log,
-                env={**os.environ, "LD_PRELOAD": str(args.out / "shim.so"), "RECORD_KNOBS": f"{self.dir}.knobs"},
+                env=os.environ | self.environment,
             )
         if self.down:
             note("span", what="down", router=self.n, since=self.down)

@@ -77,7 +77,7 @@ def check_recovery(h):
     for c in (c for c in h.calls["status"] if c.ok):
         h.need(c.ready or c.asked < calm.since, "not-recovered", f"router {c.router} waits for", c.waiting_for)
         h.need(
-            c.counters.get("cells_dropped_in_reservation") == 0,
+            c.counters.get("cells_dropped_in_reservation") == 0 or any(e.router == c.router for e in h.of["altered"]),
             "dropped-in-reservation",
             f"router {c.router}",
             c.counters.get("cells_dropped_in_reservation"),

@@ -47,6 +47,8 @@ RULES = {
     "version-fell": 34,
     "dead-still-found": 35,
     "false-not-found": 36,
+    "hot-key-overloads-replicas": 37,
+    "hot-key-not-found": 37,
     "restart-kept-disk": 38,
     "restart-half-down": 39,
     "restart-old-or-empty": 40,
@@ -71,6 +73,11 @@ RULES = {
     "relay-holds-destination": 57,
     "address-in-log": 58,
     "local-only": 59,
+    "hostile-reads": 60,
+    "hostile-forges-or-repeats": 60,
+    "hostile-silences": 60,
+    "sends-to-private-address": 60,
+    "amplifies": 60,
 }  # A rule's name: the promise that it checks.
 
 # Printed as broken, but the exit status ignores them. No mailbox with one copy can pass the first. The other is the first

@@ -185,6 +185,9 @@ def selftest():
         ],
         "relay-holds-destination": [e("inspected", 401, holds=True)],
         "address-in-log": [e("inspected", 401, logged=True)],
+        "hostile-reads": [lapse("hostile", 15, 30, None), e("inspected", 401, holds=True)],
+        "hostile-forges-or-repeats": [lapse("hostile", 15, 30, None), got(20, "a/0")],
+        "hostile-silences": [lapse("hostile", 15, 30, None)],
     }
     drivers = "".join(file.read_text() for file in (pathlib.Path(__file__).parents[1] / "drive").rglob("*.py"))
     for rule in set(re.findall(r'fact\(\s*"([a-z-]+)"', drivers)) - set(forgeries):

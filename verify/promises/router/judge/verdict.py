@@ -6,6 +6,7 @@ import json
 from judge.delivery import check_arrivals, check_outcomes
 from judge.health import check_processes, check_recovery, check_restarts
 from judge.history import History
+from judge.hostile import check_hostile
 from judge.lookups import check_lookups
 from judge.requests import check_requests
 from judge.rules import RULES, STATED_LIMITS
@@ -24,6 +25,7 @@ def judge(events):
     check_visits(h)
     check_datagrams(h)
     check_processes(h)
+    check_hostile(h)
     waits = sorted(s.last.t - s.asked for s in h.late) or [0]
     return (
         h.bad,
@@ -74,6 +76,7 @@ def judge_folder(folder):
     lines = [
         f"{folder.name}: {'COULD NOT RUN' if errors else 'BROKEN' if {rule for rule, _ in bad} - STATED_LIMITS else 'kept'} {summary}"
     ]
+    lines += [f"    {e['what']}" for e in events if e["kind"] == "measured"]
     for rule, count in collections.Counter(rule for rule, _ in bad).items():
         lines.append(
             f"    R{RULES.get(rule, '?')} {rule}{' (a stated limit)' * (rule in STATED_LIMITS)} x{count}: "

@@ -1,9 +1,10 @@
 package org.hollowmere.lab.newsroom;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
@@ -40,26 +41,33 @@ final class HostileHost implements RpcTransport.Service {
 
     private final RpcTransport.Service honest;
     private final HostKey key;
-    private final List<Lie> lies;
+    private final Supplier<List<Lie>> lies;
     private final RandomGenerator random;
     private final double share;
-    private final Map<Class<?>, byte[]> firstAnswers = new HashMap<>();
-    private final Map<Class<?>, byte[]> lastAnswers = new HashMap<>();
+    private final Map<Class<?>, byte[]> firstAnswers = new ConcurrentHashMap<>();
+    private final Map<Class<?>, byte[]> lastAnswers = new ConcurrentHashMap<>();
 
     HostileHost(RpcTransport.Service honest, HostKey key, List<Lie> lies, RandomGenerator random) {
+        this(honest, key, () -> lies, random, random.nextBoolean() ? 1 : 0.3);
+    }
+
+    /** It lies to this share of the requests, while it has any lie to tell. */
+    HostileHost(
+            RpcTransport.Service honest, HostKey key, Supplier<List<Lie>> lies, RandomGenerator random, double share) {
         this.honest = honest;
         this.key = key;
         this.lies = lies;
         this.random = random;
-        share = random.nextBoolean() ? 1 : 0.3;
+        this.share = share;
     }
 
     @Override
     public byte[] answer(Address caller, byte[] bytes) {
         try {
             Request request = Request.parse(bytes, key.roster().newsroom());
-            if (random.nextDouble() >= share) return truth(caller, request);
-            return lie(lies.get(random.nextInt(lies.size())), caller, request);
+            List<Lie> choice = lies.get();
+            if (choice.isEmpty() || random.nextDouble() >= share) return truth(caller, request);
+            return lie(choice.get(random.nextInt(choice.size())), caller, request);
         } catch (Malformed | InterruptedException _) {
             return new Response.Refused(Response.Refusal.BAD_REQUEST).toBytes();
         }
