@@ -9,7 +9,7 @@ from asyncio import sleep
 
 from drive.network import nft
 from drive.routers import Conn
-from drive.state import address, args, fact, note, now, routers, run, sh, span
+from drive.state import address, args, fact, note, now, routers, run, sh, span, true_ms
 
 BETRAYALS = ("REPLAY", 30), ("STALE", 30), ("FORGE", 40), ("DENY", 20), ("DROP", 70)  # Each joins those before it.
 ATTACKS = "builds", "datagrams", "replies", "calls", "probes", "announcements"
@@ -96,7 +96,8 @@ async def hot_key():
 
     async def read(conn, end):
         while now() < end:
-            reply, _ = await asyncio.gather(conn.call("lookup", {"to": dest}, address=address[dest]), sleep(1))
+            asked = conn.call("lookup", {"to": dest, "ms": true_ms()}, address=address[dest])
+            reply, _ = await asyncio.gather(asked, sleep(1))
             answers.append(bool(reply.get("ok")))
 
     async with contextlib.AsyncExitStack() as stack:
