@@ -28,7 +28,7 @@ class AccompliceTest {
     @Test
     void oneAccompliceConfirmsNothingHoweverManyAddressesItHas() {
         Endpoint first = network.newSubnet();
-        for (int i = 0; i < 5; i++) hear(new Endpoint(first.high(), first.low() + 256 * i, 1), List.of(invented));
+        for (int i = 0; i < 5; i++) hear(new Endpoint(first.high(), first.low() + 256L * i, 1), List.of(invented));
         assertThat(unconfirmed.contains(invented)).isTrue();
     }
 
