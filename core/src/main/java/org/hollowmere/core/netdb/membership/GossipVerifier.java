@@ -58,6 +58,7 @@ final class GossipVerifier {
     private final Environment env;
     private final PeerRpc peerRpc;
     private final FloodfillTable table;
+    private final KnownPeers peers;
     private final FailureDetector failureDetector;
     private final LocalRouterInfo localInfo;
     private final MembershipSync.RouterInfoReader routerInfoReader;
@@ -69,12 +70,14 @@ final class GossipVerifier {
             Environment env,
             PeerRpc peerRpc,
             FloodfillTable table,
+            KnownPeers peers,
             FailureDetector failureDetector,
             LocalRouterInfo localInfo,
             MembershipSync.RouterInfoReader routerInfoReader) {
         this.env = env;
         this.peerRpc = peerRpc;
         this.table = table;
+        this.peers = peers;
         this.failureDetector = failureDetector;
         this.localInfo = localInfo;
         this.routerInfoReader = routerInfoReader;
@@ -145,9 +148,9 @@ final class GossipVerifier {
     }
 
     private List<Contact> anyFloodfills() {
-        return table.any(2 + VERIFIERS + MAX_ABSENT, env).stream()
-                .map(RouterInfo::contact)
-                .toList();
+        int count = 2 + VERIFIERS + MAX_ABSENT;
+        if (localInfo.isClient()) return peers.witnesses(count);
+        return table.any(count, env).stream().map(RouterInfo::contact).toList();
     }
 
     /** Excludes updates from known floodfills, which do not indicate that others are missing. */

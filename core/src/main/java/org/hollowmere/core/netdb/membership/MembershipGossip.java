@@ -48,6 +48,7 @@ public final class MembershipGossip {
     private final GossipVerifier verifier;
     private final SyncClient client;
     private final InitialSync initialSync;
+    private final TableConfirmation confirmation;
     private final TableMonitor monitor;
     private final Timer next;
     private final Timer afterChange;
@@ -76,10 +77,11 @@ public final class MembershipGossip {
         this.localInfo = localInfo;
         this.onProgress = onProgress;
         failureDetector = new FailureDetector(env.timers(), peerRpc, table);
-        verifier = new GossipVerifier(env, peerRpc, table, failureDetector, localInfo, reader);
+        verifier = new GossipVerifier(env, peerRpc, table, peers, failureDetector, localInfo, reader);
         client = new SyncClient(peerRpc, table, localInfo, reader);
         initialSync =
                 new InitialSync(env, table, peers, client, verifier, localInfo, new Exchange(false, this::onSlice));
+        confirmation = new TableConfirmation(env, table, peers, this::askWitness, this::onConfirmed);
         monitor = new TableMonitor(
                 env, table, peers, failureDetector, localInfo, peer -> sync(peer, false), this::crossCheck);
         startedAt = env.now();
@@ -96,9 +98,9 @@ public final class MembershipGossip {
         return initialSync.hasTable();
     }
 
-    /** Whether two subnets have agreed on every part of the table. */
+    /** Whether two subnets have agreed on every part of the table, and if the router is unlisted, witnesses too. */
     public boolean isTableAgreed() {
-        return initialSync.isAgreed();
+        return initialSync.isAgreed() && (!localInfo.isClient() || confirmation.isDone());
     }
 
     /** Whether any peer that has joined has answered. */
@@ -189,14 +191,37 @@ public final class MembershipGossip {
 
     private void onSlice(Contact peer, MembershipSync.Question question, MembershipSync.Answer answer) {
         boolean wasCaughtUp = isCaughtUp();
-        boolean wasAgreed = isTableAgreed();
+        boolean wasAgreed = initialSync.isAgreed();
         int size = table.size();
         initialSync.onAnswer(peer, question, answer);
         if (wasAgreed) return;
         relays.onTableChanged();
         // The vote may have dropped floodfills that are only newer than it.
-        if (wasCaughtUp && isTableAgreed() && table.size() < size) hurry(MIN_INTERVAL_MILLIS, MIN_INTERVAL_MILLIS / 4);
+        if (wasCaughtUp && initialSync.isAgreed() && table.size() < size) hurry(MIN_INTERVAL_MILLIS, MIN_INTERVAL_MILLIS / 4);
         if (!wasCaughtUp && isCaughtUp()) onCaughtUp();
+        if (initialSync.isAgreed() && localInfo.isClient()) confirmation.start();
+        onProgress.run();
+    }
+
+    private void askWitness(Contact witness) {
+        var exchange = new Exchange(false, (peer, _, answer) -> confirmation.onAnswer(peer, answer));
+        client.ask(witness, anyBucket(), FloodfillTable.BUCKETS, false, false, new SyncClient.Listener() {
+            @Override
+            public void onAnswer(Contact peer, MembershipSync.Question question, MembershipSync.Answer answer) {
+                exchange.onAnswer(peer, question, answer);
+            }
+
+            @Override
+            public void onFailure(Contact peer) {
+                confirmation.onFailure(peer);
+                exchange.onFailure(peer);
+            }
+        });
+    }
+
+    private void onConfirmed() {
+        verifier.cancelPending();
+        relays.onTableChanged();
         onProgress.run();
     }
 

@@ -7,27 +7,36 @@ import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MarkedFloodfillTest {
     private final VirtualNetwork network = new VirtualNetwork(8, 4);
 
-    /** It answers only its victim, so no other floodfill takes it. A lease set that names it is then the victim's. */
+    /** It answers only its victim, so no floodfill takes it. A lease set that named it would be the victim's. */
     @Test
-    @ExpectedToFail("A floodfill takes any router info that answers its ping")
-    void aFloodfillDrawsNoHopThatOnlyItHasHeardOf() {
+    void aRouterWhoseLocationIsSecretDrawsNoHopThatOnlyItHasHeardOf() {
+        Machine victim = network.join(network.bootstrap());
+        victim.becomeHiddenServer();
         network.run(60_000);
-        Machine victim = network.floodfills.getFirst();
         LyingFloodfill mark = markKnownOnlyTo(List.of(victim));
         for (int second = 0; second < 60; second++) {
             network.run(1_000);
-            assertThat(victim.netDb().relays().candidates()).doesNotContain(mark.routerInfo.asRelay());
+            assertThat(victim.netDb().relays().candidates()).isNotEmpty().doesNotContain(mark.routerInfo.asRelay());
+            assertThat(victim.netDb().floodfills().all()).doesNotContain(mark.routerInfo);
         }
+    }
+
+    /** A floodfill must take newcomers. This is one reason why it has no destinations without {@code --public-location}. */
+    @Test
+    void butAFloodfillTakesIt() {
+        network.run(60_000);
+        Machine victim = network.floodfills.getFirst();
+        LyingFloodfill mark = markKnownOnlyTo(List.of(victim));
+        network.run(1_000);
+        assertThat(victim.netDb().floodfills().all()).contains(mark.routerInfo);
     }
 
     /** Two cards repeat what one machine has told them. A hostile card can do this anew for each source that it sees. */
     @Test
-    @ExpectedToFail("A floodfill passes on any router info that is announced to it")
     void aSourceTakesNoFloodfillThatOnlyItsCardsHaveHeardOf() {
         network.run(60_000);
         List<Machine> cards = network.floodfills.subList(0, 3);
@@ -37,6 +46,23 @@ class MarkedFloodfillTest {
         laptop.becomeClient();
         network.runUntil(() -> laptop.netDb().awaited() == null);
         assertThat(laptop.netDb().floodfills().all()).doesNotContain(mark.routerInfo);
+    }
+
+    /** Its first rounds of gossip are quick, and must not bring the mark back. */
+    @Test
+    void norInItsFirstMinute() {
+        network.run(60_000);
+        List<Machine> cards = network.floodfills.subList(0, 3);
+        LyingFloodfill mark = markKnownOnlyTo(cards);
+        network.run(1_000);
+        for (int visit = 0; visit < 10; visit++) {
+            Machine laptop = network.join(cards.stream().map(Machine::introduction).toList());
+            laptop.becomeClient();
+            network.runUntil(() -> laptop.netDb().awaited() == null);
+            for (int step = 0; step < 120; step++, network.run(500))
+                assertThat(laptop.netDb().floodfills().all()).doesNotContain(mark.routerInfo);
+            network.evict(laptop.endpoint);
+        }
     }
 
     private LyingFloodfill markKnownOnlyTo(List<Machine> told) {
