@@ -1,26 +1,46 @@
-# One machine can tell whether an address is hosted on a given floodfill
+# One machine gave one router a floodfill that nobody else used
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: MarkedFloodfillTest
 
-One machine can tell whether an address that it knows is hosted on a given floodfill, and in a young network most routers become floodfills. If an address's location matters, start its router with `--never-floodfill`. In the same way a hostile contact card can give one source a floodfill that nobody else uses, and see its first lookups.
+## How it showed
 
-## How it shows
+The attacker announces a new floodfill to a few routers, and answers nobody else, so that it enters no other table. Whoever then uses it as a replica or a hop is one of those.
+It was found while looking for siblings of [the marked relay](bug-marked-relay.md), and had two victims:
 
-The attacker announces a new floodfill to the suspect, and answers nobody else, so that it enters no other table. The suspect's destinations then use it as a replica, and in a small network as a hop.
-It was found while looking for siblings of [the marked relay](bug-marked-relay.md). Any other router is touched at its start, since two cards that were told of the mark are two votes. Gossip then spreads or removes it, but the first lookups come sooner.
+- **A floodfill that hosted an address.** In a young network most routers became one.
+- **A source**, since two of its cards that had been told of the mark were two votes. Its first lookups came before gossip removed the mark.
 
 ## The cause
 
-A floodfill must take a newcomer on its own word, or no newcomer could spread. Its destinations use the same table. This breaks [the rule](../docs/protocol/netdb.md#joining) that nothing rests on one subnet.
+A floodfill must take a newcomer on its own word, or none could spread, and it repeats what it has taken. That broke [the rule](../docs/protocol/netdb.md#joining) that nothing rests on one subnet.
 
-## What to try
+## The fix
 
-No cure was built. Keeping such an entry out of the relays alone would gain nothing, since it would still be a replica.
+**A source, and any other unlisted router,** checks its first table with three *witnesses* before it draws a hop, and drops what two of them lack (`TableConfirmation`). They are drawn from the table, and its cards come last.
+That alone was not enough: three cards among eight floodfills soon made a quorum in gossip, which brought the mark back within ten visits. So the same order now holds for the verifiers of gossip.
 
-Give destinations and `RelaySample` a second table, which takes an entry once the subnets that list it outnumber those that do not, as `UnconfirmedFloodfills` counts. Serve that table to starting routers too.
-A floodfill's destinations would then learn of new replicas a few seconds later, which promise 4 must be searched for again.
+Two limits keep the witnesses from becoming an attack. They drop at most an eighth of the table. And where the cards are most of the floodfills, nobody comes last, or the few others would always decide.
+Cards that are most of the floodfills are not particular to one source.
 
-**Attacked.** The digests [are now salted](bug-chosen-digests.md), and the second test, of a source, was added. No cure was built. Counting votes would not be enough: a mark that answers half of the floodfills is confirmed by some and not by others,
-and halving finds the host. The second table must be kept as any other router keeps its own, by quorum reads that ignore what this floodfill was told.
+**A floodfill** [has no destinations](bug-relay-restart-unmasks.md) unless its operator says that their location is no secret. The mechanism is unchanged there, and a test says so.
+A second table for its destinations, kept by quorum reads, was not built. It would hide nothing, since the floodfill's restarts already give them away, and it would delay new replicas.
+Merely counting votes had been rejected before: a mark that answers half of the floodfills is confirmed by some and not by others, and halving finds the host.
+
+## What is inherent
+
+A floodfill that is announced to all, or to a large part, reaches routers that start just then sooner than others. With no consensus, some routers always know more than others.
+Only a card or a guard can tell which, and it can already [match the time](../docs/threat-model.md#sources-and-newsrooms) of a start with the lookup that follows.
+
+## The cost
+
+Three more comparisons of digests at a start, beside the fetching of relay lists. A floodfill that is seconds old may be dropped until the next round of gossip.
+
+## Tests that changed
+
+The first test had a floodfill as its victim. It now has the router that a destination is on by default, with the same attack and duration, and also looks at the table. The source's test is unchanged, and failed before.
+
+## What was run
+
+The tests, on 13 seeds. `sim --explore`, 60 seeds from 93200000, with the lab changed so that every router behind NAT was unlisted: none failed, and no restart took 20 s. The attack was not run on real processes.

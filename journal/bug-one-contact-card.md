@@ -37,4 +37,4 @@ The invitation in `LocalSiteTest` has three routers instead of one.
 The review's tests failed before and pass now. `sim --explore`, 200 seeds from 77000000: none failed. The attacks were not run on real processes.
 
 **Attacked.** One card still marked 12 starts of 20, [by a late answer](bug-late-marks.md), and could [hide a bucket](bug-chosen-digests.md). Both are mended. Two honest cards that one machine has told of a floodfill
-still count as two votes, which is [open](bug-marked-floodfill.md). By reading, a provisional table cannot set the clock, and a malformed forwarded call closes no link.
+still counted as two votes, which is [mended](bug-marked-floodfill.md). By reading, a provisional table cannot set the clock, and a malformed forwarded call closes no link.
