@@ -197,7 +197,8 @@ public final class MembershipGossip {
         if (wasAgreed) return;
         relays.onTableChanged();
         // The vote may have dropped floodfills that are only newer than it.
-        if (wasCaughtUp && initialSync.isAgreed() && table.size() < size) hurry(MIN_INTERVAL_MILLIS, MIN_INTERVAL_MILLIS / 4);
+        if (wasCaughtUp && initialSync.isAgreed() && table.size() < size)
+            hurry(MIN_INTERVAL_MILLIS, MIN_INTERVAL_MILLIS / 4);
         if (!wasCaughtUp && isCaughtUp()) onCaughtUp();
         if (initialSync.isAgreed() && localInfo.isClient()) confirmation.start();
         onProgress.run();

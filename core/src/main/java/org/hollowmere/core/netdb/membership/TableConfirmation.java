@@ -39,6 +39,7 @@ final class TableConfirmation {
     private final Set<Long> heard = new HashSet<>();
     /** How many witnesses lack each. A floodfill is the same while its key and endpoint are, since updates spread at once. */
     private final Map<Contact, Integer> lacked = new LinkedHashMap<>();
+
     private boolean done;
 
     /** @param ask must compare the whole table, and pass the outcome on to {@link #onAnswer} or {@link #onFailure} */
@@ -65,7 +66,9 @@ final class TableConfirmation {
         answer.buckets().forEach((bucket, theirs) -> {
             for (RouterInfo ours : table.inBucket(bucket)) {
                 Contact router = ours.contact().withoutZeroRttKey();
-                if (theirs.stream().noneMatch(named -> named.contact().withoutZeroRttKey().equals(router))) lacked.merge(router, 1, Integer::sum);
+                if (theirs.stream()
+                        .noneMatch(named -> named.contact().withoutZeroRttKey().equals(router)))
+                    lacked.merge(router, 1, Integer::sum);
             }
         });
         concludeIfDecided();

@@ -56,7 +56,8 @@ class MarkedFloodfillTest {
         LyingFloodfill mark = markKnownOnlyTo(cards);
         network.run(1_000);
         for (int visit = 0; visit < 10; visit++) {
-            Machine laptop = network.join(cards.stream().map(Machine::introduction).toList());
+            Machine laptop =
+                    network.join(cards.stream().map(Machine::introduction).toList());
             laptop.becomeClient();
             network.runUntil(() -> laptop.netDb().awaited() == null);
             for (int step = 0; step < 120; step++, network.run(500))
