@@ -27,5 +27,5 @@ excused while every host has lost a removal with its disk (9300856).
 **Rerun.** Seeds 1101281 and 1107106, and 8,000 new ones, whose few failures had other causes and were mended. On real processes, rolling restarts and disks (twice over) and the replacement of a running host raised no warning, and both desks were warned when every disk went back.
 That check's claim that a source is told "may have lost" fails, since the sentence is gone. No hostile host was run on real processes.
 
-**Attacked.** By reading: a peer that restarts during the copying, runs that a third host supplies, and hosts that are added or removed. No missed loss was found, but for [one race](bug-loss-between-receipts.md), which is open: between one letter's two receipts, the first host loses its disk and
+**Attacked.** By reading: a peer that restarts during the copying, runs that a third host supplies, and hosts that are added or removed. No missed loss was found, but for [one race](bug-loss-between-receipts.md), since mended: between one letter's two receipts, the first host loses its disk and
 catches up, and then the second loses its disk at once. Four changes of the roster between two checks can also warn a desk, with no restart at all. [The changes to the judge](changed-tests-hosts.md) were checked, and one excuse was narrowed.

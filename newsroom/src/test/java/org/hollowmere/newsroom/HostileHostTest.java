@@ -204,7 +204,7 @@ class HostileHostTest {
             newsroom.tamper(
                     1,
                     (_, response) ->
-                            response instanceof Response.Progress ? new Response.Progress(0, forAnother) : response);
+                            response instanceof Response.Progress ? new Response.Progress(0, forAnother, 0) : response);
             assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(1);
         }
     }

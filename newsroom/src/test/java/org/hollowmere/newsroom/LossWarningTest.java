@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Lineage;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A desk is warned whenever two hosts may have lost the same mail, and not otherwise. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -105,7 +105,6 @@ class LossWarningTest {
     }
 
     @Test
-    @ExpectedToFail("A receipt still counts after its host has lost the letter and caught up without it")
     void aDiskThatIsLostBetweenTwoReceiptsCounts(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -139,6 +138,21 @@ class LossWarningTest {
             assertThat(copies < 2 || arrived || warned)
                     .as("a tip with two receipts arrives, or the desk is warned")
                     .isTrue();
+        }
+    }
+
+    /** Each host has the tip whenever it is asked, but after a restart, so perhaps never while the other has it. */
+    @Test
+    void receiptsFromRunsThatKeepChangingAreNotTwoCopies(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            var runs = new AtomicLong();
+            newsroom.tamper(
+                    1,
+                    (_, honest) -> honest instanceof Response.Progress it
+                            ? new Response.Progress(it.chunks(), it.receipt(), runs.incrementAndGet())
+                            : honest);
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isOne();
         }
     }
 

@@ -184,7 +184,7 @@ class SendingAgainTest {
             newsroom.stop(2);
             newsroom.tamper(1, (request, honest) -> {
                 boolean partial = request instanceof Request.GetProgress(var item) && item.equals(files);
-                return partial ? new Response.Progress(1, null) : honest;
+                return partial ? new Response.Progress(1, null, 0) : honest;
             });
 
             assertThat(newsroom.visit(source)
@@ -213,7 +213,7 @@ class SendingAgainTest {
                 newsroom.tamper(
                         host,
                         (request, honest) -> request instanceof Request.GetProgress && early.getAndSet(false)
-                                ? new Response.Progress(1, null)
+                                ? new Response.Progress(1, null, 0)
                                 : honest);
             }
             assertThat(second.send("again", List.of(FILE), QUIET).copies()).isEqualTo(2);

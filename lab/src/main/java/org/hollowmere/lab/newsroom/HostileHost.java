@@ -77,7 +77,7 @@ final class HostileHost implements RpcTransport.Service {
         byte[] last = lastAnswers.get(request.getClass());
         if (lie == Lie.FALSE_RECEIPT && request instanceof Request.Put put) {
             var receipt = Receipt.sign(key.seed(), put.item().id());
-            return new Response.Progress(put.item().manifest().chunks(), receipt).toBytes();
+            return new Response.Progress(put.item().manifest().chunks(), receipt, 0).toBytes();
         }
         if (lie == Lie.FALSE_DELETION && request instanceof Request.Delete) return new Response.Done().toBytes();
         if (lie == Lie.DENIAL && (request instanceof Request.Get || request instanceof Request.GetChunk)) {

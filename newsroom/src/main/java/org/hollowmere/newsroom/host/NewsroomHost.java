@@ -72,7 +72,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         address = key.address();
         newsroom = key.roster().newsroom();
         lineage = new Lineage(runId, key.roster().terms().hosts(), Map.of());
-        storage = new StoragePolicy(store, key, quotaBytes, this::onChange);
+        storage = new StoragePolicy(store, key, quotaBytes, runId, this::onChange);
         warnings = new OperatorWarnings(address, storage);
     }
 

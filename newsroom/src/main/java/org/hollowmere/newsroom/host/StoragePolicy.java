@@ -34,16 +34,18 @@ final class StoragePolicy {
     private final HostStore store;
     private final Seed key;
     private final long quota;
+    private final long run;
     private final Runnable onChange;
     private final RateMeter arrivals = new RateMeter(ARRIVALS_SPAN.toMillis());
     private volatile KeyDirectory directory;
     private volatile boolean rosterPublished;
     private volatile boolean refusedForSpace;
 
-    StoragePolicy(HostStore store, HostKey key, long quota, Runnable onChange) throws IOException {
+    StoragePolicy(HostStore store, HostKey key, long quota, long run, Runnable onChange) throws IOException {
         this.store = store;
         this.key = key.seed();
         this.quota = quota;
+        this.run = run;
         this.onChange = onChange;
         var given = new KeyDirectory(key.roster(), List.of());
         Optional<KeyDirectory> stored = store.directory();
@@ -171,7 +173,7 @@ final class StoragePolicy {
     Response progress(ItemId id) throws IOException {
         HostStore.State state = store.state(id).orElse(null);
         if (state == null || state.deleted()) return absent(id);
-        return new Response.Progress(state.chunks(), state.isWhole() ? Receipt.sign(key, id) : null);
+        return new Response.Progress(state.chunks(), state.isWhole() ? Receipt.sign(key, id) : null, run);
     }
 
     Response absent(ItemId id) throws IOException {

@@ -47,8 +47,8 @@ public sealed interface Response {
     /** The item was not stored: its proof of work must be {@code times} the base effort. */
     record Price(int times) implements Response {}
 
-    /** The host has the item and its first {@code chunks} chunks. With all of them comes a receipt. */
-    record Progress(int chunks, @Nullable Receipt receipt) implements Response {}
+    /** The host has the item and its first {@code chunks} chunks, in that {@code run}. With all of them comes a receipt. */
+    record Progress(int chunks, @Nullable Receipt receipt, long run) implements Response {}
 
     record Found(long proof, Item item) implements Response {}
 
@@ -88,7 +88,7 @@ public sealed interface Response {
                     case 3 -> new Published(in.oneOf(Freshness.values()), in.i64(), KeyDirectory.read(in, newsroom));
                     case 4 -> new Price(Math.clamp(in.u16(), 1, ProofOfWork.MAX_PRICE));
                     case 5 ->
-                        new Progress(Encoding.number(in), in.flag() ? new Receipt(in.bytes(Crypto.SIGNATURE)) : null);
+                        new Progress(Encoding.number(in), in.flag() ? new Receipt(in.bytes(Crypto.SIGNATURE)) : null, in.i64());
                     case 6 -> new Found(in.i64(), Item.read(in, newsroom));
                     case 7 -> new Chunk(in.rest());
                     case 8 ->
@@ -118,9 +118,10 @@ public sealed interface Response {
             case Tombstones(Freshness freshness, List<Tombstone> tombstones) ->
                 Encoding.writeList(out.u8(9).u8(freshness.ordinal()), tombstones, Tombstone::write);
             case Price(int times) -> out.u8(4).u16(times);
-            case Progress(int chunks, Receipt receipt) -> {
+            case Progress(int chunks, Receipt receipt, long run) -> {
                 out.u8(5).u32(chunks).flag(receipt != null);
                 if (receipt != null) out.bytes(receipt.signature());
+                out.i64(run);
             }
             case Found(long proof, Item item) -> item.write(out.u8(6).i64(proof));
             case Chunk(byte[] sealed) -> out.u8(7).bytes(sealed);

@@ -15,13 +15,11 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.NewsroomId;
-import org.hollowmere.newsroom.format.Receipt;
 import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Freshness;
@@ -206,25 +204,6 @@ public final class HostGroup {
         return answered.containsAll(addresses) || missing.isEmpty()
                 ? Optional.of(Set.copyOf(missing))
                 : Optional.empty();
-    }
-
-    /** How many hosts give a valid receipt for every one of the items. */
-    public int countReceipts(List<ItemId> items) {
-        Set<Address> signed = ConcurrentHashMap.newKeySet();
-        tryAll(host -> {
-            for (ItemId item : items) {
-                Receipt receipt = host.ask(new Request.GetProgress(item), Response.Progress.class)
-                        .receipt();
-                try {
-                    if (receipt == null) return false;
-                    receipt.verify(host.address(), item);
-                } catch (Malformed _) {
-                    return false;
-                }
-            }
-            return signed.add(host.address());
-        });
-        return signed.size();
     }
 
     /** Says whether every host has the tombstone. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -72,6 +73,7 @@ public final class Upload {
         boolean holds;
         boolean proving;
         boolean confirmed;
+        long run;
         int chunks;
         int failures;
         Response.@Nullable Refusal refusal;
@@ -130,13 +132,24 @@ public final class Upload {
     }
 
     private static int offer(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener) throws Problem {
+        var receipts = new Receipts(hosts, List.of(item.id()));
+        Upload first = run(hosts, item, chunks, listener);
+        Map<Address, Long> signed = first.signers();
+        if (signed.isEmpty()) first.checkNotRefused();
+        int copies = receipts.confirm(signed);
+        if (copies >= Math.min(signed.size(), hosts.copiesWanted())) return copies;
+        // A host has gone, or has lost the item, since it signed.
+        return Math.max(copies, receipts.confirm(run(hosts, item, chunks, listener).signers()));
+    }
+
+    private static Upload run(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener) throws Problem {
         var upload = new Upload(hosts, item, chunks);
         var tasks = new ArrayList<Task>();
         try (var proof = new ProofSearch(item.id(), ProofOfWork.baseEffort(item))) {
             upload.replicas.forEach((address, replica) ->
                     tasks.add(Platform.current().start(() -> upload.storeAt(address, replica, proof))));
             while (!upload.isOver(listener)) Futures.sleep(POLL);
-            return upload.outcome();
+            return upload;
         } catch (InterruptedIOException _) {
             throw Text.problem("stopped");
         } finally {
@@ -230,6 +243,7 @@ public final class Upload {
         }
         if (copies() == 0) confirmedAt = Platform.current().nanoTime();
         replica.confirmed = true;
+        replica.run = progress.run();
     }
 
     private synchronized void onFailure(Replica replica, IOException failure) {
@@ -290,14 +304,21 @@ public final class Upload {
     }
 
     /** "Not sent" needs a refusal from every host. Files are different: without them no letter is sent. */
-    private synchronized int outcome() throws Problem {
-        if (copies() > 0) return copies();
+    private synchronized void checkNotRefused() throws Problem {
         boolean full = replicas.values().stream().anyMatch(each -> each.refusal == Response.Refusal.FULL);
         if (full && item.header().kind() == Item.Kind.FILES) throw Text.problem("full_of_files");
         boolean refusedByAll = replicas.values().stream()
                 .allMatch(each -> each.refusal != null && each.refusal != Response.Refusal.DELETED);
         if (refusedByAll) throw Text.problem(full ? "full" : "refused");
-        return 0;
+    }
+
+    /** The hosts that have given a receipt, with their runs. */
+    private synchronized Map<Address, Long> signers() {
+        var runs = new LinkedHashMap<Address, Long>();
+        replicas.forEach((address, replica) -> {
+            if (replica.confirmed) runs.put(address, replica.run);
+        });
+        return runs;
     }
 
     private int copies() {
