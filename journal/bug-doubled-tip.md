@@ -9,9 +9,9 @@
 **Cause.** A later visit took up the files, by their note, but always sealed a new letter.
 
 **Fix.** A tip's memo has a tag of its text, keyed by the secret of its files, where the epoch was. A visit that finds a stored tip with the same files and tag offers that one again, and says that it had already arrived. `tip send`
-prints its receipt before it deletes the note. Another text makes another tip: comparing only the files would have dropped it. The files' receipts are asked for again after the letter's, and no tip reuses files that it knows another may link to. At first only a confirmed tip's were exempt, and the search lost a file that way (seed 9402340): the earlier tip had been deleted at a host that was cut off. While a host is silent, files that are whole and have no visible letter are not taken up either.
+prints its receipt before it deletes the note. Another text makes another tip: comparing only the files would have dropped it. The files' receipts are asked for again after the letter's, and no tip reuses files that it knows another may link to. At first only a confirmed tip's were exempt, and the search lost a file that way (seed 9402340): the earlier tip had been deleted at a host that was cut off.
 
-**What remains.** A tip without files has no note, and is not recognised; nothing advises sending it again without first looking at the count. Nor is one whose only host is silent, and the source is then told that the listing is incomplete.
+**What remains.** A tip without files has no note, and is not recognised; nothing advises sending it again without first looking at the count. One with files whose only host is silent is [recognised by the desk](bug-resume-needs-every-host.md).
 
 **Cost.** While the note lasts, whoever has the phrase can test a guess at the text, besides reading the files. One more round trip for a tip with files. Files are uploaded again if the text is changed after its letter may have arrived.
 

@@ -21,6 +21,6 @@ It was not run on a real network, and nor was the review's case.
 **Attacked.** A source who sent again between a desk's fetch and its tombstone was told "Sent", and lost the files (`SendingAgainTest`). A later
 visit now takes up files only if every host answers and none has them whole, since only whole files can have had a letter. The cost is a
 new upload if a host is down then, or if the program stopped between the last chunk and the letter. 400 seeds of the fault search
-now have no shared files. [Two programs at once](bug-two-programs-share-files.md) still can.
+now have no shared files. [Two programs at once](bug-two-programs-share-files.md) still could. The cure for that has replaced this rule.
 
 **Attacked.** A later reader only read it. I found no other way for a later visit to take up whole files.

@@ -1,17 +1,19 @@
-# A source is told to try again for a reply's file that no host has
+# A source was told to try again for a reply's file that no host had
 
     Findings: new
-    Status: open
-    Test: TruthfulnessTest, verify/promises/newsroom/record
+    Status: fixed
+    Test: TruthfulnessTest
 
-If a reply's file was on only one host, and that host loses its disk, `tip replies --to` fails at every visit. It says that the file "may have been deleted, or the newsroom's servers cannot be reached", and to try again, although no host has it. The replies' texts and other files are still shown and saved.
+**How it showed.** Row T17, in the part `load2` of `verify/promises/newsroom/record`, on seed 7107 at 15a2d0e4. A reply's file had one receipt, and that host's disk was emptied. At every later visit `tip replies --to` failed, said that the file
+"may have been deleted, or the newsroom's servers cannot be reached", and left an empty `.draft` in the source's folder.
 
-**How it showed.** Row T17, in the part `load2`, on seed 7107 at 15a2d0e4. It did not show on seeds 7102 and 7104. During a partition a reply with one file got one receipt, and the desk said so. One host's disk was then emptied.
-The reply's letter survived, and its file did not. All three desks then warned, rightly, that no host has the files of a message. After all hosts had caught up, the source's three visits each failed with the sentence above.
-The record also shows an empty `.draft` file left in the source's folder. Nothing that had two receipts was lost.
+**Cause.** [Desks tell lost files from hosts that are down](bug-lost-files-misreported.md), but the source's side took every failure for a passing one. `ReplyExport` did not remove its draft after a failure, so a part of a file could stay too, in plain text.
 
-**Cause**, read from the code. [Desks now tell lost files from hosts that are down](bug-lost-files-misreported.md), but the source's side does not. `ReplyExport.saveFiles` knows only files that were deleted, and treats any other failure as a passing one.
-So `--delete` never takes that reply either, and the failure lasts until it expires. `ReplyExport.save` does not remove its draft when the fetch fails.
+**Fix.** `RemoteAttachment` notes which hosts say that they lack the next chunk. If all do, the source gets a warning that none has the file, and is told to ask for it again. The command succeeds, saves the reply's other files, and `--delete` takes the reply,
+as it does one whose files were deleted. One silent or failing host keeps the old failure. A browser says only that a download failed, so the page gives the reason when it is next loaded. The draft is removed after any failure.
 
-**To try next.** Nothing was tried. When every host has answered and none has the files, say so as a warning, as a desk does, and ask the source to tell the journalist.
-`aSourceIsNotToldThatHostsMayBeDown…` shows the false reason, and is marked as expected to fail.
+**Cost.** None. A program that is killed while saving still leaves its draft, in the folder where the file was to go.
+
+**Changed test.** `aReplyWhoseFilesAreGone…` had every host deny a file to stand for a passing failure. They now report a failing disk.
+
+**Rerun.** The tests above.

@@ -1,16 +1,31 @@
-# Two programs that send one upload at once share its files
+# Two programs that sent one upload at once shared its files
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: SendingAgainTest
 
-If a source sends the same unfinished files from two programs at once, both tips link to one copy. Should a journalist delete the first in
-the very seconds in which the second is sent, the second is confirmed and its files are erased; the desk says so, and the source's next visit does not count that tip as stored.
+**How it showed.** In an attack on [the cure for shared files](bug-shared-files.md). If a source sent the same unfinished files from two programs, both tips linked to one copy. If a journalist deleted the first in the seconds in
+which the second was sent, the second was confirmed and its files were erased.
 
-This is what is left of [the race over shared files](bug-shared-files.md). One program can also get there, if the only host with the whole files and
-the first letter loses its disk after a desk has fetched them.
+**Cause.** A desk looked for other letters and then erased the files. A source looked at the files and then stored the letter. Either can be paused after any look.
 
-A check before the letter cannot close it, since a program can be paused after any check. Each side would have to write first and read
-afterwards, as in Dekker's algorithm. The desk would have all hosts confirm the letters' tombstones, then fetch, and then erase the files.
-The source would store the letter, and then look for a tombstone in their own boxes. That needs listings of boxes to show deletions. A host
-can forge such a tombstone, so the source could only withhold "Sent", and must not send again unasked. It has not been tried.
+**Designs without sharing, which lost.**
+
+| design | why not |
+| --- | --- |
+| Files belong to one text, and another text uploads them anew | The text is not kept, so a source would have to retype it exactly, or send gigabytes again |
+| A resumed upload is a new item, and hosts share the chunks | It changes the link and the hosts' store. The abandoned item keeps deleted files on the hosts, under a key that colleagues have, and nobody may delete it |
+| The new item takes the old one's chunks away | One hostile host could do the same to every upload at the others |
+| Programs claim the files from each other | The first claim may be on a silent host, so resuming would still need every host |
+
+**Fix.** Each side writes and then reads, as in Dekker's algorithm. A desk gives every host a *notice*, then fetches everything, and erases the files only if no letter links to them. A source stores the letter, and counts a host only
+if it then has no notice. So a host that counts had the letter before the notice, and the desk's fetch finds it. The notice is an ordinary tombstone, of an item that is derived from the files' delete token and never stored. So hosts
+need no change and cannot forge it. A source who sees it beforehand uploads anew. One who sees it only afterwards is told that the message may lack its files, and is not told "Sent".
+
+This replaced the rule that [kept an upload from resuming](bug-resume-needs-every-host.md).
+
+**Cost.** Deleting files takes one more round trip, one more fetch, and a proof of work for each item: about a tenth of a second, times a host's price for letters. A thousand junk threads with files therefore take minutes to erase on the hosts. A source asks two more questions of each host.
+
+**Changed tests.** Four tests stood in for a desk by deleting a letter by hand. They now send the notice with it, as a desk does. Two new ones run a real desk against a paused source, in both orders.
+
+**Rerun.** The tests above.

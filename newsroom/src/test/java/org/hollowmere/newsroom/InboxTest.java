@@ -209,7 +209,7 @@ class InboxTest {
                     .isInstanceOf(IOException.class);
             newsroom.stop(1);
             var bytes = new ByteArrayOutputStream();
-            session.copyFile(reply, 1, bytes);
+            assertThat(session.copyFile(reply, 1, bytes)).isTrue();
             assertThat(bytes.toByteArray()).isEqualTo(large.bytes());
 
             newsroom.start(1);

@@ -3,11 +3,20 @@ package org.hollowmere.newsroom;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.format.Tombstone;
+import org.hollowmere.newsroom.journalist.HostSync;
+import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.rpc.RpcTransport;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.format.Item;
@@ -28,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source who does as a failure advises has the tip arrive once, with its files. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -140,7 +148,7 @@ class SendingAgainTest {
             sendAndDie(newsroom, source, "tip");
             newsroom.sync(ada);
             StoredLetter first = ada.inbox().letters(source.thread().id()).getFirst();
-            assertThat(newsroom.dial().delete(first.tombstone())).isTrue();
+            beginDeleting(newsroom, first);
             newsroom.stop(2);
 
             assertThat(newsroom.visit(source)
@@ -159,7 +167,7 @@ class SendingAgainTest {
             newsroom.sync(ada);
             StoredLetter first = ada.inbox().letters(source.thread().id()).getFirst();
             ada.delete(source.thread().id());
-            assertThat(newsroom.dial().delete(first.tombstone())).isTrue();
+            beginDeleting(newsroom, first);
 
             // The desk has read every log, and its tombstone of the files is on its way.
             assertThat(newsroom.send(source, "again", FILE)).isEqualTo(2);
@@ -180,7 +188,7 @@ class SendingAgainTest {
             newsroom.sync(ada);
             StoredLetter first = ada.inbox().letters(source.thread().id()).getFirst();
             ItemId files = requireNonNull(first.letter().files()).item(newsroom.invitation.newsroom());
-            assertThat(newsroom.dial().delete(first.tombstone())).isTrue();
+            beginDeleting(newsroom, first);
             newsroom.stop(2);
             newsroom.tamper(1, (request, honest) -> {
                 boolean partial = request instanceof Request.GetProgress(var item) && item.equals(files);
@@ -195,7 +203,6 @@ class SendingAgainTest {
     }
 
     @Test
-    @ExpectedToFail("Two programs that send one upload at once share its files")
     void aDeletionDoesNotTakeTheFilesOfASecondProgramThatJoinedTheUpload(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -204,7 +211,7 @@ class SendingAgainTest {
             newsroom.sync(ada);
             StoredLetter first = ada.inbox().letters(source.thread().id()).getFirst();
             ada.delete(source.thread().id());
-            assertThat(newsroom.dial().delete(first.tombstone())).isTrue();
+            beginDeleting(newsroom, first);
 
             // What the hosts answered while the first program was still sending.
             SourceSession second = newsroom.visit(source);
@@ -220,6 +227,119 @@ class SendingAgainTest {
             newsroom.dial().delete(requireNonNull(first.letter().files()).tombstone());
             assertThat(newsroom.sync(ada)).isEmpty();
         }
+    }
+
+    /** The second program has made all its checks, and its letter comes just before the desk's tombstone of the files. */
+    @Test
+    void aTipThatComesAfterTheDesksLastFetchIsNotCalledSent(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceSession second = joinUpload(newsroom, ada, source);
+            ItemId files = requireNonNull(ada.inbox().letters(source.thread().id()).getFirst().letter().files()).item(newsroom.invitation.newsroom());
+            var letterReady = new CompletableFuture<Void>();
+            var deskHasFetched = new CompletableFuture<Void>();
+            var told = new CompletableFuture<String>();
+            newsroom.network.tap = (_, _, bytes) -> {
+                Request request = newsroom.parse(bytes);
+                if (request instanceof Request.Put put && put.item().header().kind() == Item.Kind.LETTER) {
+                    letterReady.complete(null);
+                    deskHasFetched.join();
+                } else if (request instanceof Request.Delete(var deletion)
+                        && deletion.tombstone().item(newsroom.invitation.newsroom()).equals(files)) {
+                    deskHasFetched.complete(null);
+                    told.join();
+                }
+            };
+            Thread.startVirtualThread(() -> told.complete(
+                    String.valueOf(catchThrowable(() -> second.send("again", List.of(FILE), QUIET)))));
+            letterReady.get();
+            newsroom.connect(ada).delete(List.of(source.thread().id()));
+            assertThat(told.get()).contains("perhaps without its files");
+
+            assertThat(second.send("again", List.of(FILE), QUIET).items()).doesNotContain(files);
+            newsroom.sync(ada);
+            assertThat(ada.attachments().has(ada.inbox().letters(source.thread().id()).getLast().letter(), 0)).isTrue();
+        }
+    }
+
+    @Test
+    void aTipThatComesJustBeforeTheDesksNoticeKeepsItsFiles(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceSession second = joinUpload(newsroom, ada, source);
+            var deleting = new CompletableFuture<Void>();
+            var sent = new CompletableFuture<Void>();
+            RpcTransport desk = newsroom.network.join();
+            newsroom.network.tap = (from, _, request) -> {
+                if (!from.equals(desk.address()) || !(newsroom.parse(request) instanceof Request.Delete)) return;
+                deleting.complete(null);
+                sent.join();
+            };
+            var exchange = new HostSync(ada, new HostGroup(desk, newsroom.invitation));
+            var deletion = new FutureTask<>(() -> exchange.delete(List.of(source.thread().id())));
+            Thread.startVirtualThread(deletion);
+            deleting.get();
+            try {
+                assertThat(second.send("again", List.of(FILE), QUIET).copies()).isEqualTo(2);
+            } finally {
+                sent.complete(null);
+            }
+            deletion.get();
+
+            assertThat(newsroom.sync(ada)).isEmpty();
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+        }
+    }
+
+    @Test
+    void anUploadResumesAndArrivesOnceThoughTheHostWithItsLetterIsSilent(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            Address second = newsroom.key(2).address();
+            var letterSealed = new AtomicBoolean();
+            newsroom.network.tap = (from, to, request) -> {
+                if (newsroom.parse(request) instanceof Request.Put put
+                        && put.item().header().kind() == Item.Kind.LETTER) letterSealed.set(true);
+                if (letterSealed.get() && (from.equals(second) || to.equals(second))) throw new IOException("cut");
+            };
+            sendAndDie(newsroom, source, "tip");
+            newsroom.stop(1);
+            var chunks = new AtomicInteger();
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.PutChunk) chunks.incrementAndGet();
+            };
+
+            assertThat(newsroom.send(source, "tip", FILE)).isOne();
+            assertThat(chunks).hasValue(0);
+            newsroom.start(1);
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+            assertThat(newsroom.connect(ada).delete(List.of(source.thread().id()))).isTrue();
+            assertThat(newsroom.visit(source).read().tipsStored()).isZero();
+        }
+    }
+
+    /** A visit that knows the note and not the letter, as one does that began while another program was sending. */
+    private static SourceSession joinUpload(FakeNewsroom newsroom, JournalistStore desk, SourceKeys source) throws Exception {
+        sendAndDie(newsroom, source, "tip");
+        newsroom.sync(desk);
+        var letter = new Request.Get(desk.inbox().letters(source.thread().id()).getFirst().id());
+        var absent = new Response.Refused(Response.Refusal.NOT_HELD);
+        for (int host = 1; host <= 2; host++) newsroom.tamper(host, (request, honest) -> request.equals(letter) ? absent : honest);
+        SourceSession visit = newsroom.visit(source);
+        for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
+        return visit;
+    }
+
+    /** What a desk has sent by the time of its last fetch. */
+    private static void beginDeleting(FakeNewsroom newsroom, StoredLetter tip) {
+        Tombstone notice = requireNonNull(tip.letter().files()).tombstone().notice();
+        assertThat(newsroom.dial().delete(List.of(tip.tombstone(), notice))).hasSize(2);
     }
 
     private static void sendAndDie(FakeNewsroom newsroom, SourceKeys source, String text) throws Problem {

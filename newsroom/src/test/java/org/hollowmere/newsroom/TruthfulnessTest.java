@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What people are told is never stronger than what is known. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -186,7 +185,7 @@ class TruthfulnessTest {
                 newsroom.tamper(
                         host,
                         (request, honest) -> request.equals(new Request.Get(withheld))
-                                ? new Response.Refused(Response.Refusal.NOT_HELD)
+                                ? new Response.Refused(Response.Refusal.STORAGE_FAILED)
                                 : honest);
             }
 
@@ -361,7 +360,6 @@ class TruthfulnessTest {
     }
 
     @Test
-    @ExpectedToFail("A source's side does not tell files that no host has from hosts that are down")
     void aSourceIsNotToldThatHostsMayBeDownWhenAllSayThatAFileIsGone(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -384,9 +382,16 @@ class TruthfulnessTest {
                                 : honest);
             }
             Path folder = Files.createDirectory(root.resolve("saved"));
-            var export = new ReplyExport(newsroom.visit(source), folder, new Transcript(new ArrayList<>()));
+            var lines = new ArrayList<String>();
+            var export = new ReplyExport(newsroom.visit(source), folder, new Transcript(lines));
 
             assertThat(String.valueOf(catchThrowable(() -> export.run(false)))).doesNotContain("cannot be reached");
+            assertThat(lines).anyMatch(line -> line.contains("none of the newsroom’s servers has it"));
+            assertThat(folder).isEmptyDirectory();
+
+            newsroom.stop(2);
+            assertThatThrownBy(() -> export.run(true)).hasMessageContaining("cannot be reached");
+            assertThat(folder).isEmptyDirectory();
         }
     }
 

@@ -148,13 +148,13 @@ final class Judge {
         log.check(Rule.COMPLETE, tip.deletionSent, journalist.name, "has " + tip + " set aside, and nobody deleted it");
     }
 
-    /** The desk has just said that no host has all of the letter's files. */
-    void onFileSaidToBeLost(SimJournalist journalist, String text) {
+    /** The reader has just been told that no host has all of the letter's files. */
+    void onFileSaidToBeLost(Person reader, String text) {
         Mail mail = truth.byText(text);
         ItemId files = mail.files;
         if (files == null || !truth.isOwed(mail) || mail.goodReceipts < 1) return;
-        boolean gone = mail.destroyedAt != Mail.NEVER || truth.isOnlyOnHostsUnknownTo(journalist, files);
-        log.check(Rule.REASON, gone, journalist.name, "is told that the file of " + mail + " is lost");
+        boolean gone = mail.destroyedAt != Mail.NEVER || truth.isOnlyOnHostsUnknownTo(reader, files);
+        log.check(Rule.REASON, gone, reader.name, "is told that the file of " + mail + " is lost");
     }
 
     /** A source who was {@code warned} that only one host answers takes the risk that it is hostile. */

@@ -13,6 +13,7 @@ import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
+import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 
 /** Uses {@link SourceSession} as {@code hollowmere tip} does. */
@@ -118,8 +119,12 @@ final class SimSource extends Person {
             if (reply.letter().attachments().isEmpty()) continue;
             var file = new ByteArrayOutputStream();
             try {
-                session.copyFile(reply, 0, file);
-                world.judge.onFileShown(this, reply.letter().text(), file.toByteArray(), List.of());
+                if (session.copyFile(reply, 0, file)) {
+                    world.judge.onFileShown(this, reply.letter().text(), file.toByteArray(), List.of());
+                } else {
+                    world.judge.onFileSaidToBeLost(this, reply.letter().text());
+                    world.judge.onFileShown(this, reply.letter().text(), null, List.of(Text.of("source_file_lost", "")));
+                }
             } catch (Problem e) {
                 world.judge.onFileShown(this, reply.letter().text(), null, List.of(e.what()));
             }

@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Item;
@@ -25,6 +26,9 @@ public final class RemoteAttachment {
     private final long end;
     private long position;
 
+    /** The hosts that have said that they do not have what comes next. */
+    private final Set<Address> lacking = new HashSet<>();
+
     private RemoteAttachment(Letter letter, int index) {
         files = requireNonNull(letter.files());
         position = letter.offsetOf(index);
@@ -32,27 +36,36 @@ public final class RemoteAttachment {
     }
 
     /**
-     * Hosts are tried in turn for as long as one of them gives more. After a failure {@code out} has only a part.
+     * Hosts are tried in turn for as long as one of them gives more. Unless it returns true, {@code out} has only a part.
      *
+     * @return false if every host has said that it does not have the file
      * @throws IOException if {@code out} fails
      */
-    public static void copy(HostGroup hosts, Letter letter, int index, OutputStream out) throws Problem, IOException {
+    public static boolean copy(HostGroup hosts, Letter letter, int index, OutputStream out) throws Problem, IOException {
         var file = new RemoteAttachment(letter, index);
-        if (file.position == file.end) return;
+        if (file.position == file.end) return true;
         try {
-            if (!new Download(hosts).run(host -> file.copyFrom(host, hosts.newsroom(), out), () -> file.position))
-                throw Text.problem("file_not_fetched");
+            if (new Download(hosts).run(host -> file.tryAt(host, hosts.newsroom(), out), () -> file.position)) return true;
+            if (file.lacking.containsAll(hosts.addresses())) return false;
+            throw Text.problem("file_not_fetched");
         } catch (UncheckedIOException e) {
             throw requireNonNull(e.getCause());
         }
     }
 
+    private void tryAt(HostClient host, NewsroomId newsroom, OutputStream out) throws IOException {
+        try {
+            copyFrom(host, newsroom, out);
+        } catch (HostClient.Refusal refusal) {
+            if (refusal.why.meansAbsent()) lacking.add(host.address());
+            throw refusal;
+        }
+    }
+
     private void copyFrom(HostClient host, NewsroomId newsroom, OutputStream out) throws IOException {
-        var found = new ArrayList<Item>();
-        host.getItems(List.of(files.item(newsroom)), (_, answer) -> found.add(answer.item()));
-        if (found.isEmpty()) throw new IOException("the host does not have the files");
+        Item item = host.getItem(files.item(newsroom));
         host.getChunks(
-                found.getFirst(),
+                item,
                 (int) (position / Manifest.CHUNK),
                 (int) Math.ceilDiv(end, Manifest.CHUNK),
                 (index, ciphertext) -> {
@@ -63,6 +76,7 @@ public final class RemoteAttachment {
                         if (start + count > chunk.length) throw new Malformed("it is shorter than its letter says");
                         write(out, chunk, start, count);
                         position += count;
+                        lacking.clear();
                     } catch (Malformed e) {
                         throw new IOException("the attachment is damaged", e);
                     }

@@ -24,6 +24,11 @@ public record FilesLink(FilesKey key, byte[] payloadDigest) {
         return tombstone().item(newsroom);
     }
 
+    /** What the hosts keep the {@link Tombstone#notice} under. */
+    public ItemId notice(NewsroomId newsroom) {
+        return tombstone().notice().item(newsroom);
+    }
+
     public Tombstone tombstone() {
         return new Tombstone(key.header(), payloadDigest, key.deleteToken());
     }

@@ -18,6 +18,16 @@ public record Tombstone(Item.Header header, byte[] payloadDigest, Seed deleteTok
         out.bytes(header.toBytes()).bytes(payloadDigest).bytes(deleteToken.reveal());
     }
 
+    /**
+     * For files: says that they are about to be deleted, and erases nothing. It is the tombstone of an item that nobody
+     * stores, which only those who can delete the files can make.
+     */
+    public Tombstone notice() {
+        var token = new Seed(Suite.derive(deleteToken.reveal(), "deletion notice"));
+        return new Tombstone(
+                Item.Header.of(header.kind(), header.box(), header.day(), header.expires(), token), payloadDigest, token);
+    }
+
     public ItemId item(NewsroomId newsroom) {
         return header.id(newsroom, payloadDigest);
     }

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -98,10 +97,7 @@ public final class AttachmentStore {
      * kept for the next try.
      */
     void download(FilesLink files, long limit, HostClient host, LongConsumer onBytes) throws IOException {
-        var found = new ArrayList<Item>();
-        host.getItems(List.of(files.item(newsroom)), (_, answer) -> found.add(answer.item()));
-        if (found.isEmpty()) throw new IOException("the host does not have the files");
-        Item item = found.getFirst();
+        Item item = host.getItem(files.item(newsroom));
         if (item.manifest().length() != files.key().paddedLength()) throw new IOException("the letter is wrong");
         int end = (int) Math.min(item.manifest().chunks(), limit / Manifest.CHUNK);
         var options = Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);

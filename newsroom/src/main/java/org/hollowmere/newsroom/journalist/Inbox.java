@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,7 @@ public final class Inbox {
     /** An item is not fetched again before it {@code expires}, unless a roster after {@code lastRoster} comes. */
     private record Seen(int expires, int lastRoster) {}
 
-    /** What it takes to delete a reply that is not shown, such as a former colleague's, together with its thread. */
+    /** What it takes to delete a letter that is not shown, such as a former colleague's reply, together with its thread. */
     private record Deferred(ItemId id, ThreadId thread, List<Tombstone> tombstones) {
         static Deferred read(WireReader in) throws Malformed {
             return new Deferred(
@@ -50,6 +51,7 @@ public final class Inbox {
     }
 
     private final Vault vault;
+    private final NewsroomId newsroom;
     private final AttachmentStore attachments;
     private final Outbox outbox;
     private final ThreadIndex index = new ThreadIndex();
@@ -59,6 +61,7 @@ public final class Inbox {
 
     Inbox(Vault vault, NewsroomId newsroom, AttachmentStore attachments) throws IOException {
         this.vault = vault;
+        this.newsroom = newsroom;
         this.attachments = attachments;
         outbox = new Outbox(vault, newsroom);
         vault.forEach(Vault.Kind.LETTER, record -> index.put(Entry.of(StoredLetter.read(record))));
@@ -248,8 +251,29 @@ public final class Inbox {
     }
 
     /** An item that is not for this journalist has no letter. */
-    void add(Item item, @Nullable StoredLetter arrived) throws IOException {
-        add(item, arrived, () -> {});
+    synchronized void add(Item item, @Nullable StoredLetter arrived) throws IOException {
+        if (arrived == null || !isRepeat(arrived.letter())) {
+            add(item, arrived, () -> {});
+            return;
+        }
+        var repeat = new Deferred(item.id(), arrived.letter().thread().id(), List.of(arrived.tombstone()));
+        add(item, null, () -> vault.put(Vault.Kind.DEFERRED, item.id(), repeat::write));
+    }
+
+    /** A source who resumes an upload seals its tip again, if the first is only on hosts that do not answer. */
+    private boolean isRepeat(Letter tip) throws IOException {
+        FilesLink files = tip.files();
+        if (tip.isReply() || files == null) return false;
+        ThreadId thread = tip.thread().id();
+        // Only the latest, so that a stranger's letters cannot each have many others read.
+        Entry twin = index.entries()
+                .filter(entry -> entry.thread().equals(thread) && !entry.reply() && entry.number() == tip.number())
+                .max(Comparator.comparingLong(Entry::arrival))
+                .orElse(null);
+        FilesLink earlier = twin == null ? null : twin.files();
+        if (twin == null || earlier == null || !earlier.item(newsroom).equals(files.item(newsroom))) return false;
+        Letter first = letter(twin.id()).letter();
+        return first.text().equals(tip.text()) && first.attachments().equals(tip.attachments());
     }
 
     /** One of ours is also put in the outbox. */

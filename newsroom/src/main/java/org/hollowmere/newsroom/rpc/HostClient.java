@@ -146,6 +146,12 @@ public final class HostClient implements AutoCloseable {
         }
     }
 
+    public Item getItem(ItemId id) throws IOException {
+        Item item = ask(new Request.Get(id), Response.Found.class).item();
+        if (!item.id().equals(id)) throw new BadResponse("an item was altered");
+        return item;
+    }
+
     /** Fetches items, and passes over those that the host no longer has. */
     public void getItems(List<ItemId> ids, Step<Response.Found> onFound) throws IOException {
         askEach(ids, Request.Get::new, (i, response) -> {

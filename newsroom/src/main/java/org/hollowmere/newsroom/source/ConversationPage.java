@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom.source;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.hollowmere.client.Json;
@@ -24,6 +25,9 @@ final class ConversationPage implements AutoCloseable {
     private volatile SourceSession.@Nullable Sent lastSent;
     private volatile boolean readSinceSending;
     private volatile String draft = "";
+
+    /** A browser says only that a download has failed, so the next page says why. */
+    private volatile String lostFile = "";
 
     ConversationPage(SourceSession session) {
         this.session = session;
@@ -70,7 +74,9 @@ final class ConversationPage implements AutoCloseable {
                 "tips", known != null && readSinceSending ? known.describeTips().orElse("") : "");
         values.put("roster_warning", session.rosterWarning().orElse(""));
         values.put("needs_consent", session.needsConsent());
-        values.put("warnings", known == null ? List.of() : known.warnings());
+        var warnings = new ArrayList<String>(known == null ? List.of() : known.warnings());
+        if (!lostFile.isEmpty()) warnings.add(lostFile);
+        values.put("warnings", warnings);
         values.put("replies", replies().stream().map(ConversationPage::describe).toList());
         values.put(
                 "unfinished",
@@ -101,10 +107,11 @@ final class ConversationPage implements AutoCloseable {
                     || index < 0
                     || index >= letter.attachments().size()) continue;
             long length = letter.attachments().get((int) index).length();
+            String name = FileNames.forSaving(letter, (int) index);
             try {
-                session.copyFile(
-                        reply, (int) index, request.download(FileNames.forSaving(letter, (int) index), length));
-                return;
+                if (session.copyFile(reply, (int) index, request.download(name, length))) return;
+                lostFile = Text.of("source_file_lost", name);
+                throw new IOException("no host has the file");
             } catch (Problem e) {
                 throw new IOException(e);
             }

@@ -24,7 +24,7 @@ public record ReplyExport(SourceSession session, @Nullable Path folder, Display 
         void remark(String text);
     }
 
-    /** A reply whose files were not saved is never deleted. A failure to save is thrown only after all have been shown. */
+    /** A reply is never deleted while a file of it may still be saved. A failure to save is thrown only after all have been shown. */
     public void run(boolean thenDelete) throws Problem {
         SourceThread thread = session.read();
         thread.warnings().forEach(display::warning);
@@ -69,15 +69,21 @@ public record ReplyExport(SourceSession session, @Nullable Path folder, Display 
     }
 
     private void save(SourceThread.Reply reply, int index, Path file) throws Problem {
+        boolean found;
         try {
             Path draft = PrivateFiles.newDraft(file);
-            try (OutputStream out = Files.newOutputStream(draft)) {
-                session.copyFile(reply, index, out);
+            try {
+                try (OutputStream out = Files.newOutputStream(draft)) {
+                    found = session.copyFile(reply, index, out);
+                }
+                if (found) Platform.current().disk().publish(draft, file);
+            } finally {
+                Files.deleteIfExists(draft);
             }
-            Platform.current().disk().publish(draft, file);
         } catch (IOException e) {
             throw Problem.cannot("write " + file, e, "Choose another folder with --to.");
         }
-        display.remark(Text.of("desk_saved_file", file));
+        if (found) display.remark(Text.of("desk_saved_file", file));
+        else display.warning(Text.of("source_file_lost", FileNames.forSaving(reply.letter(), index)));
     }
 }
