@@ -13,20 +13,20 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.format.Tombstone;
-import org.hollowmere.newsroom.journalist.HostSync;
-import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.newsroom.rpc.RpcTransport;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.format.Tombstone;
+import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.rpc.RpcTransport;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
@@ -236,7 +236,12 @@ class SendingAgainTest {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
             SourceSession second = joinUpload(newsroom, ada, source);
-            ItemId files = requireNonNull(ada.inbox().letters(source.thread().id()).getFirst().letter().files()).item(newsroom.invitation.newsroom());
+            ItemId files = requireNonNull(ada.inbox()
+                            .letters(source.thread().id())
+                            .getFirst()
+                            .letter()
+                            .files())
+                    .item(newsroom.invitation.newsroom());
             var letterReady = new CompletableFuture<Void>();
             var deskHasFetched = new CompletableFuture<Void>();
             var told = new CompletableFuture<String>();
@@ -246,20 +251,29 @@ class SendingAgainTest {
                     letterReady.complete(null);
                     deskHasFetched.join();
                 } else if (request instanceof Request.Delete(var deletion)
-                        && deletion.tombstone().item(newsroom.invitation.newsroom()).equals(files)) {
+                        && deletion.tombstone()
+                                .item(newsroom.invitation.newsroom())
+                                .equals(files)) {
                     deskHasFetched.complete(null);
                     told.join();
                 }
             };
-            Thread.startVirtualThread(() -> told.complete(
-                    String.valueOf(catchThrowable(() -> second.send("again", List.of(FILE), QUIET)))));
+            Thread.startVirtualThread(() ->
+                    told.complete(String.valueOf(catchThrowable(() -> second.send("again", List.of(FILE), QUIET)))));
             letterReady.get();
             newsroom.connect(ada).delete(List.of(source.thread().id()));
             assertThat(told.get()).contains("perhaps without its files");
 
             assertThat(second.send("again", List.of(FILE), QUIET).items()).doesNotContain(files);
             newsroom.sync(ada);
-            assertThat(ada.attachments().has(ada.inbox().letters(source.thread().id()).getLast().letter(), 0)).isTrue();
+            assertThat(ada.attachments()
+                            .has(
+                                    ada.inbox()
+                                            .letters(source.thread().id())
+                                            .getLast()
+                                            .letter(),
+                                    0))
+                    .isTrue();
         }
     }
 
@@ -278,7 +292,8 @@ class SendingAgainTest {
                 sent.join();
             };
             var exchange = new HostSync(ada, new HostGroup(desk, newsroom.invitation));
-            var deletion = new FutureTask<>(() -> exchange.delete(List.of(source.thread().id())));
+            var deletion = new FutureTask<>(
+                    () -> exchange.delete(List.of(source.thread().id())));
             Thread.startVirtualThread(deletion);
             deleting.get();
             try {
@@ -319,18 +334,22 @@ class SendingAgainTest {
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
-            assertThat(newsroom.connect(ada).delete(List.of(source.thread().id()))).isTrue();
+            assertThat(newsroom.connect(ada).delete(List.of(source.thread().id())))
+                    .isTrue();
             assertThat(newsroom.visit(source).read().tipsStored()).isZero();
         }
     }
 
     /** A visit that knows the note and not the letter, as one does that began while another program was sending. */
-    private static SourceSession joinUpload(FakeNewsroom newsroom, JournalistStore desk, SourceKeys source) throws Exception {
+    private static SourceSession joinUpload(FakeNewsroom newsroom, JournalistStore desk, SourceKeys source)
+            throws Exception {
         sendAndDie(newsroom, source, "tip");
         newsroom.sync(desk);
-        var letter = new Request.Get(desk.inbox().letters(source.thread().id()).getFirst().id());
+        var letter = new Request.Get(
+                desk.inbox().letters(source.thread().id()).getFirst().id());
         var absent = new Response.Refused(Response.Refusal.NOT_HELD);
-        for (int host = 1; host <= 2; host++) newsroom.tamper(host, (request, honest) -> request.equals(letter) ? absent : honest);
+        for (int host = 1; host <= 2; host++)
+            newsroom.tamper(host, (request, honest) -> request.equals(letter) ? absent : honest);
         SourceSession visit = newsroom.visit(source);
         for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
         return visit;

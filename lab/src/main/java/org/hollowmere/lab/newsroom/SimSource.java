@@ -123,7 +123,8 @@ final class SimSource extends Person {
                     world.judge.onFileShown(this, reply.letter().text(), file.toByteArray(), List.of());
                 } else {
                     world.judge.onFileSaidToBeLost(this, reply.letter().text());
-                    world.judge.onFileShown(this, reply.letter().text(), null, List.of(Text.of("source_file_lost", "")));
+                    world.judge.onFileShown(
+                            this, reply.letter().text(), null, List.of(Text.of("source_file_lost", "")));
                 }
             } catch (Problem e) {
                 world.judge.onFileShown(this, reply.letter().text(), null, List.of(e.what()));

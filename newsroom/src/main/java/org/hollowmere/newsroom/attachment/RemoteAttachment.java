@@ -41,11 +41,13 @@ public final class RemoteAttachment {
      * @return false if every host has said that it does not have the file
      * @throws IOException if {@code out} fails
      */
-    public static boolean copy(HostGroup hosts, Letter letter, int index, OutputStream out) throws Problem, IOException {
+    public static boolean copy(HostGroup hosts, Letter letter, int index, OutputStream out)
+            throws Problem, IOException {
         var file = new RemoteAttachment(letter, index);
         if (file.position == file.end) return true;
         try {
-            if (new Download(hosts).run(host -> file.tryAt(host, hosts.newsroom(), out), () -> file.position)) return true;
+            if (new Download(hosts).run(host -> file.tryAt(host, hosts.newsroom(), out), () -> file.position))
+                return true;
             if (file.lacking.containsAll(hosts.addresses())) return false;
             throw Text.problem("file_not_fetched");
         } catch (UncheckedIOException e) {

@@ -25,7 +25,9 @@ public record Tombstone(Item.Header header, byte[] payloadDigest, Seed deleteTok
     public Tombstone notice() {
         var token = new Seed(Suite.derive(deleteToken.reveal(), "deletion notice"));
         return new Tombstone(
-                Item.Header.of(header.kind(), header.box(), header.day(), header.expires(), token), payloadDigest, token);
+                Item.Header.of(header.kind(), header.box(), header.day(), header.expires(), token),
+                payloadDigest,
+                token);
     }
 
     public ItemId item(NewsroomId newsroom) {

@@ -88,7 +88,10 @@ public sealed interface Response {
                     case 3 -> new Published(in.oneOf(Freshness.values()), in.i64(), KeyDirectory.read(in, newsroom));
                     case 4 -> new Price(Math.clamp(in.u16(), 1, ProofOfWork.MAX_PRICE));
                     case 5 ->
-                        new Progress(Encoding.number(in), in.flag() ? new Receipt(in.bytes(Crypto.SIGNATURE)) : null, in.i64());
+                        new Progress(
+                                Encoding.number(in),
+                                in.flag() ? new Receipt(in.bytes(Crypto.SIGNATURE)) : null,
+                                in.i64());
                     case 6 -> new Found(in.i64(), Item.read(in, newsroom));
                     case 7 -> new Chunk(in.rest());
                     case 8 ->

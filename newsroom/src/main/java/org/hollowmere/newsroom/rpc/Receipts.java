@@ -39,8 +39,10 @@ public record Receipts(HostGroup hosts, List<ItemId> items, List<ItemId> unless)
         Map<Address, Long> last = runs;
         for (int round = 0; round < ROUNDS && last.size() > 1; round++) {
             Map<Address, Long> before = last;
-            last = collect(hosts.addresses().stream().filter(before::containsKey).toList());
-            long same = last.entrySet().stream().filter(before.entrySet()::contains).count();
+            last = collect(
+                    hosts.addresses().stream().filter(before::containsKey).toList());
+            long same =
+                    last.entrySet().stream().filter(before.entrySet()::contains).count();
             if (same > 1) return (int) same;
         }
         return Math.min(1, runs.size());

@@ -139,7 +139,8 @@ public final class Upload {
         int copies = receipts.confirm(signed);
         if (copies >= Math.min(signed.size(), hosts.copiesWanted())) return copies;
         // A host has gone, or has lost the item, since it signed.
-        return Math.max(copies, receipts.confirm(run(hosts, item, chunks, listener).signers()));
+        return Math.max(
+                copies, receipts.confirm(run(hosts, item, chunks, listener).signers()));
     }
 
     private static Upload run(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener) throws Problem {
