@@ -1,17 +1,20 @@
-# Three liars that answer last keep the time in doubt
+# Three liars that answered last kept the time in doubt
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: WrongClocksTest
 
-In a network of about fifteen subnets, three peers that give a wrong time, and answer last, put a router's time in doubt again and again.
-It lacked the time for a quarter to over half of every second, and messages were slower, but they arrived.
+**How it showed.** With 12 honest routers and 3 relays that answered 300 ms late and 50 s wrong, a restarted router lacked the time for a quarter to over half of every second, and sent 140 packets a
+second for as long as it was watched. Messages were slower, but they arrived.
 
-**How it showed.** With 12 honest routers and 3 relays that answered 300 ms late and 50 s wrong, a restarted router sent 140 packets a
-second for as long as it was watched. When all had restarted, opening two destinations and sending a message took 2.7 to 7.2 s, where it
-took 2 s with one liar. Two liars could not keep it up, and nor could 8 beside 24 honest routers.
+**Cause.** The cure for [a paused machine](bug-paused-machine-keeps-wrong-time.md) brought it. A doubt sends 14 pings, on new links, and the honest answers end it.
+The liars' answers to the same pings were then three warnings in a row, which began the next. So they were counted twice: as votes that lost, and as news.
 
-**Cause.** The cure for [a paused machine](bug-paused-machine-keeps-wrong-time.md) brought it. A doubt sends 14 pings, on new links. The honest answers end it.
-The liars' answers to the same pings are then three warnings in a row, which begin the next. Nothing limits how often.
+**Fix.** A ping that left before the time was last set or confirmed gives no warning. So one doubt cannot cause another. Liars can still cause one with the pings that a router sends anyway,
+which are a round a minute, and at most one check and one follow-up in 5 s. It ends with the honest answers.
 
-**To try.** Count no warning from a ping that was sent before the last doubt ended.
+**An option that lost.** Letting any answer that agrees cancel the warnings of its round would stop those doubts too. But then one liar could hide a real pause.
+
+**Cost.** None that was seen.
+
+**Rerun.** The test, in virtual time, and [the runs for the other two](bug-quick-liars-set-the-clock.md). The case was not played on real processes.

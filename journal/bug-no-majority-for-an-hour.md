@@ -1,16 +1,18 @@
-# A router that finds no majority for the time waits an hour
+# A router that found no majority for the time waited an hour
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: WrongClocksTest
 
-In a network of under ten subnets, a router that starts while half of its peers' clocks are wrong stays without the time for an hour,
-even if they are corrected seconds later. Its destinations cannot be reached meanwhile, which breaks promise 4. A restart ends it.
-
-**How it showed.** Among five routers, two were a minute wrong for the first 10 s after a third restarted. That one had the time after 3,590 s.
+**How it showed.** Among five routers, two were a minute wrong for the first 10 s after a third restarted. That one had the time after 3,590 s, which broke promise 4.
 Nobody need lie: machines that start together after a power cut may not have set their clocks yet.
 
-**Cause.** While it has under nine samples and lacks the time, `TimeSampler.askSome` leaves out every subnet that has given one.
-Once all have, it asks nobody until the samples expire. `557cbaf4` had the same rule.
+**Cause.** While it had under nine samples and lacked the time, `TimeSampler.askSome` left out every subnet that had given one.
+Once all had, it asked nobody until the samples expired. `557cbaf4` had the same rule.
 
-**To try.** Ask those subnets last, and do not leave them out.
+**Fix.** A router that lacks the time leaves a subnet out for 5 s after its answer, however many samples it has. Asking such subnets last, and at every round, would not do:
+two answers confirm a time in doubt only when they are 2 s old, and they would never have been.
+
+**Cost.** In a network of under ten subnets, a router that lacks the time pings each peer every 5 s. In a slightly larger one it did so every 0.7 s, and now sends less.
+
+**Rerun.** The test, in virtual time, and [the runs for the other two](bug-quick-liars-set-the-clock.md). The case was not played on real processes.

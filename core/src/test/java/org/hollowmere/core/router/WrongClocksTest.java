@@ -8,7 +8,6 @@ import java.util.function.BooleanSupplier;
 import org.hollowmere.core.time.NetworkTime;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Some peers' clocks are wrong. What a router makes of that must not depend on when they answer. */
 @Tag("slow")
@@ -17,7 +16,6 @@ class WrongClocksTest {
     private static final int STEP_MILLIS = 5;
 
     @Test
-    @ExpectedToFail("A router that lacks the time does not ask a subnet again until its sample expires, after an hour")
     void aRouterHasTheTimeSoonAfterItsPeersClocksAreCorrected() {
         var network = new VirtualNetwork(5, 0);
         Machine restarted = network.floodfills.getFirst();
@@ -31,7 +29,6 @@ class WrongClocksTest {
     }
 
     @Test
-    @ExpectedToFail("The late answers to one doubt's pings are the three warnings that cause the next")
     void threeLiarsOfFourteenWhoAnswerLastDoNotKeepTheTimeInDoubt() {
         var network = new VirtualNetwork(15, 0);
         Machine victim = network.floodfills.getFirst();
@@ -46,7 +43,6 @@ class WrongClocksTest {
     }
 
     @Test
-    @ExpectedToFail("The first nine answers set the clock at once, and later ones only take that back")
     void fiveLiarsOfFourteenWhoAnswerFirstDoNotSetTheClock() {
         var network = new VirtualNetwork(15, 0);
         Machine victim = network.floodfills.getFirst();
@@ -58,6 +54,34 @@ class WrongClocksTest {
         assertThat(millisWhile(network, misled))
                 .as("milliseconds synchronised and a year wrong")
                 .isZero();
+    }
+
+    /** They may be machines on the same host, which were paused with it and are the nearest too. */
+    @Test
+    void fiveOfFourteenWhoAnswerFirstDoNotConfirmATimeThatIsInDoubt() {
+        var network = new VirtualNetwork(15, 0);
+        Machine victim = network.floodfills.getFirst();
+        victim.pause(4_000);
+        network.floodfills.subList(1, 6).forEach(liar -> liar.stepWallClock(-4_000));
+        delay(network, network.floodfills.subList(6, 15), victim, 100);
+        victim.turn();
+        victim.netDb().onGuardsClockGained();
+        BooleanSupplier misled = () -> hasTheTime(victim)
+                && Math.abs(victim.router().status().wallClockErrorMillis()) < NetworkTime.MAX_ERROR_MILLIS;
+        assertThat(millisWhile(network, misled))
+                .as("milliseconds synchronised and 4 s behind")
+                .isZero();
+        assertThat(hasTheTime(victim)).isTrue();
+    }
+
+    @Test
+    void peersThatAreDeadDelayTheTimeOnlyUntilTheirAnswersWouldBeTooLate() {
+        var network = new VirtualNetwork(4, 56);
+        Machine victim = network.floodfills.getFirst();
+        network.relays.subList(0, 30).forEach(dead -> network.evict(dead.endpoint));
+        victim.stepWallClock(1_000);
+        network.run(3_600);
+        assertThat(hasTheTime(victim)).isTrue();
     }
 
     private static boolean hasTheTime(Machine machine) {

@@ -32,13 +32,15 @@ class NetworkClockTest {
     }
 
     @Test
-    void aMajorityOfTheQuickestAnswersDoesNotOutlastTheRestOfItsRound() {
+    void aMajorityOfTheQuickestAnswersDoesNotSetTheClock() {
+        ask(14);
         hear(5, 40_000);
         hear(4, 0);
-        assertThat(clock.isSynchronised()).isTrue();
-        hear(1, 0);
+        assertThat(clock.isSynchronised()).isFalse();
+        hear(3, 0);
         assertThat(clock.isSynchronised()).isFalse();
         hear(1, 0);
+        assertThat(clock.isSynchronised()).isTrue();
         assertThat(clock.now()).isEqualTo(TRUE_TIME);
     }
 
@@ -51,6 +53,35 @@ class NetworkClockTest {
         hear(1, 0);
         assertThat(clock.isSynchronised()).isFalse();
         assertThat(clock.suspendPresumedAt()).isEqualTo(Timers.NEVER);
+    }
+
+    @Test
+    void thoseWhoDoNotAnswerAreAwaitedForTwoSeconds() {
+        ask(18);
+        hear(9, 0);
+        assertThat(clock.isSynchronised()).isFalse();
+        assertThat(clock.undecidedUntil(NetworkClock.QUORUM)).isEqualTo(2_000);
+        timers.advance(2_000);
+        clock.settle(NetworkClock.QUORUM);
+        assertThat(clock.isSynchronised()).isTrue();
+    }
+
+    @Test
+    void liarsWhoAnswerLastDoNotPushOtherSamplesOut() {
+        ask(28);
+        hear(19, 0);
+        for (int liar = 0; liar < 9; liar++) {
+            hear(1, HOUR);
+            assertThat(clock.now()).isEqualTo(TRUE_TIME);
+        }
+    }
+
+    @Test
+    void theNewestFifteenSamplesReplaceOlderOnes() {
+        hear(28, 0);
+        timers.advance(100);
+        hearNow(15, 2_000);
+        assertThat(clock.now()).isEqualTo(TRUE_TIME + 2_100);
     }
 
     @Test
@@ -126,6 +157,11 @@ class NetworkClockTest {
         assertThat(clock.now()).isEqualTo(TRUE_TIME + HOUR + 2_100);
     }
 
+    /** The next subnets that will be heard. */
+    private void ask(int peers) {
+        for (int i = 0; i < peers; i++) clock.onAsked(subnets + i);
+    }
+
     private void hearNow(int peers, long error) {
         for (int i = 0; i < peers; i++) clock.addSample(subnets++, timers.now(), TRUE_TIME + timers.now() + error);
         clock.settle(NetworkClock.QUORUM);
@@ -133,7 +169,10 @@ class NetworkClockTest {
 
     /** Answers to pings that were sent at time 0. */
     private void hear(int peers, long error) {
-        for (int i = 0; i < peers; i++) clock.addSample(subnets++, 0, TRUE_TIME + error);
+        for (int i = 0; i < peers; i++) {
+            clock.onPingEnded(subnets, 0);
+            clock.addSample(subnets++, 0, TRUE_TIME + error);
+        }
         clock.settle(NetworkClock.QUORUM);
     }
 }
