@@ -18,6 +18,9 @@ public sealed interface Event {
 
     record Published(long version) implements Event {}
 
+    /** The mailbox was lately started from a copy, so mail may be missing or repeated. It precedes every message. */
+    record Restored(String hint) implements Event {}
+
     /** Null for a kind that needs no action, or that a later router has added. */
     static @Nullable Event of(Fields line) {
         return switch (line.text("event")) {
@@ -33,6 +36,7 @@ public sealed interface Event {
                 new Failed(line.text("stream"), line.number("seq"), line.text("outcome"), line.text("reason"));
             case "closed" -> new Closed(line.text("stream"), line.text("reason"));
             case "published" -> new Published(line.number("version"));
+            case "restored" -> new Restored(line.text("hint"));
             default -> null;
         };
     }

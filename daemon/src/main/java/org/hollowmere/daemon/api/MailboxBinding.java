@@ -130,7 +130,10 @@ final class MailboxBinding implements DestinationBinding, Reader {
 
     @Override
     public void onReady() {
-        pendingOpen.succeed(mailbox.destination().address());
+        if (pendingOpen.isAnswered()) return;
+        pendingOpen.succeedWith(
+                "address", mailbox.destination().address().revealText(), "unbroken_since", mailbox.unbrokenSince());
+        mailbox.restoredWarning().ifPresent(warning -> outputQueue.event("restored", "hint", warning));
     }
 
     @Override

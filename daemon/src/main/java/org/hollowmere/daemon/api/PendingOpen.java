@@ -26,9 +26,13 @@ final class PendingOpen {
     }
 
     void succeed(Address address) {
+        succeedWith("address", address.revealText());
+    }
+
+    void succeedWith(Object... fields) {
         if (answered) return;
         abandon();
-        reply.ok("address", address.revealText());
+        reply.ok(fields);
         if (publishedEarly >= 0) onPublished(publishedEarly);
     }
 

@@ -49,7 +49,11 @@ final class ListenCommand extends ClientCommand {
         output.progress("Listening. Others can run: hollowmere send " + address + " 'Hello'");
 
         for (int shown = 0; shown < count; ) {
-            if (!(router.next() instanceof Event.Message message)) continue;
+            Event event = router.next();
+            if (event instanceof Event.Restored(String hint)) {
+                output.show(Json.object("event", "restored", "hint", hint), hint);
+            }
+            if (!(event instanceof Event.Message message)) continue;
             show(message);
             shown++;
             try {

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.mail;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
@@ -21,6 +22,7 @@ public final class Mailbox implements Destination.Listener {
     /** What must be loaded from disk before a mailbox can go online. */
     record Contents(String name, Seed keys, MailStore store, long newestId) {}
 
+    private final String name;
     private final Worker diskWorker;
     private final MailStore store;
     private final Consumer<Exception> onTrouble;
@@ -32,6 +34,7 @@ public final class Mailbox implements Destination.Listener {
 
     Mailbox(RouterLoop loop, Worker diskWorker, Contents contents, Budget budget, Consumer<Exception> onTrouble)
             throws Refused {
+        this.name = contents.name;
         this.diskWorker = diskWorker;
         this.store = contents.store;
         this.onTrouble = onTrouble;
@@ -44,6 +47,16 @@ public final class Mailbox implements Destination.Listener {
 
     public Destination destination() {
         return destination;
+    }
+
+    /** As {@link Continuity#since}. */
+    public long unbrokenSince() {
+        return store.continuity().since();
+    }
+
+    /** Present if it has lately been started from a copy. */
+    public Optional<String> restoredWarning() {
+        return store.continuity().warning(name);
     }
 
     public boolean hasReader() {

@@ -99,7 +99,22 @@ class MailboxesTest {
     }
 
     @Test
-    @ExpectedToFail("A mailbox has one copy, and cannot tell that its disk is an old one")
+    void aRestoredMailFileIsReported() throws Exception {
+        try (var store = new MailStore(file, QUOTA)) {
+            byte[] backup = Files.readAllBytes(file);
+            store.store(List.of(arrival(0, "confirmed")), 0);
+            Files.write(file, backup);
+        }
+        openNow();
+
+        assertThat(daemon.loop().submit(mailboxes::warnings).get())
+                .singleElement()
+                .asString()
+                .contains("started from a copy");
+    }
+
+    @Test
+    @ExpectedToFail("A mailbox has one copy, and promise 4 forbids it to stay offline")
     void aMailboxOnAnOldDiskHasItsConfirmedMailOrStaysOffline(@TempDir Path backup) throws Exception {
         try (var store = new MailStore(file, QUOTA)) {
             Files.copy(file, backup.resolve("box.db"));

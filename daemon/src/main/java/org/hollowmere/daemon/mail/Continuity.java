@@ -1,0 +1,25 @@
+package org.hollowmere.daemon.mail;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+
+/**
+ * Since when a mailbox is known to have forgotten nothing: neither mail, nor acknowledgements, nor keys.
+ *
+ * @param since when its file was made, or found to be a copy, by this machine's clock
+ * @param restored whether it was the latter
+ */
+record Continuity(long since, boolean restored) {
+    /** For as long as a key that it has forgotten should have kept a message out. */
+    private static final long WARN_FOR_MILLIS = Duration.ofDays(7).toMillis();
+
+    Optional<String> warning(String mailbox) {
+        if (!restored || System.currentTimeMillis() - since > WARN_FOR_MILLIS) return Optional.empty();
+        return Optional.of("The mailbox " + mailbox + " was started from a copy at "
+                + Instant.ofEpochMilli(since).truncatedTo(ChronoUnit.SECONDS)
+                + ". Mail that it confirmed after that copy was made is lost, and mail that you have read may be shown"
+                + " again. Ask your senders to repeat what they sent in that time.");
+    }
+}

@@ -1,0 +1,121 @@
+package org.hollowmere.daemon.mail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.node.Deadline;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A mailbox's files are put back as they were, in the ways that operators do that. */
+@EnabledOnOs(OS.LINUX)
+class RollbackTest {
+    private static final int QUOTA = 1 << 20;
+
+    private Path root;
+    private Path file;
+
+    @BeforeEach
+    void fillAndBackUp(@TempDir Path folder) throws Exception {
+        root = folder;
+        file = root.resolve("mail/box.db");
+        store(0);
+        shell("cp -a mail old");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp old/box.db mail/",
+                "rm mail/box.db && cp -p old/box.db mail/",
+                "cp -a old/. mail/",
+                "rm mail/*-change-* && cp -a old/. mail/",
+                "rm -r mail && cp -a old mail",
+                "rm -r mail && mv old mail",
+                "rm mail/* && cp old/box.db mail/"
+            })
+    void lostMailIsNoticed(String restore) throws Exception {
+        long before = store(1).since();
+        shell(restore);
+
+        Continuity after = store(2);
+        assertThat(after.restored()).isTrue();
+        assertThat(after.since()).isGreaterThan(before);
+        assertThat(store(3)).as("at the next start").isEqualTo(after);
+    }
+
+    @Test
+    void aForgottenAcknowledgementIsNoticed() throws Exception {
+        try (var store = new MailStore(file, QUOTA)) {
+            store.remove(List.of(new MailStore.Ack("a", 0)), Long.MAX_VALUE);
+        }
+        shell("cp -a old/. mail/");
+        assertThat(store(1).restored()).isTrue();
+    }
+
+    @Test
+    void aCopyFromBeforeThereWereWitnessesIsNoticed() throws Exception {
+        dropTheCount(root.resolve("old/box.db"));
+        shell("cp old/box.db mail/");
+        assertThat(store(1).restored()).isTrue();
+    }
+
+    @Test
+    void aNewFileHasAnotherStart() throws Exception {
+        long before = store(1).since();
+        shell("rm -r mail");
+        assertThat(store(2).since()).isNotEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "mv mail/*-change-* mail/box.db-change-0", // A power cut took the last renames.
+                "mv mail elsewhere && mv elsewhere mail",
+                "chmod -R u+rw mail && cp -al mail linked"
+            })
+    void whatLosesNothingIsNoAlarm(String harmless) throws Exception {
+        Continuity before = store(1);
+        shell(harmless);
+        assertThat(store(2)).isEqualTo(before);
+        assertThat(before.restored()).isFalse();
+    }
+
+    @Test
+    void aFileFromBeforeThereWereWitnessesIsGivenOne() throws Exception {
+        dropTheCount(file);
+        shell("rm mail/*-change-* && cp mail/box.db old/");
+        assertThat(store(1).restored()).isFalse();
+        shell("cp old/box.db mail/");
+        assertThat(store(2).restored()).isTrue();
+    }
+
+    /** One run of the mailbox, in which it confirms one message. */
+    private Continuity store(long seq) throws Exception {
+        var message = new StoredMessage("a", seq, new Address(new byte[Address.SIZE]), new byte[1]);
+        var deadline = new Deadline(Deadline.monotonicClock() + 600_000, 600_000, () -> 0);
+        try (var store = new MailStore(file, QUOTA)) {
+            store.store(List.of(new MailStore.Arrival(message, new byte[0], deadline)), 0);
+            return store.continuity();
+        }
+    }
+
+    private static void dropTheCount(Path mail) throws Exception {
+        try (Connection database = MailFile.open(mail)) {
+            MailFile.execute(database, "DROP TABLE continuity");
+        }
+    }
+
+    private void shell(String command) throws Exception {
+        Run.tool("sh", "-ec", "cd \"$0\" && " + command, root);
+    }
+}
