@@ -35,3 +35,5 @@ A small network waits for relay lists meanwhile, which hides the delay.
 **What it assumes.** Whoever can delay honest answers by 2 s has made those peers silent, and the quorum is then the only defence.
 
 **A test was replaced.** `NetworkClockTest.aMajorityOfTheQuickestAnswersDoesNotOutlastTheRestOfItsRound` required that the liars set the clock. Its successor forbids that.
+`RestartTest.aDestinationWhoseRelaysTurnOutDeadFetchesNewLists` failed on 2 seeds of 12, before and after, and now on its own. It looked for a newcomer among the far ends, but the pool can be whole again before
+the new lists arrive, and then builds nothing. It now looks in the list from which far ends are drawn.

@@ -53,6 +53,12 @@ class FewRelaysTest {
         aRestartedDestinationIsReachedInTime(3, 0);
     }
 
+    @Test
+    @ExpectedToFail("A9: the only other relay would see both the router and the lease")
+    void aDestinationIsReachedThoughOnlyTwoRelaysAreLeft() throws Refused {
+        aRestartedDestinationIsReachedInTime(2, 0);
+    }
+
     private void killAllBut(int left) {
         network.floodfills.stream().skip(left).forEach(machine -> network.evict(machine.endpoint));
     }

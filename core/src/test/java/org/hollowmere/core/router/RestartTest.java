@@ -68,9 +68,10 @@ class RestartTest {
                 .limit(20)
                 .toList();
         network.run(3_000);
-        app.paths.clear();
         network.relays.subList(1, 13).forEach(relay -> network.cutOff.add(relay.endpoint));
         network.run(25_000);
-        assertThat(app.paths).anyMatch(hops -> newcomers.contains(hops.getLast().id()));
+        // Not its paths: the pool may be whole again before the lists arrive, and then builds no more.
+        assertThat(((HostedDestination) app.destination()).relaySample().candidates())
+                .anyMatch(relay -> newcomers.contains(relay.contact().id()));
     }
 }

@@ -29,6 +29,32 @@ class WrongClocksTest {
     }
 
     @Test
+    void soDoesOneWhoseOwnClockCannotBreakTheTie() {
+        var network = new VirtualNetwork(5, 0);
+        Machine restarted = network.floodfills.getFirst();
+        List<Machine> wrong = network.floodfills.subList(1, 3);
+        wrong.forEach(peer -> peer.stepWallClock(60_000));
+        restarted.stepWallClock(-60_000);
+        restarted.restart();
+        network.run(10_000);
+        assertThat(hasTheTime(restarted)).isFalse();
+        wrong.forEach(peer -> peer.stepWallClock(-60_000));
+        network.run(10_000);
+        assertThat(hasTheTime(restarted)).isTrue();
+    }
+
+    @Test
+    void whereSixClocksOfElevenAreRightOneOfTheSixHasTheTime() {
+        var network = new VirtualNetwork(11, 0);
+        Machine restarted = network.floodfills.getFirst();
+        network.floodfills.subList(6, 11).forEach(peer -> peer.stepWallClock(3_600_000));
+        restarted.restart();
+        network.run(10_000);
+        assertThat(hasTheTime(restarted)).isTrue();
+        assertThat(restarted.router().status().wallClockErrorMillis()).isBetween(-1_000L, 1_000L);
+    }
+
+    @Test
     void threeLiarsOfFourteenWhoAnswerLastDoNotKeepTheTimeInDoubt() {
         var network = new VirtualNetwork(15, 0);
         Machine victim = network.floodfills.getFirst();

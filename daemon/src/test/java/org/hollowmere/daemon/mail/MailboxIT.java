@@ -139,6 +139,32 @@ class MailboxIT {
         assertThat(file).hasContent("not a database ".repeat(1000));
     }
 
+    @Test
+    void theReaderOfARestoredMailboxIsToldBeforeAnyMessage() throws Exception {
+        String address = create(8);
+        Path file = NETWORK.data(8).resolve("mail/box.db");
+        byte[] backup;
+        try (Client source = NETWORK.connect(SENDER)) {
+            source.openThrowaway();
+            Client.await(source.send("s", address, Probe.make(0, 50)));
+            assertThat(source.next()).isEqualTo(new Event.Delivered("s", 0));
+            backup = Files.readAllBytes(file);
+            Client.await(source.send("s", address, Probe.make(1, 50)));
+            assertThat(source.next()).isEqualTo(new Event.Delivered("s", 1));
+        }
+        NETWORK.kill(8);
+        Files.write(file, backup);
+        NETWORK.restart(8);
+
+        try (Client reader = NETWORK.connect(8)) {
+            reader.openMailbox("box");
+            Event first = reader.next();
+            while (first instanceof Event.Published) first = reader.next();
+            assertThat(first).isInstanceOf(Event.Restored.class);
+            assertThat(take(reader, 1)).extracting(Event.Message::seq).containsExactly(0L);
+        }
+    }
+
     /** The request is in the socket when the router wakes, so it is read before any floodfill can have answered. */
     @Test
     void aReaderThatConnectsAsTheRouterResumesIsAccepted() throws Exception {

@@ -67,6 +67,18 @@ class NetworkClockTest {
     }
 
     @Test
+    void itsOwnWallClockBreaksATieOnlyOnceAllHaveAnswered() {
+        ask(11);
+        hear(5, -HOUR);
+        hear(5, 0);
+        assertThat(clock.isSynchronised()).isFalse();
+        timers.advance(2_000);
+        clock.settle(NetworkClock.QUORUM);
+        assertThat(clock.isSynchronised()).isTrue();
+        assertThat(clock.wallClockErrorMillis()).isZero();
+    }
+
+    @Test
     void liarsWhoAnswerLastDoNotPushOtherSamplesOut() {
         ask(28);
         hear(19, 0);

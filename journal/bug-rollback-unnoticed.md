@@ -1,0 +1,25 @@
+# A mailbox that was restored from a backup told nobody
+
+    Findings: new
+    Status: fixed
+    Test: RollbackTest, MailboxesTest, MailboxIT
+
+**How it showed.** A mailbox whose files had been put back from an older copy came up as if nothing had happened. Its reader took it for complete, and took repeated mail for new.
+This is the part of [R30](bug-mailbox-one-copy.md) that leaves evidence. The loss itself, and a snapshot of the whole disk, are in that file.
+
+**Cause.** All that the mailbox knew was in the contents of its files, which a copy reproduces. The earlier argument, that the disk is the same in both runs, holds only for a snapshot.
+
+**Fix.** The database counts its changes, and an empty file beside it is renamed to that count after each commit, before the receipt. The database also holds that file's inode and time of creation.
+A restore over the old files leaves a name that is ahead, and any other brings a file that is not the original. The reader then gets the event `restored` before any message, and the log and `status` say so, for the 7 days of a key.
+The reply to `open` has `unbroken_since`, which changes with every restore and with a new file, for a reader that comes later or after an empty disk. Nothing leaves the machine.
+
+**Options that lost.**
+- Staying offline breaks promise 4, and brings no mail back. Refusing the reader would keep it from the mail that is there.
+- The database file's own inode misses `cp` over the file. A count in a second file's contents goes back with the first.
+- Times of last change are moved by `chown` and by backups that make hard links, and cannot be recorded in the commit that moves them.
+
+**Cost.** One more page in each commit, and one rename, which is not synced. A mailbox that is moved to another disk is reported too, since its copy cannot be known to be the last; so is one on a file system whose inodes change at every mount.
+The format gains a table, which older files are given when they are opened. A copy of the whole folder from before that cannot be told from a file that is merely older.
+A power cut can undo the last renames, and a copy from those seconds that is then written over the file goes unnoticed, like a snapshot.
+
+**Rerun.** The tests, `MailboxIT` and `MailboxCrashIT` on real processes.
