@@ -107,7 +107,8 @@ final class RollbackDetector {
     }
 
     private @Nullable Row read() throws SQLException {
-        if (MailFile.ask(database, "SELECT count(*) FROM sqlite_schema WHERE name = 'continuity'").equals("0")) return null;
+        if (MailFile.ask(database, "SELECT count(*) FROM sqlite_schema WHERE name = 'continuity'")
+                .equals("0")) return null;
         try (Statement statement = database.createStatement();
                 ResultSet row = statement.executeQuery("SELECT changes, witness, since, restored FROM continuity")) {
             if (!row.next()) return null;
