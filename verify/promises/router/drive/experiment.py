@@ -62,7 +62,7 @@ async def experiment():
         r.options.append("--client")
     unlisted = run.ends[args.clients :][: args.unlisted]
     for r in routers:
-        r.options += ["--relay", "--public-location"] * (r not in unlisted)
+        r.options += ["--max-addresses", "4"] if r in unlisted else ["--relay", "--public-location"]
     if args.hostile:
         corrupt()
     if args.midnight:

@@ -78,7 +78,7 @@ public final class Daemon implements AutoCloseable {
         var arrivals = new Budget(memory.arrivals());
         mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20, arrivals);
         mailboxes.restore();
-        Sites sites = Apps.start(settings.apps(), loop, directory, memory, crypto);
+        Sites sites = Apps.start(settings.apps(), role.maxAddresses(), loop, directory, memory, crypto);
         Optional<NewsroomHost> host = openNewsroomHost(settings.apps());
         Supplier<List<String>> hostWarnings =
                 () -> host.map(NewsroomHost::warnings).orElse(List.of());
@@ -194,7 +194,7 @@ public final class Daemon implements AutoCloseable {
         byte[] savedPeers = directory.savedPeers();
         InetSocketAddress listen = settings.listen();
         Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
-        RouterConfig config = config(settings, role, internet).withMaxGuards(settings.maxGuards());
+        RouterConfig config = config(settings, role, internet).withMaxGuards(settings.maxGuards()).withMaxAddresses(role.maxAddresses());
         try {
             UdpSocket socket = UdpSocket.bind(listen);
             parts.push(socket);

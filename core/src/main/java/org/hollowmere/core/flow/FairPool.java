@@ -25,6 +25,7 @@ import org.hollowmere.core.time.Timers;
 public final class FairPool<T> {
     private final LongSupplier clock;
     private final long capacity;
+    private final long groupLimit;
 
     /** Those that hold something. */
     private final LinkedHashSet<Group> groups = new LinkedHashSet<>(2);
@@ -42,12 +43,22 @@ public final class FairPool<T> {
     }
 
     public FairPool(LongSupplier clock, long capacity) {
+        this(clock, capacity, 1);
+    }
+
+    public FairPool(LongSupplier clock, long capacity, double groupShare) {
+        this.groupLimit = (long) (groupShare * capacity);
         this.clock = clock;
         this.capacity = capacity;
     }
 
     public long capacity() {
         return capacity;
+    }
+
+    /** What one group should hold at most. */
+    public long groupLimit() {
+        return groupLimit;
     }
 
     public long held() {

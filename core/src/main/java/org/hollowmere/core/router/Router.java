@@ -31,7 +31,7 @@ public interface Router {
     /** Runs due timers, sends what is queued, and returns the time by which the next turn must start. */
     long finishTurn();
 
-    /** Refuses with NO_CAPACITY past the operator's ceiling on tunnels. */
+    /** Refuses with NO_CAPACITY past the operator's ceiling on tunnels, or on addresses. */
     Destination open(Seed keys, boolean publish, Destination.Listener listener) throws Refused;
 
     /** Reports the driver's event-loop lag, about once a second. A router that is short of CPU refuses builds. */

@@ -16,6 +16,8 @@ import org.hollowmere.core.wire.Internet;
  *     requests, and adds no guards when its own refuse it
  * @param server whether a client-only router hosts a service, for which it keeps peer backups and does add guards
  * @param maxGuards how many guards its destinations may use under load; whoever floods one can bring them all into use
+ * @param maxAddresses how many destinations a client-only router may publish, each with memory of its own; or {@link
+ *     #SHARED_MEMORY}
  */
 public record RouterConfig(
         Endpoint endpoint,
@@ -25,8 +27,13 @@ public record RouterConfig(
         int maxTunnels,
         boolean client,
         boolean server,
-        int maxGuards) {
+        int maxGuards,
+        int maxAddresses) {
     public static final int NO_LIMIT = Links.NO_LIMIT;
+    /** Any number may be published, and whoever fills two of them can tell which others are on this router. */
+    public static final int SHARED_MEMORY = 0;
+
+    public static final int DEFAULT_MAX_ADDRESSES = 3;
     public static final int DEFAULT_MAX_TUNNELS = 256;
     public static final int DEFAULT_MAX_GUARDS = GuardSet.IN_USE;
     public static final int MOST_GUARDS = GuardSet.MAX_IN_USE;
@@ -43,7 +50,7 @@ public record RouterConfig(
             int upKbit,
             int maxTunnels,
             boolean client) {
-        this(endpoint, internet, floodfill, upKbit, maxTunnels, client, false, DEFAULT_MAX_GUARDS);
+        this(endpoint, internet, floodfill, upKbit, maxTunnels, client, false, DEFAULT_MAX_GUARDS, SHARED_MEMORY);
     }
 
     /**
@@ -56,11 +63,16 @@ public record RouterConfig(
     /** A client-only router at a lasting address, as any is unless it is asked to relay. No other has a reason to dial it. */
     public static RouterConfig hiddenServer(Endpoint endpoint, Internet internet, int upKbit, int maxTunnels) {
         return new RouterConfig(
-                endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true, true, DEFAULT_MAX_GUARDS);
+                endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true, true, DEFAULT_MAX_GUARDS, SHARED_MEMORY);
     }
 
     public RouterConfig withMaxGuards(int count) {
-        return new RouterConfig(endpoint, internet, floodfill, upKbit, maxTunnels, client, server, count);
+        return new RouterConfig(endpoint, internet, floodfill, upKbit, maxTunnels, client, server, count, maxAddresses);
+    }
+
+    public RouterConfig withMaxAddresses(int count) {
+        assert client || count == SHARED_MEMORY : "a relay has no memory to spare";
+        return new RouterConfig(endpoint, internet, floodfill, upKbit, maxTunnels, client, server, maxGuards, count);
     }
 
     /** Whether it is a person's own, which comes and goes, and must leave no trace of that with others. */

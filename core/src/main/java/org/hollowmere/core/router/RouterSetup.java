@@ -62,6 +62,6 @@ public record RouterSetup(
     }
 
     public MemoryPlan memory() {
-        return new MemoryPlan(heapBytes, config.isVisitor());
+        return new MemoryPlan(heapBytes, config.isVisitor() && config.maxAddresses() == RouterConfig.SHARED_MEMORY);
     }
 }

@@ -6,11 +6,14 @@ import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.time.Timers;
 
 /**
- * The memory for all streams of one router, in a pool for each use. A destination has limits of its own, of under half
- * of a pool. So whoever exhausts one destination neither harms another, nor learns that the two share a router. Whoever
- * exhausts two can recognise a third.
+ * The memory for the streams of one {@linkplain StreamPartitions address}, or of several destinations, in a pool for each use. One
+ * of several has limits of its own, of under half of a pool. So whoever exhausts it neither harms another, nor learns
+ * that the two share a router. Whoever exhausts two can recognise a third.
  */
 public final class StreamMemory {
+    /** Two full destinations must leave the pool uncrowded, or filling one would show at the other. */
+    static final double UNDER_HALF = 15 / 32.0;
+
     final FairPool<StreamConnection> open;
     final FairPool<StreamConnection> lingering;
     final FairPool<StreamConnection> sending;
@@ -18,12 +21,15 @@ public final class StreamMemory {
     final SharedBuffer handshakes;
 
     public StreamMemory(Timers timers, MemoryPlan plan) {
-        long state = plan.bytes(MemoryPlan.Use.STREAMS);
-        long messages = plan.bytes(MemoryPlan.Use.MESSAGES);
-        this.open = new FairPool<>(timers, state - state / 16);
-        this.lingering = new FairPool<>(timers, state / 16);
+        this(timers, plan.bytes(MemoryPlan.Use.STREAMS), plan.bytes(MemoryPlan.Use.MESSAGES), plan.bytes(MemoryPlan.Use.HANDSHAKES), UNDER_HALF);
+    }
+
+    /** One kind of a destination's streams may take the fraction {@code share} of the {@code state}. */
+    StreamMemory(Timers timers, long state, long messages, long handshakes, double share) {
+        this.open = new FairPool<>(timers::now, state - state / 16, share);
+        this.lingering = new FairPool<>(timers::now, state / 16, share);
         this.sending = new FairPool<>(timers, messages / 2);
         this.receiving = new FairPool<>(timers, messages / 2);
-        this.handshakes = new SharedBuffer(plan.bytes(MemoryPlan.Use.HANDSHAKES));
+        this.handshakes = new SharedBuffer(handshakes);
     }
 }

@@ -8,13 +8,10 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 
 /**
- * The memory for the state of one kind of a destination's streams, which may be nearly half of the router's. A peer can make a
+ * The memory for the state of one kind of a destination's streams, within its share of a pool. A peer can make a
  * stream many times as large as usual, so they are weighed and not counted. Beyond the limit, the idlest lose their place.
  */
 final class StreamPlaces {
-    /** Two full destinations must leave the pool uncrowded, or filling one would show at the other. */
-    private static final double SHARE_OF_POOL = 15 / 32.0;
-
     private static final double CROWDED = 15 / 16.0;
     private static final double POOL_CROWDED = 31 / 32.0;
 
@@ -26,7 +23,7 @@ final class StreamPlaces {
     /** {@code evict} must release the stream's place. The stream may be another destination's. */
     StreamPlaces(Timers timers, FairPool<StreamConnection> pool, Consumer<StreamConnection> evict) {
         this.group = pool.group();
-        this.limit = (long) (SHARE_OF_POOL * pool.capacity());
+        this.limit = pool.groupLimit();
         this.evict = evict;
         this.eviction = timers.timer(this::evictIdlest);
     }

@@ -1,5 +1,7 @@
 package org.hollowmere.core.stream;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.hollowmere.core.env.MemoryPlan;
@@ -28,12 +30,57 @@ class SharedMemoryTest {
     }
 
     @Test
-    @ExpectedToFail("The memory of a router does not hold a full share for each of its destinations.")
-    void norDoesFillingTwo() {
+    void norDoesFillingTwoAddresses() throws Refused {
+        var router = new StreamPartitions(world.clock, MemoryPlan.SHIPPED, 3);
+        var another = new StreamPartitions(world.clock, MemoryPlan.SHIPPED, 3);
+        fill(world.add(router.forPublished(0)));
+        fill(world.add(router.forPublished(1)));
+
+        assertThat(streamsUntilCrowded(world.add(router.forPublished(2))))
+                .isEqualTo(streamsUntilCrowded(world.add(another.forPublished(0))));
+    }
+
+    @Test
+    void anAddressHasAsManyStreamsInItsPartAsInTheCommonPool() throws Refused {
+        StreamMemory part = new StreamPartitions(world.clock, MemoryPlan.SHIPPED, 3).forPublished(0);
+
+        assertThat(part.open.groupLimit())
+                .isGreaterThanOrEqualTo(new StreamMemory(world.clock, MemoryPlan.SHIPPED).open.groupLimit());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 4, 99})
+    void thePartsFitInWhatThePlanLeavesThem(int declared) {
+        MemoryPlan plan = MemoryPlan.SHIPPED;
+        var router = new StreamPartitions(world.clock, plan, declared);
+        long total = size(router.forUnpublished());
+        int open = 0;
+        try {
+            for (; ; open++) total += size(router.forPublished(open)) + StreamPartitions.WINDOW_BYTES;
+        } catch (Refused _) {
+            assertThat(open).isEqualTo(Math.min(declared, 4));
+        }
+        assertThat(total)
+                .isLessThanOrEqualTo(size(new StreamMemory(world.clock, plan))
+                        + plan.bytes(MemoryPlan.Use.TUNNELS)
+                        + plan.bytes(MemoryPlan.Use.RECORDS));
+    }
+
+    @Test
+    @ExpectedToFail("The memory of a router does not hold a full share for each of its unpublished destinations.")
+    void norDoesFillingTwoThatAreUnpublished() {
         fill(known);
         fill(world.neighbourOf(known));
 
         assertThat(streamsUntilCrowded(world.neighbourOf(known))).isEqualTo(streamsUntilCrowded(world.destination()));
+    }
+
+    private static long size(StreamMemory memory) {
+        return memory.open.capacity()
+                + memory.lingering.capacity()
+                + memory.sending.capacity()
+                + memory.receiving.capacity()
+                + memory.handshakes.capacity();
     }
 
     private void fill(FakeDestination victim) {

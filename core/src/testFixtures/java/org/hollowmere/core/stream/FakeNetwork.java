@@ -47,7 +47,7 @@ final class FakeNetwork {
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
-    private final Timers clock = new Timers(0);
+    final Timers clock = new Timers(0);
     private long now;
     private long order;
 
@@ -86,7 +86,7 @@ final class FakeNetwork {
         return new StreamMemory(clock, plan);
     }
 
-    private FakeDestination add(StreamMemory memory) {
+    FakeDestination add(StreamMemory memory) {
         var destination = new FakeDestination(this, memory);
         sites.put(destination.address, destination);
         return destination;

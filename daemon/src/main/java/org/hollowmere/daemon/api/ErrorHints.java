@@ -39,7 +39,7 @@ public final class ErrorHints {
             case NOT_FOUND -> "That address is not online. Check it, or try again when its owner's router is running.";
             case NOT_READY -> "The router has no working tunnels yet. `hollowmere status` says why.";
             case NO_CAPACITY ->
-                "The router is at one of its limits. Slow down, close what is unused, or raise --max-tunnels.";
+                "The router is at one of its limits. Slow down, close what is unused, or raise --max-tunnels or --max-addresses.";
             case TIMEOUT -> "The peer did not answer in time. Try again, on a new stream.";
             case PEER_RESTARTED -> "The peer has restarted. Try again, on a new stream.";
             case PEER_FULL -> "The peer is overloaded, or its mailbox is full. Try again later, on a new stream.";

@@ -1,5 +1,7 @@
 package org.hollowmere.daemon.bytes;
 
+import org.hollowmere.core.stream.StreamPartitions;
+import org.hollowmere.core.router.RouterConfig;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.flow.FairPool;
@@ -13,15 +15,20 @@ public final class ByteDestinations {
     private final Opener router;
     private final Reactor reactor;
     private final RandomGenerator random;
+    private final boolean isPartitioned;
+    private final int socketsOfPart;
     private final Quota quota;
     private final FairPool<ByteStream> calls;
 
     public ByteDestinations(Opener router, Reactor reactor, RandomGenerator random) {
-        this(router, reactor, random, LocalPorts.MAX_SOCKETS, LocalMemory.SHIPPED);
+        this(router, reactor, random, LocalPorts.MAX_SOCKETS, LocalMemory.SHIPPED, RouterConfig.SHARED_MEMORY);
     }
 
-    public ByteDestinations(Opener router, Reactor reactor, RandomGenerator random, int sockets, LocalMemory memory) {
-        quota = Quota.forRouter(sockets, memory.byteStreamWindows());
+    /** With a limit on addresses, each has sockets and memory of its own, and only throwaways share. */
+    public ByteDestinations(Opener router, Reactor reactor, RandomGenerator random, int sockets, LocalMemory memory, int maxAddresses) {
+        isPartitioned = maxAddresses != RouterConfig.SHARED_MEMORY;
+        socketsOfPart = sockets / (maxAddresses + 1);
+        quota = Quota.forRouter(socketsOfPart, memory.byteStreamWindows());
         calls = new FairPool<>(reactor::now, quota.maxStreams());
         this.router = router;
         this.reactor = reactor;
@@ -30,7 +37,9 @@ public final class ByteDestinations {
 
     /** Opens a published destination, which others can look up. */
     public ByteDestination publish(Seed keys, ByteDestination.Listener listener) throws Refused {
-        return new ByteDestination(router, keys, true, listener, quota.forDestination(), calls.group(), reactor);
+        Quota own = isPartitioned ? Quota.fixed(socketsOfPart, StreamPartitions.WINDOW_BYTES) : quota.forDestination();
+        FairPool<ByteStream> pool = isPartitioned ? new FairPool<>(reactor::now, own.maxStreams()) : calls;
+        return new ByteDestination(router, keys, true, listener, own, pool.group(), reactor);
     }
 
     /** Opens a new, unpublished destination, which accepts no incoming connections. */

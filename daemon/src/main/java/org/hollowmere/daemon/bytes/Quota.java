@@ -14,20 +14,29 @@ final class Quota {
 
     private final @Nullable Quota whole;
     private final int maxStreams;
-    private final int shares;
+    private final double shares;
     private int streams;
     private int widening;
     private int heldInFirstWindows;
 
-    private Quota(@Nullable Quota whole, int maxStreams, int shares) {
+    private Quota(@Nullable Quota whole, int maxStreams, double shares) {
         this.whole = whole;
         this.maxStreams = maxStreams;
         this.shares = shares;
     }
 
     static Quota forRouter(int sockets, long memoryBytes) {
-        int shares = Math.clamp(memoryBytes / (MAX_WIDENING + MAX_HELD_IN_FIRST_WINDOWS), 1, ROUTER_SHARES);
+        int shares = Math.clamp((long) sharesIn(memoryBytes), 1, ROUTER_SHARES);
         return new Quota(null, Math.min(sockets, ROUTER_SHARES * MAX_STREAMS), shares);
+    }
+
+    /** For a destination that shares nothing. */
+    static Quota fixed(int sockets, long memoryBytes) {
+        return new Quota(null, Math.min(sockets, MAX_STREAMS), Math.min(sharesIn(memoryBytes), 1));
+    }
+
+    private static double sharesIn(long memoryBytes) {
+        return (double) memoryBytes / (MAX_WIDENING + MAX_HELD_IN_FIRST_WINDOWS);
     }
 
     Quota forDestination() {
@@ -60,7 +69,7 @@ final class Quota {
      * some is left for the next.
      */
     int widen(int had, int wanted) {
-        int granted = Math.min(wanted, Math.max(had, (shares * MAX_WIDENING - widening + had) / 4));
+        int granted = Math.min(wanted, Math.max(had, ((int) (shares * MAX_WIDENING) - widening + had) / 4));
         if (whole != null) granted = whole.widen(had, granted);
         widening += granted - had;
         return granted;

@@ -53,6 +53,14 @@ final class Converters {
         }
     }
 
+    static final class Addresses implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            if (text.matches("[0-9]{1,2}")) return Integer.valueOf(text);
+            throw new TypeConversionException("'" + text + "' is not a whole number from 0 to 99");
+        }
+    }
+
     static final class Positive implements ITypeConverter<Integer> {
         @Override
         public Integer convert(String text) {

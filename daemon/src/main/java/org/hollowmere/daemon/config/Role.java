@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.config;
 
+import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
@@ -12,8 +13,9 @@ import org.hollowmere.node.store.DataDirectory;
  * relay that left the lists would point at the address that came online just then.
  *
  * @param listed whether it is a relay or floodfill, or becomes one as soon as others can reach it
+ * @param maxAddresses as in {@link RouterConfig}; addresses whose location is no secret gain nothing by being kept apart
  */
-public record Role(boolean listed, boolean mayHaveDestinations) {
+public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses) {
     public static final String WHY_NO_DESTINATIONS =
             "A relay opens no destinations: anyone can see it restart, and so find an address that is on it.";
     public static final String HOW_TO_HAVE_DESTINATIONS =
@@ -24,10 +26,11 @@ public record Role(boolean listed, boolean mayHaveDestinations) {
     public static Role of(Settings settings, DataDirectory directory) throws Problem {
         boolean known = directory.hasRouterIdentity();
         boolean listed = isListed(settings, known);
-        if (settings.testnet() || settings.publicLocation() || !(listed || known)) return new Role(listed, true);
+        if (settings.testnet() || settings.publicLocation()) return new Role(listed, true, RouterConfig.SHARED_MEMORY);
+ if (!listed && !known) return new Role(false, true, settings.maxAddresses());
         if (listed
                 && !settings.apps().needDestinations()
-                && directory.destinationNames().isEmpty()) return new Role(true, false);
+                && directory.destinationNames().isEmpty()) return new Role(true, false, RouterConfig.SHARED_MEMORY);
         if (!known)
             throw new Problem(WHY_NO_DESTINATIONS, "Leave out --relay and --floodfill, or add --public-location.");
         throw new Problem(

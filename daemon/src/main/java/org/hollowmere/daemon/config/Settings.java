@@ -27,6 +27,7 @@ public record Settings(
         int upKbit,
         int maxTunnels,
         int maxGuards,
+        int maxAddresses,
         int mailQuotaMib,
         AppSettings apps) {
     public static final int DEFAULT_MAIL_QUOTA_MIB = 2048;
@@ -45,6 +46,7 @@ public record Settings(
                 upKbit,
                 RouterConfig.DEFAULT_MAX_TUNNELS,
                 RouterConfig.DEFAULT_MAX_GUARDS,
+RouterConfig.SHARED_MEMORY,
                 DEFAULT_MAIL_QUOTA_MIB,
                 AppSettings.NONE);
     }

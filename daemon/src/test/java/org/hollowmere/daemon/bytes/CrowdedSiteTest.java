@@ -24,7 +24,7 @@ class CrowdedSiteTest {
     @Test
     void aVisitorWhoTakesEveryPlaceLosesThemToOthers() throws Refused {
         var router = new ByteDestinations(
-                bench.network, bench.reactor, new SplittableRandom(Seeds.of(2)), SOCKETS, LocalMemory.SHIPPED);
+                bench.network, bench.reactor, new SplittableRandom(Seeds.of(2)), SOCKETS, LocalMemory.SHIPPED, 0);
         Address site = router.publish(router.newKeys(), new ByteDestination.Listener() {
                     @Override
                     public void onCall(ByteStream call) {
@@ -41,6 +41,26 @@ class CrowdedSiteTest {
 
         assertThat(List.of(early, late)).allMatch(visit -> visit.isAccepted() && visit.room() > 0);
         assertThat(calls).filteredOn(call -> !call.isOverForWriting()).hasSizeLessThanOrEqualTo(1024 / 2);
+    }
+
+    @Test
+    void withALimitOnAddressesEachHasAFixedPartOfTheSockets() throws Refused {
+        var router = new ByteDestinations(
+                bench.network, bench.reactor, new SplittableRandom(Seeds.of(2)), 64, LocalMemory.SHIPPED, 3);
+        for (int neighbour = 0; neighbour < 3; neighbour++) {
+            Address site = router.publish(router.newKeys(), new ByteDestination.Listener() {
+                        @Override
+                        public void onCall(ByteStream call) {
+                            calls.add(call);
+                            call.accept();
+                        }
+                    })
+                    .destination()
+                    .address();
+            visit(bench.byteDestinations.throwaway(), site, 32);
+        }
+
+        assertThat(calls).filteredOn(call -> !call.isOverForWriting()).hasSize(3 * 16);
     }
 
     private ByteStream visit(ByteDestination visitor, Address site, int times) throws Refused {

@@ -105,6 +105,16 @@ class RoleTest {
         }
     }
 
+    @Test
+    void anAddressBeyondTheDeclaredNumberIsRefused() throws Exception {
+        String sites = "--serve=a=127.0.0.1:1,b=127.0.0.1:2,c=127.0.0.1:3,d=127.0.0.1:4";
+        assertThatThrownBy(() -> start(sites).close())
+                .isInstanceOfSatisfying(
+                        Problem.class, problem -> assertThat(problem.hint()).contains("--max-addresses"));
+        start(sites, "--max-addresses=4").close();
+        start(sites, "--max-addresses=0").close();
+    }
+
     private void assertRefused(String... options) {
         assertThatThrownBy(() -> start(options).close())
                 .isInstanceOfSatisfying(

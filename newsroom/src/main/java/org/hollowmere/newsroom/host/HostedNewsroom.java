@@ -45,7 +45,7 @@ public final class HostedNewsroom {
                     "It has been left as it is. If it is damaged, move it away: the host then copies from the others.");
         } catch (Refused _) {
             throw new Problem(
-                    "The router's limit on tunnels leaves none for the newsroom host.", "Raise --max-tunnels.");
+                    "The router's limits leave no room for the newsroom host.", "Raise --max-addresses or --max-tunnels.");
         }
     }
 

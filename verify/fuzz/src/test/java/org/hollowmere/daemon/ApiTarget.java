@@ -34,9 +34,7 @@ public final class ApiTarget implements Target {
                 true,
                 FloodfillPolicy.ALWAYS,
                 8_000,
-                32,
-                4,
-                1,
+                32, 4, 0, 1,
                 AppSettings.NONE));
     }
 
