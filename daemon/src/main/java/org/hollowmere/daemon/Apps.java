@@ -27,10 +27,16 @@ final class Apps {
     private Apps() {}
 
     static Sites start(
-            AppSettings settings, int maxAddresses, RouterLoop loop, DataDirectory directory, LocalMemory memory, Crypto crypto)
+            AppSettings settings,
+            int maxAddresses,
+            RouterLoop loop,
+            DataDirectory directory,
+            LocalMemory memory,
+            Crypto crypto)
             throws Problem {
         var ports = new LocalPorts(loop);
-        var hosts = new ByteDestinations(loop.destinations(), loop, new SecureRandom(), LocalPorts.MAX_SOCKETS, memory, maxAddresses);
+        var hosts = new ByteDestinations(
+                loop.destinations(), loop, new SecureRandom(), LocalPorts.MAX_SOCKETS, memory, maxAddresses);
         var sites = new Sites(hosts, ports);
         for (Service service : settings.services()) offer(service, directory, sites);
         try {
@@ -56,7 +62,9 @@ final class Apps {
         try {
             sites.offer(keys, service, _ -> LOG.info("A service is online"));
         } catch (Refused _) {
-            throw new Problem(what + "the router has reached its limit on addresses or tunnels.", "Raise --max-addresses or --max-tunnels.");
+            throw new Problem(
+                    what + "the router has reached its limit on addresses or tunnels.",
+                    "Raise --max-addresses or --max-tunnels.");
         }
     }
 

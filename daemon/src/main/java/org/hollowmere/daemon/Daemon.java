@@ -194,7 +194,9 @@ public final class Daemon implements AutoCloseable {
         byte[] savedPeers = directory.savedPeers();
         InetSocketAddress listen = settings.listen();
         Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
-        RouterConfig config = config(settings, role, internet).withMaxGuards(settings.maxGuards()).withMaxAddresses(role.maxAddresses());
+        RouterConfig config = config(settings, role, internet)
+                .withMaxGuards(settings.maxGuards())
+                .withMaxAddresses(role.maxAddresses());
         try {
             UdpSocket socket = UdpSocket.bind(listen);
             parts.push(socket);

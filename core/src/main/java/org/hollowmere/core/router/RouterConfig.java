@@ -63,7 +63,15 @@ public record RouterConfig(
     /** A client-only router at a lasting address, as any is unless it is asked to relay. No other has a reason to dial it. */
     public static RouterConfig hiddenServer(Endpoint endpoint, Internet internet, int upKbit, int maxTunnels) {
         return new RouterConfig(
-                endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true, true, DEFAULT_MAX_GUARDS, SHARED_MEMORY);
+                endpoint,
+                internet,
+                FloodfillPolicy.NEVER,
+                upKbit,
+                maxTunnels,
+                true,
+                true,
+                DEFAULT_MAX_GUARDS,
+                SHARED_MEMORY);
     }
 
     public RouterConfig withMaxGuards(int count) {

@@ -21,7 +21,12 @@ public final class StreamMemory {
     final SharedBuffer handshakes;
 
     public StreamMemory(Timers timers, MemoryPlan plan) {
-        this(timers, plan.bytes(MemoryPlan.Use.STREAMS), plan.bytes(MemoryPlan.Use.MESSAGES), plan.bytes(MemoryPlan.Use.HANDSHAKES), UNDER_HALF);
+        this(
+                timers,
+                plan.bytes(MemoryPlan.Use.STREAMS),
+                plan.bytes(MemoryPlan.Use.MESSAGES),
+                plan.bytes(MemoryPlan.Use.HANDSHAKES),
+                UNDER_HALF);
     }
 
     /** One kind of a destination's streams may take the fraction {@code share} of the {@code state}. */

@@ -32,7 +32,10 @@ public final class StreamPartitions {
         this.timers = timers;
         long state = plan.bytes(Use.STREAMS) / 2;
         long handshakes = plan.bytes(Use.HANDSHAKES) / 4;
-        long divided = plan.bytes(Use.TUNNELS) + plan.bytes(Use.RECORDS) + (plan.bytes(Use.STREAMS) - state) + (plan.bytes(Use.HANDSHAKES) - handshakes);
+        long divided = plan.bytes(Use.TUNNELS)
+                + plan.bytes(Use.RECORDS)
+                + (plan.bytes(Use.STREAMS) - state)
+                + (plan.bytes(Use.HANDSHAKES) - handshakes);
         parts = (int) Math.min(addresses, Math.max(1, divided / SMALLEST_PART));
         partBytes = Math.max(divided / Math.max(1, parts) - WINDOW_BYTES, WINDOW_BYTES);
         common = parts == 0

@@ -1,11 +1,11 @@
 package org.hollowmere.daemon.bytes;
 
-import org.hollowmere.core.stream.StreamPartitions;
-import org.hollowmere.core.router.RouterConfig;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.StreamPartitions;
 import org.hollowmere.node.LocalMemory;
 import org.hollowmere.node.Opener;
 import org.hollowmere.node.Reactor;
@@ -25,7 +25,8 @@ public final class ByteDestinations {
     }
 
     /** With a limit on addresses, each has sockets and memory of its own, and only throwaways share. */
-    public ByteDestinations(Opener router, Reactor reactor, RandomGenerator random, int sockets, LocalMemory memory, int maxAddresses) {
+    public ByteDestinations(
+            Opener router, Reactor reactor, RandomGenerator random, int sockets, LocalMemory memory, int maxAddresses) {
         isPartitioned = maxAddresses != RouterConfig.SHARED_MEMORY;
         socketsOfPart = sockets / (maxAddresses + 1);
         quota = Quota.forRouter(socketsOfPart, memory.byteStreamWindows());

@@ -1,7 +1,7 @@
 package org.hollowmere.daemon.config;
 
-import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
+import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 
@@ -27,7 +27,7 @@ public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses
         boolean known = directory.hasRouterIdentity();
         boolean listed = isListed(settings, known);
         if (settings.testnet() || settings.publicLocation()) return new Role(listed, true, RouterConfig.SHARED_MEMORY);
- if (!listed && !known) return new Role(false, true, settings.maxAddresses());
+        if (!listed && !known) return new Role(false, true, settings.maxAddresses());
         if (listed
                 && !settings.apps().needDestinations()
                 && directory.destinationNames().isEmpty()) return new Role(true, false, RouterConfig.SHARED_MEMORY);

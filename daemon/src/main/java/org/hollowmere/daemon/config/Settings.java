@@ -46,7 +46,7 @@ public record Settings(
                 upKbit,
                 RouterConfig.DEFAULT_MAX_TUNNELS,
                 RouterConfig.DEFAULT_MAX_GUARDS,
-RouterConfig.SHARED_MEMORY,
+                RouterConfig.SHARED_MEMORY,
                 DEFAULT_MAIL_QUOTA_MIB,
                 AppSettings.NONE);
     }

@@ -60,7 +60,7 @@ public final class RouterProcess {
                         : RouterConfig.NO_LIMIT,
                 (int) sharedState.get(router, Column.MAX_TUNNELS),
                 (int) sharedState.get(router, Column.MAX_GUARDS),
-RouterConfig.SHARED_MEMORY,
+                RouterConfig.SHARED_MEMORY,
                 Settings.DEFAULT_MAIL_QUOTA_MIB,
                 AppSettings.NONE);
     }

@@ -45,7 +45,8 @@ public final class HostedNewsroom {
                     "It has been left as it is. If it is damaged, move it away: the host then copies from the others.");
         } catch (Refused _) {
             throw new Problem(
-                    "The router's limits leave no room for the newsroom host.", "Raise --max-addresses or --max-tunnels.");
+                    "The router's limits leave no room for the newsroom host.",
+                    "Raise --max-addresses or --max-tunnels.");
         }
     }
 

@@ -34,7 +34,10 @@ public final class ApiTarget implements Target {
                 true,
                 FloodfillPolicy.ALWAYS,
                 8_000,
-                32, 4, 0, 1,
+                32,
+                4,
+                0,
+                1,
                 AppSettings.NONE));
     }
 
