@@ -19,3 +19,10 @@ prints its receipt before it deletes the note. Another text makes another tip: c
 
 **Attacked.** By reading. A tip without files that is sent again on a later visit is a second tip, but its source was told that the first may have arrived, and how to find out. For a desk that still holds the tombstone
 of files that are taken up, see [shared files](bug-shared-files.md).
+
+## A text alone
+
+No program repeats one. Within a visit the same item is offered again. On a later visit a person writes it again, after an error which said that it may have arrived, and that the count of stored messages will tell. Promise 1 allows exactly that.
+
+Neither end can safely treat equal words as one message. The source's program would need a tag of the text that the phrase alone opens, so whoever took the phrase could test guesses at every short message, and the guide promises that the phrase opens none.
+A desk would drop a confirmed tip whenever a source repeats a question, as they are told to if a reply may have been lost. Files are different, because one upload's key shows that it is the same attempt.

@@ -16,3 +16,6 @@ before it says so.
 
 The claims of the review's two stories about these reasons were checked again on real processes, and held. `verify/newsroom` was not run
 again.
+
+**Attacked.** Both faults had a twin on the desk. A disk that failed while files were being saved was blamed on a colleague or a host, and is now named (`aDesksFailingDisk…`). And a reply was called confirmed without asking for its files again after the letter, which can wait minutes
+for a fetch. They are now asked for, and sent again if need be (`theFilesOfAReplyThatWereLost…`). Both tests failed. The source's side had [a third](bug-source-not-told-of-lost-files.md).

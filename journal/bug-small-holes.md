@@ -12,7 +12,7 @@ The numbers are those of [the review](../docs/review.md). 31 and the flood of st
 | --- | --- |
 | S19, S20: peer backups | Mended: [amplification](bug-backup-amplification.md), [the quota](bug-backup-quota.md) |
 | S28: the second draw of guards | [Mended](bug-herding-to-new-guards.md) |
-| N23: a doubled tip | [Mended](bug-doubled-tip.md) for a tip with files. A text alone can still arrive twice if its author sends it again, and the error warns of that |
+| N23: a doubled tip | [Mended](bug-doubled-tip.md) for a tip with files. A text that its author sends again on a later visit is a second tip, and [that is no fault](bug-doubled-tip.md#a-text-alone) |
 | A download's dead or slow host | [Mended](bug-slow-download.md) |
 | S31: a held-back tip | [Open](bug-provisional-tip-released.md), in a file of its own |
 | 31: messages that are never finished | **Open**, and the worst here. The test shows it |

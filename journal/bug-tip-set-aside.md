@@ -12,3 +12,6 @@ tips are not excused, since a real tip would then be set aside on the day that i
 expired tip stays in the inbox.
 
 It was not run on a real network, and nor was the review's case.
+
+**Attacked.** No tip was set aside. But the numbers that start again misled the desk in another way: if a colleague answered and deleted a thread, and its source wrote again that day, the new tip was put *before* the old reply, and the thread was listed as answered.
+A tip that repeats the number of a deleted one now starts a new sequence (`aTipThatFollowsAColleaguesDeletion…`, which failed).

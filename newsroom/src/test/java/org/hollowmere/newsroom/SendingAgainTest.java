@@ -2,10 +2,12 @@ package org.hollowmere.newsroom;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -114,6 +116,36 @@ class SendingAgainTest {
             newsroom.awaitCaughtUp();
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+        }
+    }
+
+    @Test
+    void theFilesOfAReplyThatWereLostBeforeItsLetterWasStoredAreSentAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            var first = new AtomicBoolean(true);
+            var lost = new CompletableFuture<Void>();
+            newsroom.network.tap = (_, _, request) -> {
+                if (!(newsroom.parse(request) instanceof Request.Put put) || put.item().header().kind() != Item.Kind.LETTER) return;
+                if (first.getAndSet(false)) {
+                    assertThatCode(() -> {
+                                for (int host = 1; host <= 2; host++) newsroom.stop(host);
+                                for (int host = 1; host <= 2; host++) Disks.wipe(newsroom.disk(host));
+                                for (int host = 1; host <= 2; host++) newsroom.start(host);
+                            })
+                            .doesNotThrowAnyException();
+                    lost.complete(null);
+                }
+                lost.join();
+            };
+            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply", List.of(FILE), QUIET)).isEqualTo(2);
+
+            newsroom.sync(ada);
+            SourceSession visit = newsroom.visit(source);
+            assertThat(visit.copyFile(visit.read().replies().getFirst(), 0, OutputStream.nullOutputStream())).isTrue();
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -33,6 +34,11 @@ public final class AttachmentStore {
 
     /** Downloads leave this much of the disk free, so that a stranger's files cannot crowd out letters. */
     private static final long DISK_TO_SPARE = 256 << 20;
+
+    @FunctionalInterface
+    private interface DiskAccess<T> {
+        T run() throws IOException;
+    }
 
     private final Path folder;
     private final Vault vault;
@@ -95,24 +101,41 @@ public final class AttachmentStore {
     /**
      * Fetches from one host what is still missing of the first {@code limit} bytes, padding included. Whatever arrived is
      * kept for the next try.
+     *
+     * @throws UncheckedIOException if the desk's disk fails, so that this is not taken for a host's failure
      */
-    void download(FilesLink files, long limit, HostClient host, LongConsumer onBytes) throws IOException {
-        Item item = host.getItem(files.item(newsroom));
-        if (item.manifest().length() != files.key().paddedLength()) throw new IOException("the letter is wrong");
+    void download(FilesLink files, Item item, long limit, HostClient host, LongConsumer onBytes) throws IOException {
         int end = (int) Math.min(item.manifest().chunks(), limit / Manifest.CHUNK);
         var options = Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
-        try (var channel = FileChannel.open(partOf(files), options, PrivateFiles.OWNER_ONLY)) {
-            int have = 0;
-            while (item.manifest().matches(have, readChunk(channel, have))) have++;
-            // What follows was damaged by a crash, and must not count as fetched.
-            channel.truncate((long) have * Manifest.SEALED_CHUNK);
-            host.getChunks(item, have, end, (index, chunk) -> {
-                channel.position((long) index * Manifest.SEALED_CHUNK);
-                for (var rest = ByteBuffer.wrap(chunk); rest.hasRemaining(); ) channel.write(rest);
+        try (var channel = onDisk(() -> FileChannel.open(partOf(files), options, PrivateFiles.OWNER_ONLY))) {
+            host.getChunks(item, onDisk(() -> keepSoundChunks(channel, item)), end, (index, chunk) -> {
+                for (var rest = ByteBuffer.wrap(chunk); rest.hasRemaining(); ) {
+                    var _ = onDisk(() -> channel.write(rest, (long) index * Manifest.SEALED_CHUNK + rest.position()));
+                }
                 onBytes.accept(Math.min(files.key().length(), (index + 1L) * Manifest.CHUNK));
             });
         }
-        if (end == item.manifest().chunks()) Platform.current().disk().publish(partOf(files), fileOf(files));
+        try {
+            if (end == item.manifest().chunks()) Platform.current().disk().publish(partOf(files), fileOf(files));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns how many there are. What follows them was damaged by a crash, and must not count as fetched. */
+    private static int keepSoundChunks(FileChannel channel, Item item) throws IOException {
+        int have = 0;
+        while (item.manifest().matches(have, readChunk(channel, have))) have++;
+        channel.truncate((long) have * Manifest.SEALED_CHUNK);
+        return have;
+    }
+
+    private static <T> T onDisk(DiskAccess<T> access) {
+        try {
+            return access.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A download that outlives the desk must not tidy up by an index that is no longer the folder's. */

@@ -50,6 +50,9 @@ public final class Inbox {
         }
     }
 
+    /** No item has this id. What is {@link #seen} under it is the latest expiry of those that have been forgotten. */
+    private static final ItemId FORGOTTEN = new ItemId(new byte[Id.SIZE]);
+
     private final Vault vault;
     private final NewsroomId newsroom;
     private final AttachmentStore attachments;
@@ -139,7 +142,7 @@ public final class Inbox {
     synchronized void markUnread(Collection<ThreadId> threads) throws IOException {
         mark(
                 threads.stream()
-                        .flatMap(thread -> index.entriesOf(thread).stream().max(Entry.IN_ORDER).stream())
+                        .flatMap(thread -> contents(thread).entries().reversed().stream().limit(1))
                         .map(Entry::id)
                         .toList(),
                 Mark.UNREAD,
@@ -250,6 +253,12 @@ public final class Inbox {
         return seen.containsKey(item);
     }
 
+    /** Whether an item of this expiry may have been dealt with, although {@link #hasSeen} no longer says so. */
+    boolean mayHaveForgotten(int expires) {
+        Seen latest = seen.get(FORGOTTEN);
+        return latest != null && expires <= latest.expires;
+    }
+
     /** An item that is not for this journalist has no letter. */
     synchronized void add(Item item, @Nullable StoredLetter arrived) throws IOException {
         if (arrived == null || !isRepeat(arrived.letter())) {
@@ -319,14 +328,23 @@ public final class Inbox {
         List<ItemId> expired = seen.entrySet().stream()
                 .filter(item -> item.getValue().expires < today || item.getValue().lastRoster < roster)
                 .map(Map.Entry::getKey)
+                .filter(id -> !id.equals(FORGOTTEN))
                 .toList();
         if (expired.isEmpty()) return;
+        int latest = seen.entrySet().stream()
+                .filter(item -> item.getValue().expires < today || item.getKey().equals(FORGOTTEN))
+                .mapToInt(item -> item.getValue().expires)
+                .max()
+                .orElse(0);
+        var forgotten = new Seen(latest, Integer.MAX_VALUE);
         vault.transaction(() -> {
+            save(FORGOTTEN, forgotten);
             for (ItemId id : expired) {
                 vault.delete(Vault.Kind.SEEN, id);
                 vault.delete(Vault.Kind.DEFERRED, id);
             }
         });
+        seen.put(FORGOTTEN, forgotten);
         expired.forEach(seen::remove);
     }
 

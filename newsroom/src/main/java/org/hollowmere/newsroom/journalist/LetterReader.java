@@ -68,9 +68,13 @@ final class LetterReader implements LogFetcher.Reader {
     @Override
     public boolean accept(Item item) {
         if (today.isInFuture(item.header())) return false;
+        // Once an item has expired we forget having seen it, so from then on it must not be taken.
+        if (today.hasExpired(item.header())) return true;
+        // Both clocks have been past its expiry, and one has gone back.
+        int expires = item.header().expires();
+        if (expires <= today.latest() && inbox.mayHaveForgotten(expires)) return false;
         try {
-            // Once an item has expired we forget having seen it, so from then on it must not be taken.
-            if (!today.hasExpired(item.header())) receive(item);
+            receive(item);
             return true;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

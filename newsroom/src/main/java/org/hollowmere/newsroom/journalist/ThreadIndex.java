@@ -3,9 +3,9 @@ package org.hollowmere.newsroom.journalist;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,8 +40,7 @@ final class ThreadIndex {
             int attachments,
             int textLength,
             String preview) {
-        static final Comparator<Entry> IN_ORDER = Comparator.comparingInt(Entry::day)
-                .thenComparingLong(entry -> (long) entry.number + entry.answers)
+        private static final Comparator<Entry> BY_NUMBER = Comparator.<Entry>comparingLong(entry -> (long) entry.number + entry.answers)
                 .thenComparing(entry -> !entry.reply)
                 .thenComparingLong(Entry::arrival);
 
@@ -71,6 +70,26 @@ final class ThreadIndex {
     private final Map<ThreadId, Labels> labels = new HashMap<>();
     private long lastArrival;
     private long changes;
+
+    /** One thread's letters, oldest first. Its numbers start again once a colleague has deleted it from the hosts. */
+    static List<Entry> inOrder(List<Entry> thread) {
+        var restarts = new HashMap<ItemId, Integer>();
+        var deleted = new HashSet<Integer>();
+        int count = 0;
+        for (Entry entry : thread.stream().sorted(Comparator.comparingLong(Entry::arrival)).toList()) {
+            if (!entry.reply && deleted.contains(entry.number)) {
+                count++;
+                deleted.clear();
+            }
+            if (entry.has(Mark.DELETED_ELSEWHERE)) deleted.add(entry.number);
+            restarts.put(entry.id, count);
+        }
+        return thread.stream()
+                .sorted(Comparator.comparingInt(Entry::day)
+                        .thenComparing(entry -> requireNonNull(restarts.get(entry.id)))
+                        .thenComparing(Entry.BY_NUMBER))
+                .toList();
+    }
 
     /** Newest first. */
     List<ThreadSummary> threads() {
@@ -132,7 +151,7 @@ final class ThreadIndex {
     }
 
     private ThreadSummary summarise(ThreadId id, String name, List<Entry> entries) {
-        Entry last = Collections.max(entries, Entry.IN_ORDER);
+        Entry last = inOrder(entries).getLast();
         List<Entry> tips = entries.stream().filter(entry -> !entry.reply).toList();
         // Not by their numbers, which start again once the hosts have none of the thread.
         Entry shown = tips.stream()
