@@ -129,7 +129,8 @@ class SendingAgainTest {
             var first = new AtomicBoolean(true);
             var lost = new CompletableFuture<Void>();
             newsroom.network.tap = (_, _, request) -> {
-                if (!(newsroom.parse(request) instanceof Request.Put put) || put.item().header().kind() != Item.Kind.LETTER) return;
+                if (!(newsroom.parse(request) instanceof Request.Put put)
+                        || put.item().header().kind() != Item.Kind.LETTER) return;
                 if (first.getAndSet(false)) {
                     assertThatCode(() -> {
                                 for (int host = 1; host <= 2; host++) newsroom.stop(host);
@@ -141,11 +142,13 @@ class SendingAgainTest {
                 }
                 lost.join();
             };
-            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply", List.of(FILE), QUIET)).isEqualTo(2);
+            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply", List.of(FILE), QUIET))
+                    .isEqualTo(2);
 
             newsroom.sync(ada);
             SourceSession visit = newsroom.visit(source);
-            assertThat(visit.copyFile(visit.read().replies().getFirst(), 0, OutputStream.nullOutputStream())).isTrue();
+            assertThat(visit.copyFile(visit.read().replies().getFirst(), 0, OutputStream.nullOutputStream()))
+                    .isTrue();
         }
     }
 

@@ -142,7 +142,8 @@ public final class Inbox {
     synchronized void markUnread(Collection<ThreadId> threads) throws IOException {
         mark(
                 threads.stream()
-                        .flatMap(thread -> contents(thread).entries().reversed().stream().limit(1))
+                        .flatMap(thread ->
+                                contents(thread).entries().reversed().stream().limit(1))
                         .map(Entry::id)
                         .toList(),
                 Mark.UNREAD,

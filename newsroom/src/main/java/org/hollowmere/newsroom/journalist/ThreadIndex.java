@@ -40,7 +40,8 @@ final class ThreadIndex {
             int attachments,
             int textLength,
             String preview) {
-        private static final Comparator<Entry> BY_NUMBER = Comparator.<Entry>comparingLong(entry -> (long) entry.number + entry.answers)
+        private static final Comparator<Entry> BY_NUMBER = Comparator.<Entry>comparingLong(
+                        entry -> (long) entry.number + entry.answers)
                 .thenComparing(entry -> !entry.reply)
                 .thenComparingLong(Entry::arrival);
 
@@ -76,7 +77,8 @@ final class ThreadIndex {
         var restarts = new HashMap<ItemId, Integer>();
         var deleted = new HashSet<Integer>();
         int count = 0;
-        for (Entry entry : thread.stream().sorted(Comparator.comparingLong(Entry::arrival)).toList()) {
+        for (Entry entry :
+                thread.stream().sorted(Comparator.comparingLong(Entry::arrival)).toList()) {
             if (!entry.reply && deleted.contains(entry.number)) {
                 count++;
                 deleted.clear();
