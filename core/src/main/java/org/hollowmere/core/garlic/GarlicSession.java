@@ -36,6 +36,9 @@ public final class GarlicSession {
     private final ReplayWindow received = new ReplayWindow(REPLAY_WINDOW);
     private @Nullable SessionInit init;
 
+    /** For the session init while that is unanswered, and afterwards for the latest renewal. */
+    private @Nullable Puzzle puzzle;
+
     private byte[] sendKey;
     private int sendEpoch;
     private int counter;
@@ -71,7 +74,14 @@ public final class GarlicSession {
 
     /** The datagrams of the session init, or none once the peer is known to have the session. */
     public List<byte[]> initDatagrams(RandomGenerator random) {
-        return init == null ? List.of() : init.datagrams(sendTag, peer, random);
+        if (init == null) return List.of();
+        if (puzzle != null) init.restamp(puzzle.stamp());
+        return init.datagrams(sendTag, peer, random);
+    }
+
+    /** The bits of proof of work that have been found for the session init. */
+    public int initWork() {
+        return init == null || puzzle == null ? 0 : puzzle.work();
     }
 
     /** The counter that the next datagram will have. */
@@ -115,6 +125,16 @@ public final class GarlicSession {
         return init;
     }
 
+    /** The search for this challenge, which is continued if it has been begun. */
+    Puzzle puzzleFor(byte[] challenge) {
+        if (puzzle == null || !puzzle.isFor(challenge)) puzzle = new Puzzle(challenge);
+        return puzzle;
+    }
+
+    boolean isSolving(Puzzle which) {
+        return which.equals(puzzle);
+    }
+
     long sendTag() {
         return sendTag;
     }
@@ -139,6 +159,7 @@ public final class GarlicSession {
             receiveKey = key;
             receiveEpoch = Envelope.kind(datagram);
         }
+        if (init != null) puzzle = null;
         init = null;
         return new WireReader(datagram, Envelope.HEADER, bodyLength(datagram));
     }

@@ -16,6 +16,6 @@ public record LeaseSet(long version, long incarnation, long startedBy, PreKey pr
 
     /** Whether the owner limits new streams, or may have to at any moment since it can add no more leases. */
     public boolean isBusy() {
-        return preKey.share() < PreKey.FULL_SHARE || leases.size() == MAX_LEASES;
+        return preKey.effort() > 0 || preKey.share() < PreKey.FULL_SHARE || leases.size() == MAX_LEASES;
     }
 }

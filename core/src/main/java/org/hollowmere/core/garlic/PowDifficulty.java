@@ -1,102 +1,116 @@
 package org.hollowmere.core.garlic;
 
+import java.util.function.DoubleSupplier;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 
 /**
- * Sets the proof of work that a destination requires of each session init, as Tor's onion services do. None is required
- * until session inits arrive faster than honest senders would send them, or the stream table is nearly full. The effort
- * then rises while valid session inits are still being dropped, and falls when the flood ends.
+ * Sells a destination's admissions for proof of work while they are contended. Each sale raises the <i>price</i>, in
+ * bits, and time lowers it, as with Ethereum's base fee. So it settles where the stamps that meet it arrive as fast as
+ * they can be served, and a flood must keep paying that many times what one honest sender pays once.
+ *
+ * <p>The effort in the lease set tells senders the price. It is 0 until somebody is turned away or barred.
  */
 final class PowDifficulty {
     /** About as many session inits as 16 tunnels can carry, and as {@link PreKeys} can remember. */
     static final int PER_SECOND = 8_000;
 
-    /**
-     * The rate when the stream table is nearly full. Each then ends the idlest stream, and at this rate a flood of
-     * ordinary streams takes over a minute to replace them all.
-     */
-    private static final int PER_SECOND_WHEN_CROWDED = 50;
-
     private static final int RESERVED_FOR_PAID = 1_000;
+
+    /** Costs a sender a few milliseconds. */
     private static final int MIN_EFFORT = 10;
-    /** Long enough for a new effort to be published, and for senders to look it up. */
-    private static final long REVIEW_MILLIS = 10_000;
 
-    private static final int UNPAID_IN_A_QUIET_PERIOD = 500;
+    /** Costs a sender a third of a second. With less, a crowd would hardly notice that it is barred. */
+    private static final int MIN_EFFORT_WHILE_BARRING = 17;
 
+    /** How much of what is admitted may have paid its way past the share, before the price rises. */
+    private static final double PART_FOR_PAID = 0.25;
+
+    private static final double FALL_PER_SECOND = 2;
+
+    /** Below 1 nothing need be paid, so this allows a burst of 2.5 s. */
+    private static final double LOWEST_PRICE = -4;
+
+    private static final long REVIEW_MILLIS = 1_000;
+
+    /** Longer than the pause between a sender's tries. */
+    private static final long ASK_AFTER_REFUSAL_MILLIS = 10_000;
+
+    private final Timers timers;
     private final PreKeys keys;
+    private final DoubleSupplier placesPerSecond;
     private final TokenBucket usual;
-    private final TokenBucket whenCrowded;
     private final Timer review;
-    private boolean crowded;
-    private boolean shareIgnored;
-    private long admitted;
-    private long turnedAway;
-    private int unpaid;
+    private double price = LOWEST_PRICE;
+    private long pricedAt;
+    private long askUntil = Long.MIN_VALUE;
+    private int admitted;
+    private int admittedBefore;
 
-    PowDifficulty(Timers timers, PreKeys keys) {
+    /** {@code placesPerSecond} is the rate of admissions while the stream table is crowded. */
+    PowDifficulty(Timers timers, PreKeys keys, DoubleSupplier placesPerSecond) {
+        this.timers = timers;
         this.keys = keys;
+        this.placesPerSecond = placesPerSecond;
+        pricedAt = timers.now();
         usual = new TokenBucket(timers, PER_SECOND, 2 * PER_SECOND);
-        whenCrowded = new TokenBucket(timers, PER_SECOND_WHEN_CROWDED, 4 * PER_SECOND_WHEN_CROWDED);
         review = timers.timer(this::review);
     }
 
-    boolean isPaid(int work) {
-        return work >= effort();
+    boolean isDue() {
+        return keys.current().effort() > 0;
     }
 
-    boolean isDue() {
-        return effort() > 0;
+    /** The effort that is likely to be enough for the next few seconds. */
+    int quote() {
+        boolean barring = keys.current().share() < PreKey.FULL_SHARE;
+        return Math.clamp((int) price() + 1, barring ? MIN_EFFORT_WHILE_BARRING : MIN_EFFORT, PreKey.MAX_EFFORT);
     }
 
     /**
-     * Whether to spend key agreements on a session init whose proof of work has {@code work} bits. {@code queued} is
-     * how full the workers' queue is, from 0 to 1.
+     * Whether to admit what has {@code work} bits of proof of work. {@code queued} is how full the workers' queue is,
+     * from 0 to 1.
      */
-    boolean admits(int work, boolean isCrowded, double queued) {
-        crowded |= isCrowded;
-        if (!isPaid(work)) {
-            unpaid++;
-            // Honest senders learn the effort only at their next lookup, so spare capacity goes to those without a
-            // proof.
-            return !isCrowded && queued < 0.5 && usual.has(RESERVED_FOR_PAID) && usual.take();
+    boolean admits(int work, boolean crowded, double queued) {
+        boolean paid = work >= Math.max((int) price(), Math.min(keys.current().effort(), MIN_EFFORT));
+        // What is spare goes to those who have not paid: they are within the share, or have not heard of the effort.
+        boolean spare = !crowded && queued < 0.5 && usual.has(RESERVED_FOR_PAID);
+        if (!((paid || spare) && queued < 1 && usual.take())) {
+            askUntil = timers.now() + ASK_AFTER_REFUSAL_MILLIS;
+            if (!review.isSet()) review();
+            return false;
         }
-        if (queued < 1 && (isCrowded ? whenCrowded : usual).take()) {
-            admitted++;
-            return true;
-        }
-        if (isDue()) turnedAway++;
-        else ask(MIN_EFFORT);
-        return false;
+        if (isDue()) admitted++;
+        if (paid && (crowded || isDue())) onSold(crowded);
+        return true;
     }
 
-    /** Called when senders ignore the published share, so that only proof of work can slow them. */
-    void onShareIgnored() {
-        if (isDue()) shareIgnored = true;
-        else ask(MIN_EFFORT);
+    /** Only honest senders respect the share, so whenever it bars any, they must be able to pay instead. */
+    void onBarring() {
+        keys.ask(quote());
+        if (!review.isSet()) review.after(REVIEW_MILLIS);
+    }
+
+    void close() {
+        review.cancel();
+    }
+
+    private void onSold(boolean crowded) {
+        double perSecond = Math.max(placesPerSecond.getAsDouble(), crowded ? 0 : PART_FOR_PAID * admittedBefore);
+        price = price() + FALL_PER_SECOND / perSecond;
+        pricedAt = timers.now();
+    }
+
+    private double price() {
+        return Math.max(LOWEST_PRICE, price - FALL_PER_SECOND * (timers.now() - pricedAt) / 1000);
     }
 
     private void review() {
-        // Honest senders respect the share, so few of them are dropped, and a higher effort would only slow them.
-        if (shareIgnored || turnedAway > (crowded ? 0 : admitted / 4)) ask(Math.min(effort() + 2, PreKey.MAX_EFFORT));
-        else if (turnedAway > 0) ask(effort());
-        else if (crowded || unpaid > UNPAID_IN_A_QUIET_PERIOD) ask(Math.max(effort() - 1, MIN_EFFORT));
-        else ask(effort() - 2 < MIN_EFFORT ? 0 : effort() - 2);
-    }
-
-    private void ask(int effort) {
-        keys.ask(effort);
-        crowded = false;
-        shareIgnored = false;
+        admittedBefore = admitted;
         admitted = 0;
-        turnedAway = 0;
-        unpaid = 0;
-        if (effort > 0) review.after(REVIEW_MILLIS);
-    }
-
-    private int effort() {
-        return keys.current().effort();
+        boolean contended = timers.now() < askUntil || price() >= 1 || keys.current().share() < PreKey.FULL_SHARE;
+        keys.ask(contended ? quote() : 0);
+        if (contended) review.after(REVIEW_MILLIS);
     }
 }

@@ -12,12 +12,12 @@ final class PowSolver {
     private static final int TRIES_AT_ONCE = 2048;
     private static final long PAUSE_MILLIS = 5;
 
-    private record Job(SessionInit init, byte[] challenge, int effort) {}
-
     private final Crypto crypto;
     private final Timer next;
     /** At most one job for each session, served round robin. */
     private final LinkedHashMap<GarlicSession, Job> jobs = new LinkedHashMap<>(2);
+
+    private record Job(Puzzle puzzle, int effort, Runnable onSolved) {}
 
     PowSolver(Crypto crypto, Timers timers) {
         this.crypto = crypto;
@@ -29,14 +29,9 @@ final class PowSolver {
         return Long.numberOfLeadingZeros(Bytes.i64(crypto.hash(challenge, Bytes.of(stamp)), 0));
     }
 
-    /**
-     * Starts solving. A low effort is usually met at once. Otherwise a later resend of the session init carries the
-     * solution.
-     */
-    void startProofOfWork(GarlicSession session, int effort) {
-        SessionInit init = session.unansweredInit();
-        if (effort == 0 || init == null) return;
-        jobs.putFirst(session, new Job(init, init.challenge(crypto, session.sendTag()), effort));
+    /** Replaces the session's job. A low effort is usually met at once, and {@code onSolved} then runs in this call. */
+    void solve(GarlicSession session, Puzzle puzzle, int effort, Runnable onSolved) {
+        jobs.putFirst(session, new Job(puzzle, effort, onSolved));
         if (!next.isSet()) workOnOne();
     }
 
@@ -47,15 +42,10 @@ final class PowSolver {
     private void workOnOne() {
         Map.Entry<GarlicSession, Job> first = jobs.pollFirstEntry();
         if (first == null) return;
-        if (!first.getKey().isEstablished() && !solve(first.getValue())) jobs.put(first.getKey(), first.getValue());
         next.after(PAUSE_MILLIS);
-    }
-
-    private boolean solve(Job job) {
-        long stamp = job.init.stamp();
-        int tries = 0;
-        while (tries < TRIES_AT_ONCE && work(crypto, job.challenge, stamp + tries) < job.effort) tries++;
-        job.init.restamp(stamp + tries);
-        return tries < TRIES_AT_ONCE;
+        Job job = first.getValue();
+        if (!first.getKey().isSolving(job.puzzle)) return;
+        if (job.puzzle.search(crypto, job.effort, TRIES_AT_ONCE)) job.onSolved.run();
+        else jobs.put(first.getKey(), job);
     }
 }

@@ -9,17 +9,20 @@ import org.hollowmere.core.wire.WireWriter;
  * The short-lived public keys to which a session init is encrypted, and the conditions for accepting one. The private
  * keys are never written to disk.
  *
- * @param effort the bits of proof of work that a session init needs; 0 unless the destination is flooded
- * @param share how many of every {@link #FULL_SHARE} new streams may open; all unless the destination is overloaded
+ * @param effort the bits of proof of work that admit a session init whatever the share; 0 unless admission is contended
+ * @param share how many of every {@link #FULL_SHARE} new streams may open without that; all unless the destination is overloaded
  */
 public record PreKey(byte[] agreementPublic, byte[] kemPublic, int effort, int share) {
     public static final int FULL_SHARE = 255;
 
+    /** The most that a sender can expect to find while its message lives. It takes about 20 s. */
+    public static final int AFFORDABLE_EFFORT = 23;
+
     /** Only honest senders respect the share, so it must never exclude them entirely. */
     static final int MIN_SHARE = 8;
 
-    /** Costs a sender a few seconds. */
-    static final int MAX_EFFORT = 20;
+    /** So much that hardly any of a crowd find a stamp before they give up. */
+    static final int MAX_EFFORT = 28;
 
     /** A prekey that requires no proof of work and admits every stream. */
     public PreKey(byte[] agreementPublic, byte[] kemPublic) {

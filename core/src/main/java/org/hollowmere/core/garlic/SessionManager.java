@@ -3,6 +3,7 @@ package org.hollowmere.core.garlic;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.CryptoWorkers;
 import org.hollowmere.core.crypto.Seed;
@@ -10,6 +11,7 @@ import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.garlic.SessionInit.Party;
 import org.hollowmere.core.tunnel.cell.CellFormat;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 
@@ -21,6 +23,9 @@ public final class SessionManager {
          * lost.
          */
         boolean onGarlic(int counter, WireReader cloves);
+
+        /** The session init has the proof of work that was last asked for. */
+        default void onInitPaid() {}
     }
 
     /** Takes the sessions that peers open, and bounds their number. */
@@ -32,6 +37,11 @@ public final class SessionManager {
          */
         default boolean isCrowded() {
             return false;
+        }
+
+        /** How many places are sold in a second while it is crowded, to new streams and to those that renew theirs. */
+        default double placesPerSecond() {
+            return 50;
         }
 
         /** Whether inbound tunnels report queues. Polled once a second. */
@@ -50,6 +60,8 @@ public final class SessionManager {
 
         Reader accept(GarlicSession session, Address peer, long incarnation);
     }
+
+    private static final byte[] RENEWAL_LABEL = Bytes.ascii("hollowmere 1 renewal");
 
     private record Entry(GarlicSession session, Reader reader) {}
 
@@ -87,7 +99,33 @@ public final class SessionManager {
 
     /** Starts the proof of work that a lease set requires, unless the session is already established. */
     public void startProofOfWork(GarlicSession session, LeaseSet leaseSet) {
-        powSolver.startProofOfWork(session, leaseSet.preKey().effort());
+        SessionInit init = session.unansweredInit();
+        Entry entry = byTag.get(session.receiveTag());
+        int effort = leaseSet.preKey().effort();
+        if (init == null || entry == null) return;
+        if (effort == 0) {
+            powSolver.forget(session);
+            return;
+        }
+        Puzzle puzzle = session.puzzleFor(init.challenge(env.crypto(), session.sendTag()));
+        powSolver.solve(session, puzzle, effort, entry.reader::onInitPaid);
+    }
+
+    /** For the initiator: finds the stamp that renews an established session's place. */
+    public void startRenewal(GarlicSession session, long nonce, int effort, LongConsumer onStamp) {
+        Puzzle puzzle = session.puzzleFor(renewalChallenge(session.sendTag(), nonce));
+        powSolver.solve(session, puzzle, effort, () -> onStamp.accept(puzzle.stamp()));
+    }
+
+    /** For the responder: the effort to ask for a renewal. */
+    public int renewalEffort() {
+        return responder.difficulty().quote();
+    }
+
+    /** For the responder: whether the stamp buys a place, in competition with session inits. */
+    public boolean admitsRenewal(GarlicSession session, long nonce, long stamp) {
+        int work = PowSolver.work(env.crypto(), renewalChallenge(session.receiveTag(), nonce), stamp);
+        return responder.difficulty().admits(work, true, 0);
     }
 
     /** Erases a session's keys. */
@@ -116,6 +154,10 @@ public final class SessionManager {
                 // Anyone may send noise to a lease, and gets no answer.
             }
         }
+    }
+
+    private byte[] renewalChallenge(long forwardTag, long nonce) {
+        return env.crypto().hash(RENEWAL_LABEL, Bytes.of(forwardTag), Bytes.of(nonce));
     }
 
     private void onGarlic(long tag, byte[] datagram) {

@@ -47,7 +47,7 @@ final class ShareController {
     private final PreKeys keys;
     private final BooleanSupplier inboundCongested;
     private final BooleanSupplier acksQueuing;
-    private final Runnable onIgnored;
+    private final Runnable onBarring;
     private final Timer period;
 
     /** The newest last. */
@@ -63,21 +63,20 @@ final class ShareController {
     private int inits;
     private boolean dropped;
 
-    /** {@code onIgnored} runs in each period in which the minimum share has failed to end the overload. */
+    /** {@code onBarring} runs in each period that leaves the share below the full one. */
     ShareController(
             Timers timers,
             PreKeys keys,
             BooleanSupplier inboundCongested,
             BooleanSupplier acksQueuing,
-            Runnable onIgnored) {
+            Runnable onBarring) {
         this.keys = keys;
         this.inboundCongested = inboundCongested;
         this.acksQueuing = acksQueuing;
-        this.onIgnored = onIgnored;
+        this.onBarring = onBarring;
         this.period = timers.timer(this::endPeriod);
     }
 
-    /** Counts a session init that has the required proof of work. */
     void onInit(boolean admitted) {
         inits++;
         dropped |= !admitted;
@@ -103,7 +102,6 @@ final class ShareController {
             capacity = Math.min(PROBE_GAIN * Math.max(capacity, inits), MAX_PER_SECOND);
             if (newest < PreKey.FULL_SHARE) share = cause * Math.min(gainToTarget(), MAX_INCREASE);
         } else if (overloadedPeriods >= STANDING_PERIODS || newest < PreKey.FULL_SHARE) {
-            if (cause == PreKey.MIN_SHARE) onIgnored.run();
             if (saturated) capacity = Math.min(peakInits, MAX_PER_SECOND);
             double decrease = overloadedPeriods >= STANDING_PERIODS ? STANDING_DECREASE : DECREASE;
             share = Math.min(newest, cause * Math.min(gainToTarget(), saturated ? decrease : 1));
@@ -111,6 +109,7 @@ final class ShareController {
         share = Math.clamp(share, PreKey.MIN_SHARE, PreKey.FULL_SHARE);
         shares.add(share);
         keys.admit((int) share);
+        if (share < PreKey.FULL_SHARE) onBarring.run();
         inits = 0;
         dropped = false;
         if (overloaded || Collections.min(shares) < PreKey.FULL_SHARE) period.after(PERIOD_MILLIS);

@@ -21,7 +21,8 @@ record Cloves(
         List<Lease> leases,
         List<Integer> known,
         List<Fragment> fragments,
-        @Nullable End end) {
+        @Nullable End end,
+        @Nullable Renewal renewal) {
     static final int ASK_SIZE = 2;
     static final int MAX_LEASES = 3;
 
@@ -32,6 +33,8 @@ record Cloves(
     private static final int FRAGMENT = 4;
     private static final int END = 5;
     private static final int KNOWN_LEASES = 6;
+    private static final int NOTICE = 7;
+    private static final int STAMP = 8;
 
     /** A request for an ACK. Fragments without one imply {@link #ONCE}. */
     enum Ask {
@@ -49,10 +52,21 @@ record Cloves(
      */
     record End(Reason reason, long receipts, long handedOver) {}
 
+    Cloves(
+            @Nullable Ack ack,
+            @Nullable Ask ask,
+            List<Lease> leases,
+            List<Integer> known,
+            List<Fragment> fragments,
+            @Nullable End end) {
+        this(ack, ask, leases, known, fragments, end, null);
+    }
+
     static Cloves read(WireReader in) throws Malformed {
         Ack ack = null;
         Ask ask = null;
         End end = null;
+        Renewal renewal = null;
         List<Lease> leases = List.of();
         List<Integer> known = List.of();
         var fragments = new ArrayList<Fragment>(1);
@@ -64,10 +78,12 @@ record Cloves(
                 case KNOWN_LEASES -> known = readKnown(in);
                 case FRAGMENT -> fragments.add(Fragment.read(in));
                 case END -> end = new End(in.oneOf(Reason.values()), in.u32(), in.u32());
+                case NOTICE -> renewal = new Renewal.Notice(in.i64(), in.u8());
+                case STAMP -> renewal = new Renewal.Stamp(in.i64());
                 default -> throw new Malformed("unknown clove");
             }
         }
-        return new Cloves(ack, ask, leases, known, fragments, end);
+        return new Cloves(ack, ask, leases, known, fragments, end, renewal);
     }
 
     byte[] toBytes() {
@@ -80,6 +96,8 @@ record Cloves(
         for (int id : known) out.u32(Integer.toUnsignedLong(id));
         for (Fragment fragment : fragments) fragment.write(out.u8(FRAGMENT));
         if (end != null) out.u8(END).u8(end.reason.ordinal()).u32(end.receipts).u32(end.handedOver);
+        if (renewal instanceof Renewal.Notice(long nonce, int effort)) out.u8(NOTICE).i64(nonce).u8(effort);
+        if (renewal instanceof Renewal.Stamp(long stamp)) out.u8(STAMP).i64(stamp);
         return out.toBytes();
     }
 

@@ -29,6 +29,7 @@ final class DatagramWriter {
 
     private List<Integer> knownLeases = List.of();
     private int bursts;
+    private @Nullable Renewal renewal;
 
     DatagramWriter(
             StreamEnvironment env,
@@ -53,6 +54,15 @@ final class DatagramWriter {
         if (lost) handshakeAttempt++;
     }
 
+    /** For the next datagram that has no fragments. It is sent once, since the responder repeats its notice. */
+    void owe(Renewal next) {
+        renewal = next;
+    }
+
+    boolean owesRenewal() {
+        return renewal != null;
+    }
+
     /** The datagrams that carry these cloves on a route, in the order in which to send them. */
     List<Datagram> write(
             Route route,
@@ -74,11 +84,13 @@ final class DatagramWriter {
         }
         List<Lease> leases = withLeases ? replyLeases.unconfirmed() : List.of();
         List<Integer> known = leases.isEmpty() || session.isEstablished() ? List.of() : knownLeases;
-        var cloves = new Cloves(ack, ask, leases, known, fragments, end);
+        Renewal owed = fragments.isEmpty() ? renewal : null;
+        if (owed != null) renewal = null;
+        var cloves = new Cloves(ack, ask, leases, known, fragments, end, owed);
         if (!leases.isEmpty() && cloves.toBytes().length > GarlicSession.ROOM) {
             var leasesAlone = new Cloves(null, null, leases, known, List.of(), null);
             if (firstOnRoute) datagrams.add(new Datagram(seal(route, leasesAlone, List.of()), tag));
-            cloves = new Cloves(ack, ask, List.of(), List.of(), fragments, end);
+            cloves = new Cloves(ack, ask, List.of(), List.of(), fragments, end, owed);
         }
         datagrams.add(new Datagram(seal(route, cloves, slices), tag));
         // A full gateway drops the tail of a burst. The peer keeps what arrives, so each retry starts with another

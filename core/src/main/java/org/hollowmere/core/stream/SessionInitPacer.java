@@ -9,7 +9,8 @@ import org.hollowmere.core.time.Timers;
  *
  * <p>The stream draws a random rank, and is <i>barred</i> while that is not below the share in the peer's lease set. It
  * keeps the rank, so that retries add no load. A barred stream sends nothing, looks up the lease set once more, and
- * then fails. A stream that is not barred, but whose session init is dropped, backs off exponentially with jitter,
+ * then fails. A flood ignores the share, so a barred stream may pay the peer's effort instead, and waits longer if it can
+ * afford that. A stream that is not barred, but whose session init is dropped, backs off exponentially with jitter,
  * and fails too if for as long every try has met a busy gateway.
  */
 final class SessionInitPacer {
@@ -20,6 +21,9 @@ final class SessionInitPacer {
 
     /** Counted from the first message, so that the application has an outcome within 10 s. */
     private static final long REFUSE_AFTER_MILLIS = 9_000;
+
+    /** For a stream that is paying. It leaves time to send the message. */
+    private static final long PAY_WITHIN_MILLIS = 35_000;
 
     /** The time allowed for the second lookup. A stream that is barred late still gets that lookup. */
     private static final long LOOKUP_MILLIS = 1_500;
@@ -69,11 +73,12 @@ final class SessionInitPacer {
     }
 
     /** Returns whether the peer has added leases, which ends a backoff. */
-    boolean onLookedUp(LeaseSet found, long waitingSince) {
-        peerLimits = found.preKey().effort() > 0 || found.preKey().share() < PreKey.FULL_SHARE;
+    boolean onLookedUp(LeaseSet found, long waitingSince, int work) {
+        PreKey terms = found.preKey();
+        peerLimits = terms.effort() > 0 || terms.share() < PreKey.FULL_SHARE;
         if (peerLimits && rank == NOT_DRAWN) rank = env.random().nextInt(PreKey.FULL_SHARE);
-        if (rank < found.preKey().share()) unbar();
-        else if (!isBarred()) bar(waitingSince + REFUSE_AFTER_MILLIS);
+        if (isAdmitted(terms, work)) unbar();
+        else bar(waitingSince, terms.effort() > 0 && terms.effort() <= PreKey.AFFORDABLE_EFFORT);
         boolean grown = leases > 0 && found.leases().size() > leases;
         leases = found.leases().size();
         if (grown) endBackoff();
@@ -101,15 +106,34 @@ final class SessionInitPacer {
         if (peerLimits || leases == LeaseSet.MAX_LEASES) recheckAt = env.now();
     }
 
+    /** The session init has the effort of the last lease set. */
+    void onPaid() {
+        if (env.now() < refusedAt) unbar();
+    }
+
     void onEstablished() {
         unbar();
         endBackoff();
     }
 
-    private void bar(long until) {
-        refusedAt = Math.max(until, env.now() + 2 * LOOKUP_MILLIS);
-        long left = refusedAt - LOOKUP_MILLIS - env.now();
-        recheckAt = env.now() + env.random().nextLong(left / 2, left);
+    /** A peer that asks for work and bars nobody is short of places, and so drops what is not paid for. */
+    private boolean isAdmitted(PreKey terms, int work) {
+        if (terms.effort() == 0) return rank < terms.share();
+        return work >= terms.effort() || (rank < terms.share() && terms.share() < PreKey.FULL_SHARE);
+    }
+
+    private void bar(long waitingSince, boolean paying) {
+        if (!isBarred()) {
+            refusedAt = Math.max(waitingSince + REFUSE_AFTER_MILLIS, env.now() + 2 * LOOKUP_MILLIS);
+            recheckWithin(refusedAt - LOOKUP_MILLIS - env.now());
+        }
+        if (!paying) return;
+        refusedAt = Math.max(refusedAt, waitingSince + PAY_WITHIN_MILLIS);
+        if (recheckAt == Timers.NEVER) recheckWithin(REFUSE_AFTER_MILLIS - LOOKUP_MILLIS);
+    }
+
+    private void recheckWithin(long millis) {
+        recheckAt = env.now() + env.random().nextLong(millis / 2, millis);
     }
 
     private void unbar() {

@@ -185,7 +185,8 @@ final class StreamSender {
         // The selector draws a random subset, so the same version can yield leases that only appear new.
         boolean newer = refresh.onLookedUp(found, env.now());
         // If the peer has added leases, an unanswered session init is probably queued at one of its old gateways.
-        boolean outgrown = !session.isEstablished() && initPacer.onLookedUp(found, sendBuffer.oldestAcceptedAt());
+        boolean outgrown = !session.isEstablished()
+ && initPacer.onLookedUp(found, sendBuffer.oldestAcceptedAt(), session.initWork());
         List<Lease> drawn = routes.inOrderOfUse(found.leases());
         // Named before any is dropped for its gateway's role, so that the peer learns nothing of our view of roles.
         writer.onLookedUp(drawn.subList(0, Math.min(drawn.size(), Cloves.MAX_LEASES)));
@@ -217,6 +218,19 @@ final class StreamSender {
         heardFromPeer = true;
         probeTimer.onHeard(!cloves.fragments().isEmpty());
         pendingAcks.onDatagram(counter, cloves, fate, scheduler.areAcksQueuing(), env.now());
+    }
+
+    void onInitPaid() {
+        initPacer.onPaid();
+    }
+
+    void owe(Renewal renewal) {
+        writer.owe(renewal);
+        owner.wake();
+    }
+
+    boolean isResponder() {
+        return responder;
     }
 
     void expectSilentEnd() {
@@ -403,7 +417,7 @@ final class StreamSender {
     }
 
     private boolean isAnswerDue() {
-        return env.now() >= pendingAcks.dueAt() || (probeTimer.isDue() && !initPacer.isBarred());
+        return env.now() >= pendingAcks.dueAt() || writer.owesRenewal() || (probeTimer.isDue() && !initPacer.isBarred());
     }
 
     private boolean hasData() {

@@ -17,16 +17,17 @@ final class StreamTable {
     private final ExpiringMap<Address, Long> incarnations;
 
     /** Apart from the application's own, which strangers therefore cannot push out. */
-    final StreamPlaces acceptedPlaces;
+    final AcceptedPlaces acceptedPlaces;
 
     final StreamPlaces connectedPlaces;
 
     /** A peer that missed the END of a stream which loses its place here times out. */
     final StreamPlaces lingeringPlaces;
 
-    StreamTable(Timers timers, StreamMemory memory) {
+    StreamTable(StreamEnvironment env, StreamMemory memory) {
+        Timers timers = env.timers();
         this.incarnations = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
-        this.acceptedPlaces = new StreamPlaces(timers, memory.open, stream -> stream.abort(Reason.PEER_FULL));
+        this.acceptedPlaces = new AcceptedPlaces(env, memory.open);
         this.connectedPlaces = new StreamPlaces(timers, memory.open, stream -> stream.abort(Reason.PEER_FULL));
         this.lingeringPlaces = new StreamPlaces(timers, memory.lingering, StreamConnection::forget);
     }
@@ -60,6 +61,7 @@ final class StreamTable {
 
     void onEnded(StreamConnection stream) {
         open.remove(stream);
+        acceptedPlaces.onEnded(stream);
         lingering.add(stream);
     }
 

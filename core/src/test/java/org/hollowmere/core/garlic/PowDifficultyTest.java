@@ -71,7 +71,7 @@ class PowDifficultyTest {
 
     @Test
     void aThousandOpeningsASecondAreAskedForNothing() {
-        var difficulty = new PowDifficulty(timers, site.keys);
+        var difficulty = new PowDifficulty(timers, site.keys, site::placesPerSecond);
         for (int milli = 0; milli < 300_000; milli++) {
             assertThat(difficulty.admits(0, false, 0)).isTrue();
             pass(1);
@@ -81,7 +81,7 @@ class PowDifficultyTest {
 
     @Test
     void aCrowdThatHasNotHeardOfThePowStillGetsWhatIsLeftOver() {
-        var difficulty = new PowDifficulty(timers, site.keys);
+        var difficulty = new PowDifficulty(timers, site.keys, site::placesPerSecond);
         int admitted = 0;
         for (int milli = 0; milli < 9_000; milli++) {
             for (int i = 0; i < 16; i++) if (difficulty.admits(0, false, 0) && milli >= 4_000) admitted++;
@@ -94,7 +94,7 @@ class PowDifficultyTest {
     /** The attacker pays what is asked, as often as ten million hashes a second allow, and sends more unpaid. */
     @Test
     void theEffortRisesUntilTheFloodLeavesRoomAndFallsToNothingAfterIt() {
-        var difficulty = new PowDifficulty(timers, site.keys);
+        var difficulty = new PowDifficulty(timers, site.keys, site::placesPerSecond);
         int hashes = 0;
         int tries = 0;
         int admitted = 0;

@@ -8,7 +8,6 @@ import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stranger opens streams to Bob, each from a new address, and ignores his share. Alice writes once a second. */
 @Tag("slow")
@@ -21,7 +20,6 @@ class NewStreamFloodTest {
     }
 
     @Test
-    @ExpectedToFail("The flood lowers the published share, which only honest senders respect.")
     void thatIsFasterFailsNoFirstMessage() {
         assertThat(firstMessagesBeside(250)).extracting(letter -> letter.reason).containsOnlyNulls();
     }

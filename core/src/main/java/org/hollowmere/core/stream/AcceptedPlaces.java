@@ -1,0 +1,147 @@
+package org.hollowmere.core.stream;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
+
+/**
+ * The places of the streams that peers opened. Addresses are free, and so is using a stream, so only proof of work can
+ * tell a conversation from a flood. While the places are crowded, they are therefore sold.
+ *
+ * <p>The streams that paid longest ago get a notice, and may renew at the price of a new stream. Newcomers take the
+ * places of those that have not. Notices go out faster than places are sold, so no flood can renew them all.
+ */
+final class AcceptedPlaces extends StreamPlaces {
+    /** Places are sold so slowly that replacing them all takes this long. */
+    private static final double TURNOVER_SECONDS = 64;
+
+    /** Allows for a lost notice or stamp, and some seconds of work. */
+    private static final long GRACE_MILLIS = 10_000;
+
+    private static final long REPEAT_MILLIS = 3_000;
+    private static final long NOTICE_LIFETIME_MILLIS = 60_000;
+    private static final long REVIEW_MILLIS = 1_000;
+    private static final int NOTICES_PER_SALE = 2;
+
+    /** Newcomers leave the rest for open streams to grow into. */
+    private static final double FULL = 63 / 64.0;
+
+    private static final double AFTER_EVICTION = 62 / 64.0;
+
+    /** A peer that holds more of the places than this gets no notice. */
+    private static final double MOST_FOR_ONE_PEER = 1 / 16.0;
+
+    private final StreamEnvironment env;
+    private final Timer review;
+    private final Timer makingRoom;
+    private final LinkedHashMap<StreamConnection, Notice> notices = new LinkedHashMap<>(2);
+    private long wantedUntil = Long.MIN_VALUE;
+    private long soldUntil = Long.MIN_VALUE;
+
+    private static final class Notice {
+        final long nonce;
+        final long issuedAt;
+        long repeatAt;
+
+        Notice(long nonce, long issuedAt) {
+            this.nonce = nonce;
+            this.issuedAt = issuedAt;
+            this.repeatAt = issuedAt;
+        }
+    }
+
+    AcceptedPlaces(StreamEnvironment env, FairPool<StreamConnection> pool) {
+        super(env.timers(), pool, stream -> stream.abort(Reason.PEER_FULL));
+        Timers timers = env.timers();
+        this.env = env;
+        this.review = timers.timer(this::review);
+        this.makingRoom = timers.timer(this::makeRoom);
+    }
+
+    @Override
+    boolean areSold() {
+        return isCrowded() || env.now() < soldUntil;
+    }
+
+    double soldPerSecond() {
+        return limit() / (double) Place.ORDINARY_WEIGHT / TURNOVER_SECONDS;
+    }
+
+    /** Whether there is room for a newcomer. If there is little, more is made. */
+    boolean requestRoom() {
+        if (areSold()) {
+            wantedUntil = env.now() + GRACE_MILLIS;
+            if (!review.isSet()) review.after(0);
+        }
+        return !isFull(FULL) && !isOverfull();
+    }
+
+    void onAccepted() {
+        if (isFull(FULL)) makingRoom.after(0);
+    }
+
+    void onStamp(StreamConnection stream, long stamp) {
+        Notice notice = notices.get(stream);
+        if (notice == null || !stream.buysPlace(notice.nonce, stamp)) return;
+        notices.remove(stream);
+        stream.place().onPaid();
+    }
+
+    void onEnded(StreamConnection stream) {
+        notices.remove(stream);
+    }
+
+    /** Growth cannot be refused, so it may end streams that have had no notice. Those that caused it go first. */
+    @Override
+    List<StreamConnection> inOrderOfEviction(List<StreamConnection> ranked) {
+        return ranked.stream()
+                .sorted(Comparator.comparingLong(
+                        stream -> mayLose(stream) ? Long.MIN_VALUE : -stream.place().overdraft()))
+                .toList();
+    }
+
+    private void review() {
+        makeRoom();
+        notices.values().removeIf(notice -> env.now() >= notice.issuedAt + NOTICE_LIFETIME_MILLIS);
+        boolean wanted = env.now() < wantedUntil;
+        if (wanted) issueNotices();
+        notices.forEach((stream, notice) -> {
+            if (env.now() < notice.repeatAt || env.now() > notice.issuedAt + GRACE_MILLIS) return;
+            notice.repeatAt = env.now() + REPEAT_MILLIS;
+            stream.sendNotice(notice.nonce);
+        });
+        if (wanted || !notices.isEmpty()) review.after(REVIEW_MILLIS);
+    }
+
+    private void issueNotices() {
+        long perSecond = (long) Math.ceil(NOTICES_PER_SALE * soldPerSecond());
+        ranked().stream()
+                .limit(perSecond * GRACE_MILLIS / 1000)
+                .filter(stream -> !notices.containsKey(stream) && !holdsTooMuch(stream))
+                .limit(perSecond)
+                .toList()
+                .forEach(stream -> notices.put(stream, new Notice(env.random().nextLong(), env.now())));
+    }
+
+    private void makeRoom() {
+        if (!isFull(FULL)) return;
+        for (StreamConnection stream : ranked()) {
+            if (!isFull(AFTER_EVICTION)) return;
+            if (mayLose(stream)) stream.abort(Reason.PEER_FULL);
+        }
+        // Or a flood could end its streams before their notices run out, and take all places again for nothing.
+        if (isFull(FULL) && env.now() < wantedUntil) soldUntil = env.now() + 2 * GRACE_MILLIS;
+    }
+
+    private boolean mayLose(StreamConnection stream) {
+        Notice notice = notices.get(stream);
+        return holdsTooMuch(stream) || (notice != null && env.now() >= notice.issuedAt + GRACE_MILLIS);
+    }
+
+    private boolean holdsTooMuch(StreamConnection stream) {
+        return heldBy(stream.peer()) > MOST_FOR_ONE_PEER * limit();
+    }
+}

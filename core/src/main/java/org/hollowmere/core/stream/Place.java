@@ -1,0 +1,59 @@
+package org.hollowmere.core.stream;
+
+import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.time.Timers;
+
+/** One stream's part of its {@link StreamPlaces}. */
+final class Place {
+    /** What a stream weighs once it has had a few routes. A place that is sold has room for that. */
+    static final int ORDINARY_WEIGHT = 4_500;
+
+    private final Timers timers;
+    private final StreamPlaces places;
+    private final FairPool<StreamConnection>.Holding holding;
+    private final int reserved;
+
+    /** Its weight when it was last paid for, or when places were last free. */
+    private int granted;
+
+    private long usedAt;
+
+    Place(Timers timers, StreamPlaces places, FairPool<StreamConnection>.Holding holding) {
+        this.timers = timers;
+        this.places = places;
+        this.holding = holding;
+        this.reserved = places.areSold() ? ORDINARY_WEIGHT : 0;
+        this.granted = reserved;
+        this.usedAt = timers.now();
+    }
+
+    void weigh(int weight) {
+        if (!places.areSold()) granted = weight;
+        holding.set(Math.max(weight, reserved));
+        places.onGrown();
+    }
+
+    /** A flood can use its streams for nothing, so that counts only while places are free. */
+    void onUsed() {
+        usedAt = timers.now();
+        if (!places.areSold()) holding.keepUntil(usedAt);
+    }
+
+    void onPaid() {
+        granted = (int) holding.amount();
+        holding.keepUntil(timers.now());
+    }
+
+    long idleMillis() {
+        return timers.now() - usedAt;
+    }
+
+    /** The weight that it has gained without paying, times how long it has been idle. */
+    long overdraft() {
+        return Math.max(0, holding.amount() - granted) * (idleMillis() + 1);
+    }
+
+    void release() {
+        holding.set(0);
+    }
+}
