@@ -1,16 +1,30 @@
-# A flood from many addresses can end streams that pause
+# A flood from many addresses could end streams that pause
 
     Findings: new
-    Status: open
-    Test: IdleStreamsTest
+    Status: fixed
+    Test: IdleStreamsTest, PlaceRenewalTest
 
-A stranger who keeps thousands of streams to one address in use can have other people's streams to it ended, if they pause for some seconds.
-Both ends are told `peer_full`, and nothing is lost in silence.
+**How it showed.** In the test, 5,500 small datagrams and 300 session inits ended a stream that had paused for about 10 s. Both ends were told `peer_full`.
 
-**Cause.** A full destination [ends its idlest streams](bug-idle-streams.md). The limit of 50 new ones a second was thought to protect a stream for a minute.
-But any new fragment makes a stream the least idle, even one that the application never sees. In the test, 5,500 small datagrams and 300 session inits
-end a stream that has paused for about 10 s. By arithmetic, streams that are made heavy with routes need a fifth as many datagrams.
+**Cause.** A full destination [ended its idlest streams](bug-idle-streams.md). But any new fragment made a stream the least idle, and cost nothing.
 
-**What was considered.** Sparing all streams that were used in the last minute lets the same flood keep every newcomer out, more cheaply.
-Counting only whole messages costs the attacker nothing, and would end slow uploads. Addresses are free, so only a price for each stream that is
-kept, or the application's word on which streams matter, could tell them apart. Before streams were evicted, such a flood filled the heap.
+**Cure.** While places are crowded, only [a payment](bug-flood-of-new-streams.md) counts. `AcceptedPlaces` sends a notice to the streams that are first to lose, and their
+initiators renew them at the price of a new stream. A newcomer takes only the place of a stream that has left its notice unpaid for 10 s, or whose peer holds a sixteenth of all.
+[The protocol](../docs/protocol/streams.md#places) has the rules. Three of them answer attacks on the first design, and `PlaceRenewalTest` has each:
+
+| attack | answer |
+| --- | --- |
+| Pay for every notice, so that newcomers find no place | Renewals and new streams share one rate, and notices go out at twice that |
+| End the streams before their notices run out, and take the places again while they are free | Places stay on sale for 20 s after they were all taken |
+| Make the streams heavy with routes, so that others must go at once | Those that have grown go first, and get a notice at once. A place that is sold includes ordinary growth |
+
+**What lost,** on paper. Sparing all streams that were used in the last minute lets the same flood keep every newcomer out. Counting only whole messages costs the attacker nothing,
+and would end slow uploads. Cheaper idle streams only make the flood take longer. Seniority goes to a flood that came first.
+
+**Cost.** Two new cloves; an older router ends its stream when it gets a notice. When a flood begins, newcomers may wait 10 s. A stream that has been idle for ten minutes does not pay.
+An honest crowd of more active streams than fit now keeps its places and bids against newcomers, where it used to lose the idlest.
+
+**What remains by nature.** A stream cannot pay before it is asked, so one that grows is at risk until its stamp arrives, and more so the longer it is idle meanwhile.
+A flood that [outbids it](bug-flood-of-new-streams.md) ends it.
+
+**Rerun.** The original test, and the siege, whose flood has only one address. No flood from many addresses was run on real processes.

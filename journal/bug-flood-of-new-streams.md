@@ -1,23 +1,37 @@
-# A flood of new streams fails other people's first messages
+# A flood of new streams failed other people's first messages
 
     Findings: new
-    Status: open
-    Test: NewStreamFloodTest, verify/siege/run
+    Status: fixed
+    Test: NewStreamFloodTest, CrowdTest, PowDifficultyTest, PlaceRenewalTest, verify/siege/run
 
-A stranger who opens some hundreds of streams a second to one address makes many first messages to it fail with `peer_full`, for as long as the stranger pays the proof of work.
-The senders are told, and nothing is lost in silence.
+**How it showed.** [The siege](../verify/siege/README.md) confirmed 583 of 600 messages, and the others failed with `peer_full`. Its `streams` attack alone failed 30 of 72.
+In the test, 250 streams a second failed 11 of 20.
 
-**How it showed.** [The siege](../verify/siege/README.md) confirmed 583 of 600 messages. Its `streams` attack alone failed 30 of 72. In the test, 250 streams a second
-fail 11 of 20, and 40 a second fail none.
+**Cause.**
 
-**Cause,** as traced in the test:
+1. The flood [filled the destination's places](bug-idle-streams.md), which then admitted 50 session inits a second.
+2. `ShareController` took the dropped ones for an overload, and lowered the published share.
+3. Only honest senders respect the share. They were barred, and failed after 9 s, however much they would have paid.
+4. The effort rose by two bits in 10 s, and only while paid session inits were dropped. A flood that stayed just under the capacity held the share low for nothing.
 
-1. The flood [fills the destination's places](bug-idle-streams.md). `PowDifficulty` then admits 50 session inits a second, and asks for 10 bits of work.
-2. `ShareController` takes 100 paid session inits a second, of which any is dropped, for an overload. It lowered the published share from 255 to 25 in 15 s.
-3. Only honest senders respect the share. `SessionInitPacer` bars those whose rank is above it, and fails them after 9 s. Those that are not barred compete with the flood for the 50 places.
-4. The effort rises by two bits in 10 s, so the first rounds cost the stranger almost nothing.
+**Cure.** The share is now only the part that gets in *free*. Whenever it is lowered, the lease set names an effort, and a barred stream goes as soon as it has paid that.
+So senders wait for their solution, which is what [an earlier attempt](surge.md#a-flood-that-bars-newcomers) lacked.
 
-The real routers were not traced. That their failures have the same cause is inferred, from the same reason and a like share of failures.
+The effort follows a price that each sale raises and time lowers. It settles where stamps arrive as fast as they can be served, whatever the flood chooses to pay, within seconds.
+That replaces the rules for raising and lowering the effort. To outbid an honest sender, a flood must pay about 50 times a second what that sender pays once.
 
-**To try next.** No cure was tried. While the places are full, leave the share alone, and admit session inits in order of their work, as Tor's onion services do.
-An honest sender can then outbid a flood, but must wait for its solution: [the same obstacle](surge.md#a-flood-that-bars-newcomers) stopped an earlier attempt.
+**What lost,** on paper:
+
+- *Leave the share alone while the places are full.* A flood can also lower it by making ACKs queue. And an honest crowd would retry for 52 s and not be refused.
+- *A queue in order of work,* as Tor has. It must keep the session inits, and gives the same price.
+- *Bar only while the load proves much work.* Beyond that amount of work, an honest sender could not win by paying more.
+
+**Cost.**
+
+- Under a flood, a first contact takes at least a third of a second of work.
+- An honest crowd pays its way past the share until the price has risen beyond it, so its overload lasts some seconds longer. Those who are refused have then worked for 9 to 35 s, and were refused in 9 s before.
+- The effort may be up to 28. Older routers reject a lease set with more than 20.
+
+**What remains by nature.** Whoever has the hashes of some hundreds of honest senders cannot be told from them. [The threat model](../docs/threat-model.md#floods) has the figures; a graphics card is enough.
+
+**Rerun.** The whole siege on real processes, for ten minutes on four cores: 600 of 600 messages and 120 of 120 visits, with no reserved cell dropped, in 266 MiB.

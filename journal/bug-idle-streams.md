@@ -37,4 +37,4 @@ No message failed in their recorded runs. Simulated, one run each:
 The run of `crowd` was killed 2 s after its traffic ended, apparently for lack of memory, so it has no report. Its failures began after 13 s. An address that expects such a crowd needs a larger heap.
 
 **Attacked.** Evictions broke no promise in [a search under short memory](bug-memory-for-sending.md). But the weights [missed some records](bug-settled-fragments-not-weighed.md),
-the pool [links destinations](bug-shared-memory-links-destinations.md), and a flood [can end streams that pause for seconds](bug-flood-ends-paused-streams.md). See those files for what is open.
+the pool [links destinations](bug-shared-memory-links-destinations.md), and a flood [could end streams that pause for seconds](bug-flood-ends-paused-streams.md), whose cure replaces the rules above for streams that peers opened.

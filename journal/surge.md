@@ -97,5 +97,5 @@ Four times `crowd` was stopped by a time limit after its traffic had ended, with
 
 ## A flood that bars newcomers
 
-Not cured. A flood can also *hold* the share low without overloading the destination, by staying just under the estimated capacity, and then no proof of work is asked. Raising the effort whenever the share stays under a quarter was written and
+[Cured later](bug-flood-of-new-streams.md). A flood can also *hold* the share low without overloading the destination, by staying just under the estimated capacity, and then no proof of work is asked. Raising the effort whenever the share stays under a quarter was written and
 dropped without a measurement: senders send before they have solved a hard puzzle, and unpaid session inits are not counted, so an honest crowd would escape the share. Senders would first have to wait for their solution.

@@ -137,7 +137,7 @@ public final class HostilePeer {
         var session = new GarlicSession(crypto, new Timers(0), envelope, made.secret(), made.init());
         byte[] challenge = made.init().challenge(crypto, session.sendTag());
         long stamp = 0;
-        while (PowSolver.work(crypto, challenge, stamp) < key.effort()) stamp++;
+        while (crypto.work(challenge, stamp) < key.effort()) stamp++;
         made.init().restamp(stamp);
         return session;
     }

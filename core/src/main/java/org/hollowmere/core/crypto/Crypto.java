@@ -1,5 +1,6 @@
 package org.hollowmere.core.crypto;
 
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 
 /**
@@ -16,6 +17,18 @@ public interface Crypto {
 
     /** SHA-256 of the parts, joined. */
     byte[] hash(byte[]... parts);
+
+    /** Hashcash: how many zero bits the hash of both starts with. Finding n of them takes about 2^n tries. */
+    default int work(byte[] challenge, long stamp) {
+        return Long.numberOfLeadingZeros(Bytes.i64(hash(challenge, Bytes.of(stamp)), 0));
+    }
+
+    /** The first stamp from {@code from} on with that much {@link #work}, or {@code until} if there is none below it. */
+    default long findStamp(byte[] challenge, int effort, long from, long until) {
+        long stamp = from;
+        while (stamp < until && work(challenge, stamp) < effort) stamp++;
+        return stamp;
+    }
 
     /** HMAC-SHA-256 of the parts, joined. */
     byte[] hmac(byte[] key, byte[]... parts);

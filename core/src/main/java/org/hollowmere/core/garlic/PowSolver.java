@@ -5,7 +5,6 @@ import java.util.Map;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
-import org.hollowmere.core.wire.Bytes;
 
 /** Solves the Hashcash puzzles that peers require, in short slices, so that no peer can block the router's thread. */
 final class PowSolver {
@@ -22,11 +21,6 @@ final class PowSolver {
     PowSolver(Crypto crypto, Timers timers) {
         this.crypto = crypto;
         this.next = timers.timer(this::workOnOne);
-    }
-
-    /** The number of leading zero bits in the hash. Finding a stamp with n of them takes about 2^n attempts. */
-    static int work(Crypto crypto, byte[] challenge, long stamp) {
-        return Long.numberOfLeadingZeros(Bytes.i64(crypto.hash(challenge, Bytes.of(stamp)), 0));
     }
 
     /** Replaces the session's job. A low effort is usually met at once, and {@code onSolved} then runs in this call. */

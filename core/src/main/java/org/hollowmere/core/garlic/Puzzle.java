@@ -28,11 +28,11 @@ final class Puzzle {
 
     /** Returns whether the stamp has that effort, after at most so many more tries. */
     boolean search(Crypto crypto, int effort, int tries) {
-        for (long end = tried + tries; work < effort && tried < end; tried++) {
-            int found = PowSolver.work(crypto, challenge, tried);
-            if (found <= work) continue;
-            work = found;
-            stamp = tried;
+        for (long end = tried + tries; work < effort && tried < end; ) {
+            tried = crypto.findStamp(challenge, work + 1, tried, end);
+            if (tried == end) break;
+            stamp = tried++;
+            work = crypto.work(challenge, stamp);
         }
         return work >= effort;
     }

@@ -124,7 +124,7 @@ public final class SessionManager {
 
     /** For the responder: whether the stamp buys a place, in competition with session inits. */
     public boolean admitsRenewal(GarlicSession session, long nonce, long stamp) {
-        int work = PowSolver.work(env.crypto(), renewalChallenge(session.receiveTag(), nonce), stamp);
+        int work = env.crypto().work(renewalChallenge(session.receiveTag(), nonce), stamp);
         return responder.difficulty().admits(work, true, 0);
     }
 

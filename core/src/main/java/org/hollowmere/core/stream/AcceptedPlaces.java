@@ -1,5 +1,6 @@
 package org.hollowmere.core.stream;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,6 +67,11 @@ final class AcceptedPlaces extends StreamPlaces {
         return isCrowded() || env.now() < soldUntil;
     }
 
+    @Override
+    void onOverdrawn() {
+        if (areSold() && !review.isSet()) review.after(0);
+    }
+
     double soldPerSecond() {
         return limit() / (double) Place.ORDINARY_WEIGHT / TURNOVER_SECONDS;
     }
@@ -94,32 +100,36 @@ final class AcceptedPlaces extends StreamPlaces {
         notices.remove(stream);
     }
 
-    /** Growth cannot be refused, so it may end streams that have had no notice. Those that caused it go first. */
+    /** Growth cannot be refused, so it may end streams whose notice has not run out. Those that grew go first. */
     @Override
     List<StreamConnection> inOrderOfEviction(List<StreamConnection> ranked) {
-        return ranked.stream()
-                .sorted(Comparator.comparingLong(
-                        stream -> mayLose(stream) ? Long.MIN_VALUE : -stream.place().overdraft()))
-                .toList();
+        var ordered = new ArrayList<>(ranked.stream().filter(this::mayLose).toList());
+        ranked.stream()
+                .filter(stream -> !mayLose(stream))
+                .sorted(Comparator.comparingLong(stream -> -stream.place().overdraft()))
+                .forEach(ordered::add);
+        return ordered;
     }
 
     private void review() {
         makeRoom();
         notices.values().removeIf(notice -> env.now() >= notice.issuedAt + NOTICE_LIFETIME_MILLIS);
         boolean wanted = env.now() < wantedUntil;
-        if (wanted) issueNotices();
+        if (areSold()) issueNotices(wanted);
         notices.forEach((stream, notice) -> {
             if (env.now() < notice.repeatAt || env.now() > notice.issuedAt + GRACE_MILLIS) return;
             notice.repeatAt = env.now() + REPEAT_MILLIS;
             stream.sendNotice(notice.nonce);
         });
-        if (wanted || !notices.isEmpty()) review.after(REVIEW_MILLIS);
+        if (areSold() || !notices.isEmpty()) review.after(REVIEW_MILLIS);
     }
 
-    private void issueNotices() {
+    /** Streams that have grown pay at once, and the others only if their places are wanted. */
+    private void issueNotices(boolean wanted) {
         long perSecond = (long) Math.ceil(NOTICES_PER_SALE * soldPerSecond());
-        ranked().stream()
+        inOrderOfEviction(ranked()).stream()
                 .limit(perSecond * GRACE_MILLIS / 1000)
+                .filter(stream -> wanted || stream.place().overdraft() > 0)
                 .filter(stream -> !notices.containsKey(stream) && !holdsTooMuch(stream))
                 .limit(perSecond)
                 .toList()

@@ -31,6 +31,7 @@ final class Place {
         if (!places.areSold()) granted = weight;
         holding.set(Math.max(weight, reserved));
         places.onGrown();
+        if (holding.amount() > granted) places.onOverdrawn();
     }
 
     /** A flood can use its streams for nothing, so that counts only while places are free. */

@@ -40,6 +40,9 @@ sealed class StreamPlaces permits AcceptedPlaces {
         return false;
     }
 
+    /** A stream has grown beyond what it paid for. */
+    void onOverdrawn() {}
+
     long limit() {
         return limit;
     }

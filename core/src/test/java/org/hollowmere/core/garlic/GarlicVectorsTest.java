@@ -48,7 +48,7 @@ class GarlicVectorsTest {
         vectors.hex("backward tag", initiator.receiveTag());
         int effort = vectors.number("effort", 10);
         byte[] challenge = vectors.hex("challenge", init.challenge(crypto, initiator.sendTag()));
-        while (PowSolver.work(crypto, challenge, init.stamp()) < effort) init.restamp(init.stamp() + 1);
+        while (crypto.work(challenge, init.stamp()) < effort) init.restamp(init.stamp() + 1);
         vectors.hex("stamp", init.stamp());
         vectors.hex("body", init.body());
         vectors.willDraw("part 0 n", Envelope.NONCE);

@@ -49,6 +49,28 @@ class CrowdTest {
     }
 
     @Test
+    void aFloodThatHoldsTheShareLowBarsNoSenderWhoPays() throws Malformed, Refused {
+        var network = new VirtualNetwork(4, 16);
+        Machine thin = network.join(network.bootstrap(), 1_000);
+        network.run(10_000);
+        App journalist = thin.host();
+        List<App> sources =
+                network.relays.subList(0, 10).stream().map(Machine::host).toList();
+        List<HandshakeFlooder> flooders = Stream.generate(() -> new HandshakeFlooder(network))
+                .filter(member -> journalist.tunnels().mayBeGateway(member.contact()))
+                .limit(4)
+                .toList();
+        for (int step = 0; step < 3_000; step++, network.run(10)) {
+            for (HandshakeFlooder flooder : flooders) flooder.knock(journalist);
+            if (step >= 1_000 && step < 2_000 && step % 100 == 0) {
+                assertThat(journalist.leaseSet().preKey().share()).isLessThan(PreKey.FULL_SHARE);
+                sources.get(step / 100 % 10).connect(journalist).send(new Message(new byte[9]));
+            }
+        }
+        assertThat(sources).allMatch(source -> source.deliveredAt.size() == 1);
+    }
+
+    @Test
     void onALineTooThinForItsAnswersSendersReadALowerShareAndTheFullOneAfterwards() throws Malformed, Refused {
         var network = new VirtualNetwork(4, 16);
         Machine thin = network.join(network.bootstrap(), 300);

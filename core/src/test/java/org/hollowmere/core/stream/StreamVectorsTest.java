@@ -58,6 +58,10 @@ class StreamVectorsTest {
 
         vectors.section("The ack, the ask \"once\", the leases, fragment 1 and the end in one datagram.");
         cloves("all cloves", new Cloves(ack, Cloves.Ask.ONCE, leases, List.of(), List.of(frame.fragment(seq, 1)), end));
+
+        vectors.section("A notice with the nonce 5 and the effort 12, and the stamp 1,000.");
+        cloves("notice", new Cloves(null, null, List.of(), List.of(), List.of(), null, new Renewal.Notice(5, 12)));
+        cloves("stamp", new Cloves(null, null, List.of(), List.of(), List.of(), null, new Renewal.Stamp(1_000)));
         vectors.assertPublished();
     }
 

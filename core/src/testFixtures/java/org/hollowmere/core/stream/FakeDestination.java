@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.CryptoWorkers;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
@@ -36,6 +37,9 @@ final class FakeDestination implements NetworkTime, Resolver {
     @Nullable
     StreamListener listener;
 
+    /** From the next restart on. */
+    Crypto crypto;
+
     int lookups;
     long lastAskedNewerThan;
 
@@ -55,6 +59,7 @@ final class FakeDestination implements NetworkTime, Resolver {
     FakeDestination(FakeNetwork world, StreamMemory memory) {
         this.memory = memory;
         this.world = world;
+        this.crypto = world.crypto;
         this.seed = Seed.generate(world.random);
         this.address = seed.address(world.crypto);
         restart();
@@ -88,7 +93,7 @@ final class FakeDestination implements NetworkTime, Resolver {
         var app = new StreamApp(world, this);
         long incarnation = world.random.nextLong();
         var streams = new Streams(
-                new Environment(world.crypto, world.random, timers, this),
+                new Environment(crypto, world.random, timers, this),
                 CryptoWorkers.inPlace(world.crypto),
                 memory,
                 seed,

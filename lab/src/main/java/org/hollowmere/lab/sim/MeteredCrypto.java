@@ -11,6 +11,18 @@ record MeteredCrypto(Crypto inner, Processor processor) implements Crypto {
     }
 
     @Override
+    public int work(byte[] challenge, long stamp) {
+        return charged(Cost.HASH).work(challenge, stamp);
+    }
+
+    @Override
+    public long findStamp(byte[] challenge, int effort, long from, long until) {
+        long stamp = inner.findStamp(challenge, effort, from, until);
+        processor.charge(Cost.HASH, (double) (stamp - from));
+        return stamp;
+    }
+
+    @Override
     public byte[] hmac(byte[] key, byte[]... parts) {
         return charged(Cost.HASH).hmac(key, parts);
     }

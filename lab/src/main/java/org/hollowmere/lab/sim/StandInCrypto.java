@@ -38,6 +38,17 @@ public final class StandInCrypto implements Crypto {
         return expand(digest(Use.HASH, parts), KEY);
     }
 
+    /** As rare as with the real hash, but it can be solved by subtraction, so that a crowd's work takes no time. */
+    @Override
+    public int work(byte[] challenge, long stamp) {
+        return Long.numberOfTrailingZeros(digest(Use.HASH, challenge) + stamp);
+    }
+
+    @Override
+    public long findStamp(byte[] challenge, int effort, long from, long until) {
+        return Math.min(until, from + Math.floorMod(-digest(Use.HASH, challenge) - from, 1L << effort));
+    }
+
     @Override
     public byte[] hmac(byte[] key, byte[]... parts) {
         return expand(fold(digest(Use.HMAC, key) ^ A, digest(Use.HASH, parts) ^ B), KEY);

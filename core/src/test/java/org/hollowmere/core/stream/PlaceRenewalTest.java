@@ -1,0 +1,139 @@
+package org.hollowmere.core.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.env.MemoryPlan;
+import org.hollowmere.core.garlic.GarlicSession;
+import org.hollowmere.core.stream.DeliveryLedger.Letter;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Floods with an address for each stream compete for Bob's places with a conversation that pauses, and with newcomers. */
+@Tag("slow")
+class PlaceRenewalTest {
+    private final FakeNetwork world = new FakeNetwork(1);
+    private final FakeDestination alice = world.destination();
+    private final FakeDestination bob;
+    private final ArrayDeque<Member> flood = new ArrayDeque<>();
+    private final List<Letter> firstMessages = new ArrayList<>();
+
+    private record Member(SlowSender name, GarlicSession session) {}
+
+    PlaceRenewalTest() {
+        world.plan = new MemoryPlan(64 << 20, false);
+        bob = world.destination();
+        world.plan = MemoryPlan.SHIPPED;
+    }
+
+    @Test
+    void aPauseOfMinutesOutlastsAFloodThatUsesItsStreamsAndOpensMore() {
+        world.loss = 0.05;
+        Stream conversation = converse();
+        for (int second = 0; second < 150; second++) {
+            for (Member member : flood) member.name.send(member.session, 1 + second, 10, 0);
+            for (int i = 0; i < 50; i++, world.run(20)) join();
+            while (flood.size() > 1_000) flood.remove();
+            if (second % 5 == 0) comeNew();
+        }
+        assertServed(conversation);
+    }
+
+    /** The conversation is neither among the idlest, which get the first notices, nor among the busiest. */
+    @Test
+    void norIsItEndedBeforeItsNoticeByStreamsThatGrow() {
+        for (int i = 0; i < 200; i++) join();
+        Stream conversation = converse();
+        while (bob.leaseSet(0).preKey().effort() == 0) join();
+        bob.mute = true;
+        for (Member member : flood) {
+            for (int route = 0; route < 3; route++, world.run(1)) member.name.askAtNewLease(member.session);
+        }
+        bob.mute = false;
+
+        assertThat(bob.streams().count()).isLessThan(flood.size() * 3 / 4);
+        assertServed(conversation);
+    }
+
+    @Test
+    void norAfterItHasGrownItself() {
+        Stream conversation = converse();
+        while (bob.leaseSet(0).preKey().effort() == 0) join();
+        world.run(30_000);
+        bob.app().send(bob.app().accepted.getFirst(), Message.MAX_DATA);
+        world.run(10_000);
+        bob.mute = true;
+        for (Member member : flood) member.name.askAtNewLease(member.session);
+        world.run(100);
+        bob.mute = false;
+
+        assertServed(conversation);
+    }
+
+    @Test
+    void newcomersGetInBesideAFloodThatPaysForEveryNotice() {
+        for (int second = 0; second < 70; second++) {
+            for (int i = 0; i < (second < 10 ? 60 : 4); i++) {
+                FakeDestination name = world.destination();
+                name.crypto = payingAtMost(12);
+                name.restart();
+                name.app().send(name.app().connect(bob.address), 4);
+            }
+            if (second > 10 && second % 10 == 0) comeNew();
+            world.run(1_000);
+        }
+        world.run(Stream.OUTCOME_WITHIN_MILLIS);
+        assertThat(firstMessages).allMatch(letter -> letter.delivered);
+    }
+
+    @Test
+    void andBesideOneThatReplacesItsStreamsBeforeTheirNoticesRunOut() {
+        Stream conversation = converse();
+        for (int round = 0; round < 8; round++) {
+            flood.forEach(member -> member.name.end(member.session));
+            flood.clear();
+            for (int i = 0; i < 900; i++) join();
+            comeNew();
+            for (int i = 0; i < 90; i++, world.run(100)) join();
+        }
+        assertServed(conversation);
+    }
+
+    private Crypto payingAtMost(int effort) {
+        InvocationHandler handler = (_, method, arguments) ->
+                method.getName().equals("findStamp") && (int) arguments[1] > effort
+                        ? arguments[3]
+                        : method.invoke(world.crypto, arguments);
+        return (Crypto) Proxy.newProxyInstance(Crypto.class.getClassLoader(), new Class<?>[] {Crypto.class}, handler);
+    }
+
+    private Stream converse() {
+        Stream conversation = alice.app().connect(bob.address);
+        alice.app().send(conversation, 100);
+        world.run(5_000);
+        return conversation;
+    }
+
+    private void join() {
+        var name = new SlowSender(world, bob);
+        flood.add(new Member(name, name.open()));
+    }
+
+    private void comeNew() {
+        FakeDestination source = world.destination();
+        firstMessages.add(source.app().send(source.app().connect(bob.address), 100));
+    }
+
+    private void assertServed(Stream conversation) {
+        assertThat(alice.app().closedFor(conversation)).isNull();
+        Letter next = alice.app().send(conversation, 100);
+        world.run(Stream.OUTCOME_WITHIN_MILLIS);
+        assertThat(next.delivered).isTrue();
+        assertThat(firstMessages).extracting(letter -> letter.reason).allMatch(reason -> reason == null);
+    }
+}
