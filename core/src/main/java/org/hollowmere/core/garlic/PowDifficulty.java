@@ -109,7 +109,8 @@ final class PowDifficulty {
     private void review() {
         admittedBefore = admitted;
         admitted = 0;
-        boolean contended = timers.now() < askUntil || price() >= 1 || keys.current().share() < PreKey.FULL_SHARE;
+        boolean contended =
+                timers.now() < askUntil || price() >= 1 || keys.current().share() < PreKey.FULL_SHARE;
         keys.ask(contended ? quote() : 0);
         if (contended) review.after(REVIEW_MILLIS);
     }

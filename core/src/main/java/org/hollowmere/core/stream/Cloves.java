@@ -96,7 +96,8 @@ record Cloves(
         for (int id : known) out.u32(Integer.toUnsignedLong(id));
         for (Fragment fragment : fragments) fragment.write(out.u8(FRAGMENT));
         if (end != null) out.u8(END).u8(end.reason.ordinal()).u32(end.receipts).u32(end.handedOver);
-        if (renewal instanceof Renewal.Notice(long nonce, int effort)) out.u8(NOTICE).i64(nonce).u8(effort);
+        if (renewal instanceof Renewal.Notice(long nonce, int effort))
+            out.u8(NOTICE).i64(nonce).u8(effort);
         if (renewal instanceof Renewal.Stamp(long stamp)) out.u8(STAMP).i64(stamp);
         return out.toBytes();
     }

@@ -186,7 +186,7 @@ final class StreamSender {
         boolean newer = refresh.onLookedUp(found, env.now());
         // If the peer has added leases, an unanswered session init is probably queued at one of its old gateways.
         boolean outgrown = !session.isEstablished()
- && initPacer.onLookedUp(found, sendBuffer.oldestAcceptedAt(), session.initWork());
+                && initPacer.onLookedUp(found, sendBuffer.oldestAcceptedAt(), session.initWork());
         List<Lease> drawn = routes.inOrderOfUse(found.leases());
         // Named before any is dropped for its gateway's role, so that the peer learns nothing of our view of roles.
         writer.onLookedUp(drawn.subList(0, Math.min(drawn.size(), Cloves.MAX_LEASES)));
@@ -417,7 +417,9 @@ final class StreamSender {
     }
 
     private boolean isAnswerDue() {
-        return env.now() >= pendingAcks.dueAt() || writer.owesRenewal() || (probeTimer.isDue() && !initPacer.isBarred());
+        return env.now() >= pendingAcks.dueAt()
+                || writer.owesRenewal()
+                || (probeTimer.isDue() && !initPacer.isBarred());
     }
 
     private boolean hasData() {

@@ -139,8 +139,7 @@ class PowDifficultyTest {
         site.keys.ask(4);
         SessionInit genuine = requireNonNull(mob.open(site.leaseSet()).unansweredInit());
         var forged = new SessionInit(genuine.keyId(), Bytes.random(random, genuine.body().length));
-        while (crypto.work(forged.challenge(crypto, 7), forged.stamp()) < 4)
-            forged.restamp(random.nextLong());
+        while (crypto.work(forged.challenge(crypto, 7), forged.stamp()) < 4) forged.restamp(random.nextLong());
         var envelope = new Envelope(crypto, site.address, 1);
         for (int i = 0; i < 1_000; i++) forged.datagrams(7, envelope, random).forEach(site.sessions::onDatagram);
         deliver(newcomer.open(site.leaseSet()));

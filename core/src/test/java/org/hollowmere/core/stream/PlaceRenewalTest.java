@@ -105,8 +105,8 @@ class PlaceRenewalTest {
     }
 
     private Crypto payingAtMost(int effort) {
-        InvocationHandler handler = (_, method, arguments) ->
-                method.getName().equals("findStamp") && (int) arguments[1] > effort
+        InvocationHandler handler =
+                (_, method, arguments) -> method.getName().equals("findStamp") && (int) arguments[1] > effort
                         ? arguments[3]
                         : method.invoke(world.crypto, arguments);
         return (Crypto) Proxy.newProxyInstance(Crypto.class.getClassLoader(), new Class<?>[] {Crypto.class}, handler);

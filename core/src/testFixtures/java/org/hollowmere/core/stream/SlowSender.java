@@ -8,15 +8,14 @@ import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.garlic.PreKeys;
 import org.hollowmere.core.garlic.SessionManager;
-import org.hollowmere.core.time.Timers;
-import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.link.ZeroRttKey;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
-
+import org.hollowmere.core.wire.Malformed;
 
 /** A peer that sends whichever fragments it likes, straight to its victim, and never listens. */
 final class SlowSender implements SessionManager.Acceptor {
@@ -55,7 +54,8 @@ final class SlowSender implements SessionManager.Acceptor {
 
     /** Makes the stream heavier, by a route and a record. */
     void askAtNewLease(GarlicSession session) {
-        var gateway = new Contact(new RouterId(Bytes.random(world.random, 32)), Endpoint.ipv4(1, 1), new ZeroRttKey(new byte[32]));
+        var gateway = new Contact(
+                new RouterId(Bytes.random(world.random, 32)), Endpoint.ipv4(1, 1), new ZeroRttKey(new byte[32]));
         var leases = List.of(new Lease(gateway, 1, victim.now() + 300_000));
         deliver(session.seal(new Cloves(null, Cloves.Ask.AGAIN, leases, List.of(), List.of(), null).toBytes()));
     }
