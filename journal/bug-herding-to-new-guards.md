@@ -26,4 +26,4 @@ ends hostile, against a limit of 8%. So at most one is distrusted at a time.
 **Rerun.** The review's test, in virtual time. Not run on real processes. `GuardSetTest`'s case for a fifth guard asserted the old rule, and now asserts that there is none.
 
 **Attacked.** The cure brought three bugs, all now mended: [four guards that forward nothing](bug-silent-guards.md) stopped a router for good, [a new network formed slowly](bug-slow-forming.md), and [a popular destination collapsed again](bug-collapse-on-narrow-gateways.md) behind four narrow ones. Two or three silent guards do no such harm, since the others are still tried.
-"For a day" means two failures a day apart with no success between, so whoever fills the relays at each of a desk's visits gets four draws a day. That is left: the scenarios' turnover gives it fourteen.
+"For a day" meant [two failures a day apart](bug-guard-unseated-by-two-failures.md). Whoever fills the relays at each of a desk's visits still gets a draw for each guard a day, where the scenarios' turnover gives it fourteen.

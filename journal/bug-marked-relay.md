@@ -44,5 +44,5 @@ Lists that a destination fetches through its tunnels need no second opinion, sin
 
 The three tests of `MarkedRelayTest` failed before and pass now. `sim --explore`, 200 seeds from 77000000: none failed. The attack was not run on real processes.
 
-**Attacked.** No way was found to have one list decide a relay. A card that gives its relay a new key at the honest registrars for each source that it sees gets the same result, by reading; the threat model now says how sharp that is.
+**Attacked.** No way was found to have one list decide a relay. A card that gives its relay a new key at the honest registrars for each source that it sees gets the same result, by reading; [a card is now no far end](bug-card-as-far-end.md).
 [Chosen digests](bug-chosen-digests.md) made such a mark permanent for a floodfill.

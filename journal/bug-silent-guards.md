@@ -12,9 +12,9 @@ The first test, among 48 relays, passed without a cure. There the far ends that 
 
 **Fix.** A guard is silent for ten minutes when its last three tunnels carried nothing. While all that are usable are silent, the two reserves are tried. The day now counts silent tunnels too, and only a tunnel that works ends it.
 
-**Cost.** Whoever can silence all four guards gets the two draws that refusals already gave. `PathAttackTest`'s share of both ends is 7.3% with 10,000 routers, against its limit of 8%. A source or a desk has no reserves, so a desk with four such guards waits a day, and a source must start again.
+**Cost.** Whoever can silence all four guards gets the two draws that refusals already gave. `PathAttackTest`'s share of both ends is 7.3% with 10,000 routers, against its limit of 8%. A source has no reserves, and must start again. [Nor had a desk](bug-desk-without-reserves.md).
 
 **Rerun,** in virtual time only.
 
 **Attacked.** By reading only. The "day" needs only two failures, a day apart, with no working tunnel between them, and a silent tunnel may be another hop's fault. So a desk that is closed after one such tunnel gives up that guard
-at its first failure on a later day. That is within the four draws a day that `Guard` allows, but is much easier to cause than a day of silence.
+at its first failure on a later day. That is within the four draws a day that `Guard` allows, but is much easier to cause than a day of silence. That is [mended](bug-guard-unseated-by-two-failures.md).

@@ -29,4 +29,4 @@ seeds 1 to 30, of which 7, 28 and 29 failed.
 **Rerun.** The tests, in virtual time, and 200 seeds of the fault search. On real processes: `record nat half`, `SmallestNetworkIT` and `BenchIT`.
 
 **Attacked.** By reading. A dial-back cannot be forged without the call id, and a `PROBE` amplifies nothing. One case got worse: a NAT that admits every port of a known address now passes for open in a small network
-even without a wipe, and at every retest. Newcomers then lose builds through that relay. No test can tell it from an open server once it has sent to everyone, so I left it.
+even without a wipe, and at every retest. Newcomers then lose builds through that relay. No test can tell it from an open server once it has sent to everyone, so I left it. `StaleMappingTest` now has five such relays among 18, and five newcomers that are each reached within 45 s.

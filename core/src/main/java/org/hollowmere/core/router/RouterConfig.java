@@ -13,7 +13,7 @@ import org.hollowmere.core.wire.Internet;
  * @param upKbit the limit on its sending rate, or {@link #NO_LIMIT}; in both cases it measures its uplink's capacity
  * @param maxTunnels the limit on its own destinations' tunnels; each destination needs four
  * @param client whether it only dials out: it issues no router info, and so is never listed, relays nothing, answers no
- *     requests, and adds no guards when its own refuse it
+ *     requests, and adds no guards when its first ones refuse it
  * @param server whether a client-only router hosts a service, for which it keeps peer backups and does add guards
  * @param maxGuards how many guards its destinations may use under load; whoever floods one can bring them all into use
  * @param maxAddresses how many destinations a client-only router may publish, each with memory of its own; or {@link

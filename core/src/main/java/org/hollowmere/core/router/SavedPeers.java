@@ -17,9 +17,11 @@ import org.hollowmere.core.wire.WireWriter;
  * @param peerLists as {@link org.hollowmere.core.backup.PeerBackups} saved them
  */
 record SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachability, byte[] peerLists) {
-    private static final int VERSION = 4;
-    /** It differs only in having no times. */
-    private static final int PREVIOUS_VERSION = 3;
+    private static final int VERSION = 5;
+    /** It lacks the guards' counts of failures. */
+    private static final int WITHOUT_COUNTS = 4;
+    /** It lacks their times too. */
+    private static final int WITHOUT_TIMES = 3;
 
     private static final SavedPeers NONE =
             new SavedPeers(SavedGuards.NONE, List.of(), Reachability.UNKNOWN, new byte[0]);
@@ -28,8 +30,8 @@ record SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachabi
         try {
             var in = new WireReader(bytes);
             int version = in.u8();
-            if (version != VERSION && version != PREVIOUS_VERSION) return NONE;
-            SavedGuards guards = readGuards(in, version == VERSION);
+            if (version > VERSION || version < WITHOUT_TIMES) return NONE;
+            SavedGuards guards = readGuards(in, version);
             var peers = new ArrayList<Contact>();
             for (int count = in.u8(); count > 0; count--) peers.add(Contact.read(in));
             return in.end(new SavedPeers(guards, peers, in.oneOf(Reachability.values()), in.blob()));
@@ -52,18 +54,19 @@ record SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachabi
                     .withoutZeroRttKey()
                     .write(out)
                     .u32(guard.relay().upKbit());
-            out.u32(guard.downSince() / 1000).u32(guard.failingSince() / 1000);
+            out.u32(guard.downSince() / 1000).u32(guard.failingSince() / 1000).u8(guard.failedInARow());
         }
         out.u32(guards.nextExchangeAt() / 1000).u8(peers.size());
         for (Contact peer : peers) peer.write(out);
         return out.u8(reachability.ordinal()).blob(peerLists).toBytes();
     }
 
-    private static SavedGuards readGuards(WireReader in, boolean withTimes) throws Malformed {
+    private static SavedGuards readGuards(WireReader in, int version) throws Malformed {
+        boolean withTimes = version > WITHOUT_TIMES;
         var sample = new ArrayList<SavedGuards.Member>();
         for (int count = in.u8(); count > 0; count--) {
             var relay = new RelayList.Entry(Contact.read(in), (int) in.u32());
-            sample.add(new SavedGuards.Member(relay, readTime(in, withTimes), readTime(in, withTimes)));
+            sample.add(new SavedGuards.Member(relay, readTime(in, withTimes), readTime(in, withTimes), version > WITHOUT_COUNTS ? in.u8() : 0));
         }
         return new SavedGuards(sample, readTime(in, withTimes));
     }

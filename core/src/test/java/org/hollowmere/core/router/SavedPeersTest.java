@@ -23,9 +23,16 @@ class SavedPeersTest {
     }
 
     @Test
+    void aFileWithoutCountsOfFailuresKeepsItsGuards() {
+        var out = guard.contact().write(new WireWriter().u8(4).u8(1));
+        byte[] saved = out.u32(8_000).u32(0).u32(0).u32(0).u8(0).u8(0).blob(new byte[0]).toBytes();
+        assertThat(SavedPeers.read(saved).guards()).isEqualTo(SavedGuards.of(List.of(guard)));
+    }
+
+    @Test
     void theTimesOfGuardsAreKept() {
         long now = VirtualNetwork.EPOCH;
-        var guards = new SavedGuards(List.of(new SavedGuards.Member(guard, now - 5_000, now - 9_000)), now + 7_000);
+        var guards = new SavedGuards(List.of(new SavedGuards.Member(guard, now - 5_000, now - 9_000, 3)), now + 7_000);
         byte[] saved = new SavedPeers(guards, List.of(), Reachability.UNKNOWN, new byte[0]).toBytes();
         assertThat(SavedPeers.read(saved).guards()).isEqualTo(guards);
     }

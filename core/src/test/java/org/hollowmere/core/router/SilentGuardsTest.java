@@ -16,7 +16,17 @@ class SilentGuardsTest {
 
     @Test
     void aRestartedDestinationIsReachedThroughAReserve() {
-        Machine machine = network.relays.getFirst();
+        assertReachedThroughAReserve(network.relays.getFirst());
+    }
+
+    @Test
+    void soIsOneOnAClientOnlyRouterThatSavesItsGuardsAsADeskDoes() {
+        Machine desk = network.join(network.bootstrap());
+        desk.becomeClient();
+        assertReachedThroughAReserve(desk);
+    }
+
+    private void assertReachedThroughAReserve(Machine machine) {
         App before = machine.host();
         List<Contact> guards = machine.guards();
         assertThat(guards).hasSize(4);

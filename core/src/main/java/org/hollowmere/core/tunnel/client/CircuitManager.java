@@ -111,6 +111,16 @@ public final class CircuitManager {
         guards.keepToFirst();
     }
 
+    /** See {@link GuardSet#allowReserves}. */
+    public void allowReserveGuards() {
+        guards.allowReserves();
+    }
+
+    /** See {@link PathSelector#avoidAsFarEnds}. */
+    public void avoidAsFarEnds(List<Contact> cards) {
+        selector.avoidAsFarEnds(cards);
+    }
+
     /** See {@link GuardSet#allowUnderLoad}. */
     public void allowGuardsUnderLoad(int count) {
         guards.allowUnderLoad(count);

@@ -15,8 +15,11 @@ public final class Guard {
     /** A guard is distrusted after this many tunnels in a row were built through it but carried nothing. */
     private static final int MAX_STRIKES = 3;
 
-    /** So whoever makes honest guards fail gets at most four more draws a day. */
+    /** So whoever makes honest guards fail gets at most one more draw for each of them a day. */
     private static final long MAX_FAILING_MILLIS = 86_400_000;
+
+    /** A day alone shows nothing of a router that is seldom on, and a few failures may be other hops' fault. */
+    private static final int FAILURES_IN_A_ROW_TO_LEAVE = 2 * MAX_STRIKES;
 
     private static final double FAILURES_HALVE_IN_MILLIS = 3_600_000;
     private static final double MAX_FAILURES = 16;
@@ -36,6 +39,7 @@ public final class Guard {
     /** On the network's clock. */
     private long failingSince = SavedGuards.NOT;
 
+    private int failedInARow;
     private boolean stoppedRelaying;
     private long backoffUntil = Long.MIN_VALUE;
     private long distrustedUntil = Long.MIN_VALUE;
@@ -60,6 +64,7 @@ public final class Guard {
     static Guard restored(SavedGuards.Member saved, Environment env, Links links) {
         var guard = new Guard(saved.relay(), false, env, links);
         guard.failingSince = saved.failingSince();
+        guard.failedInARow = saved.failedInARow();
         if (saved.downSince() != SavedGuards.NOT) {
             guard.down = true;
             guard.downSince = env.now() - Math.max(0, env.time().now() - saved.downSince());
@@ -70,7 +75,7 @@ public final class Guard {
 
     SavedGuards.Member saved() {
         return new SavedGuards.Member(
-                relay, isDown() ? env.time().now() - downForMillis() : SavedGuards.NOT, failingSince);
+                relay, isDown() ? env.time().now() - downForMillis() : SavedGuards.NOT, failingSince, failedInARow);
     }
 
     public Contact contact() {
@@ -141,6 +146,7 @@ public final class Guard {
         silentTunnels = 0;
         silentUntil = Long.MIN_VALUE;
         failingSince = SavedGuards.NOT;
+        failedInARow = 0;
         stoppedRelaying = false;
     }
 
@@ -189,7 +195,8 @@ public final class Guard {
 
     private void onNotRelaying() {
         if (failingSince == SavedGuards.NOT) failingSince = env.time().now();
-        stoppedRelaying = env.time().now() - failingSince >= MAX_FAILING_MILLIS;
+        failedInARow = Math.min(failedInARow + 1, FAILURES_IN_A_ROW_TO_LEAVE);
+        stoppedRelaying = failedInARow == FAILURES_IN_A_ROW_TO_LEAVE && env.time().now() - failingSince >= MAX_FAILING_MILLIS;
     }
 
     private void addFailures(double count) {

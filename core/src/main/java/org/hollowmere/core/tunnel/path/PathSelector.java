@@ -1,5 +1,7 @@
 package org.hollowmere.core.tunnel.path;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +26,9 @@ public final class PathSelector {
      */
     static final long ORDINARY_KBIT = 8_000;
 
+    /** Two tunnels in one direction need different far ends, and one may be the peer's. */
+    private static final int MIN_OTHER_FAR_ENDS = 3;
+
     @FunctionalInterface
     public interface Preference {
         double weight(Contact relay, Role role);
@@ -34,6 +39,7 @@ public final class PathSelector {
     private final RelayList relays;
     private final Reputation reputation;
     private final RelayRoles roles;
+    private Set<Long> cardSubnets = Set.of();
 
     public PathSelector(RandomGenerator random, Internet internet, RelayList relays, Reputation reputation) {
         this.random = random;
@@ -47,6 +53,11 @@ public final class PathSelector {
         return roles;
     }
 
+    /** A card sees a visitor's address, so like a guard it must not see where the visitor's tunnels lead. */
+    public void avoidAsFarEnds(List<Contact> cards) {
+        cardSubnets = cards.stream().map(this::subnet).collect(Collectors.toUnmodifiableSet());
+    }
+
     /**
      * The guard and two more, no two from one subnet. Each relay's chance is multiplied by the destination's
      * {@code preference} for it. They come from the destination's {@code own} relays, if it has enough.
@@ -56,11 +67,29 @@ public final class PathSelector {
         List<RelayList.Entry> from = roles.areFilledBy(own) ? own : relays.candidates();
         var path = new ArrayList<>(List.of(guard));
         while (path.size() < Onion.HOPS) {
-            RelayList.Entry next = draw(from, rateClass, path, Role.values()[path.size()], preference);
+            Role role = Role.values()[path.size()];
+            RelayList.Entry next = draw(role == Role.FAR_END ? withoutCards(from) : from, rateClass, path, role, preference);
             if (next == null) return null;
             path.add(next.contact());
         }
         return path;
+    }
+
+    /** Cards stay if they are most of the working far ends, or the few others, who may be hostile, would end every tunnel. */
+    private List<RelayList.Entry> withoutCards(List<RelayList.Entry> from) {
+        if (cardSubnets.isEmpty()) return from;
+        Set<Long> farEnds = from.stream()
+                .map(RelayList.Entry::contact)
+                .filter(relay -> roles.allow(relay, Role.FAR_END) && !reputation.isBanned(relay.id()))
+                .map(this::subnet)
+                .collect(Collectors.toSet());
+        long others = farEnds.stream().filter(subnet -> !cardSubnets.contains(subnet)).count();
+        if (others < MIN_OTHER_FAR_ENDS || 2 * others < farEnds.size()) return from;
+        return from.stream().filter(relay -> !cardSubnets.contains(subnet(relay.contact()))).toList();
+    }
+
+    private long subnet(Contact relay) {
+        return internet.subnet(relay.endpoint());
     }
 
     RelayList.@Nullable Entry drawGuard(RateClass rateClass, List<Contact> apartFrom) {
@@ -132,7 +161,7 @@ public final class PathSelector {
     }
 
     boolean mayBeOneOperator(Contact one, Contact other) {
-        return one.id().equals(other.id()) || internet.subnet(one.endpoint()) == internet.subnet(other.endpoint());
+        return one.id().equals(other.id()) || subnet(one) == subnet(other);
     }
 
     private boolean isNear(Contact candidate, List<Contact> others) {

@@ -16,13 +16,13 @@ public record SavedGuards(List<Member> sample, long nextExchangeAt) {
     /** In place of a time, for what is not the case. */
     public static final long NOT = 0;
 
-    /** A guard, since when it has not answered, and since when it has refused builds or carried nothing. */
-    public record Member(RelayList.Entry relay, long downSince, long failingSince) {}
+    /** A guard, since when it has not answered, and since when and how often it has refused builds or carried nothing. */
+    public record Member(RelayList.Entry relay, long downSince, long failingSince, int failedInARow) {}
 
     /** A sample of which nothing bad is known. */
     public static SavedGuards of(List<RelayList.Entry> relays) {
         return new SavedGuards(
-                relays.stream().map(relay -> new Member(relay, NOT, NOT)).toList(), 0);
+                relays.stream().map(relay -> new Member(relay, NOT, NOT, 0)).toList(), 0);
     }
 
     public List<Contact> contacts() {

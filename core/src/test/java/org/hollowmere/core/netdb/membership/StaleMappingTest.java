@@ -1,5 +1,9 @@
 package org.hollowmere.core.netdb.membership;
 
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.router.App;
+import java.util.function.ToIntFunction;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -20,6 +24,7 @@ class StaleMappingTest {
     private final VirtualNetwork network = new VirtualNetwork(4, 9);
     private final List<Packet> sent = network.capture();
     private final Map<List<Endpoint>, Long> mappedAt = new HashMap<>();
+    private final Map<Endpoint, ToIntFunction<Endpoint>> ports = new HashMap<>();
 
     @Test
     void behindNatItDoesNotStayARelay() {
@@ -52,6 +57,24 @@ class StaleMappingTest {
         assertThat(reachability(moved)).isEqualTo(Reachability.BEHIND_NAT);
     }
 
+    /** No test can tell these from open servers once they have sent to everyone. To a newcomer they are dead relays. */
+    @Test
+    void relaysWhoseNatAdmitsEveryPortOfAKnownAddressOnlyCostANewcomerTime() throws Refused {
+        var restricted = new ArrayList<Machine>();
+        while (restricted.size() < 5) restricted.add(behindNat(network.join(network.bootstrap()), _ -> 0));
+        network.run(60_000);
+        assertThat(restricted).anyMatch(router -> reachability(router) == Reachability.REACHABLE);
+        App prober = network.relays.getFirst().hostUnpublished();
+
+        for (int start = 0; start < 5; start++) {
+            long startedAt = network.now();
+            Machine newcomer = network.join(network.bootstrap());
+            newcomer.becomeHiddenServer();
+            prober.tell(newcomer.host(), new byte[100]);
+            assertThat(network.now() - startedAt).isLessThan(45_000);
+        }
+    }
+
     /** Its guards and the holders of its backups are then all the routers there are. */
     private Machine afterARun(Machine router) {
         router.host();
@@ -60,12 +83,18 @@ class StaleMappingTest {
     }
 
     private Machine behindNat(Machine router) {
+        return behindNat(router, Endpoint::port);
+    }
+
+    /** @param port what the NAT remembers of a peer's port */
+    private Machine behindNat(Machine router, ToIntFunction<Endpoint> port) {
+        ports.put(router.endpoint, port);
         network.settle(router.endpoint, new VirtualNetwork.Resident() {
             @Override
             public void hear(Packet packet) {
-                for (Packet out : sent) mappedAt.put(List.of(out.from(), out.to()), out.sentAt());
+                for (Packet out : sent) mappedAt.put(mapping(out.from(), out.to()), out.sentAt());
                 sent.clear();
-                long since = mappedAt.getOrDefault(List.of(packet.to(), packet.from()), -MAPPING_MILLIS);
+                long since = mappedAt.getOrDefault(mapping(packet.to(), packet.from()), -MAPPING_MILLIS);
                 if (network.now() < since + MAPPING_MILLIS) router.hear(packet);
             }
 
@@ -75,6 +104,11 @@ class StaleMappingTest {
             }
         });
         return router;
+    }
+
+    private List<Endpoint> mapping(Endpoint inside, Endpoint peer) {
+        int port = ports.getOrDefault(inside, Endpoint::port).applyAsInt(peer);
+        return List.of(inside, new Endpoint(peer.high(), peer.low(), port));
     }
 
     private static Reachability reachability(Machine router) {

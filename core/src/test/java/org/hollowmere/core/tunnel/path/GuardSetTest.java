@@ -83,6 +83,18 @@ class GuardSetTest {
         assertThat(restarted.saved().sample()).hasSize(5);
     }
 
+    /** A silent tunnel may be another hop's fault, and a desk is often closed before it has built the next. */
+    @Test
+    void butNotOneThatHasFailedOnlyTwiceADayApart() {
+        guards.keepToFirst();
+        Guard guard = Objects.requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0));
+        guard.onTunnelCarriedNothing();
+        GuardSet restarted = restartedADayLater();
+        Objects.requireNonNull(restarted.chooseAmong(guard.contact()::equals)).onTunnelCarriedNothing();
+        restarted.choose(RateClass.CHAT, 2, _ -> 0);
+        assertThat(restarted.saved().sample()).hasSize(4);
+    }
+
     @Test
     void silenceBringsInTwoGuardsButNoneForAVisitor() {
         guards.keepToFirst();
@@ -205,7 +217,7 @@ class GuardSetTest {
         List<SavedGuards.Member> dayOld = guards.saved().sample().stream()
                 .map(guard -> guard.failingSince() == SavedGuards.NOT
                         ? guard
-                        : new SavedGuards.Member(guard.relay(), SavedGuards.NOT, guard.failingSince() - 86_400_000))
+                        : new SavedGuards.Member(guard.relay(), SavedGuards.NOT, guard.failingSince() - 86_400_000, guard.failedInARow()))
                 .toList();
         var restarted = new GuardSet(env, bystander.links, selector);
         restarted.keepToFirst();

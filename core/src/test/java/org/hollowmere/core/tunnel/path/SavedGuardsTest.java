@@ -79,7 +79,7 @@ class SavedGuardsTest {
         return new SavedGuards(
                 relays.stream()
                         .limit(24)
-                        .map(relay -> new SavedGuards.Member(relay, owner.now() - millis, SavedGuards.NOT))
+                        .map(relay -> new SavedGuards.Member(relay, owner.now() - millis, SavedGuards.NOT, 0))
                         .toList(),
                 0);
     }
