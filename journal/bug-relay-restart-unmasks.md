@@ -14,7 +14,7 @@ An address's restart cannot be hidden either: its streams fail with `peer_restar
 
 - A router is unlisted unless it has `--relay` or `--floodfill`.
 - A relay opens no destination unless it has `--public-location`. That includes unpublished ones, since a site sees its visitor's streams end. Options that need one stop it from starting, and the socket says `relay_only`. Behind those hints, its limit on tunnels is 0.
-- The role belongs to the data directory, which is a relay's once it has `router.key`. Such a directory does not host even with `--client`, and one with destinations' keys does not start to relay.
+- The role belongs to the data directory, which is a relay's once it has `router.key`. Such a directory does not host even with `--client`, and one with destinations' keys neither starts to relay nor prints a card.
 - An older directory has that key. So it goes on relaying if it has no addresses, and otherwise does not start until its operator has chosen. Its mail is not touched.
 - `--testnet` implies both options. The simulator makes its own settings, and its routers both relay and host.
 

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.cli;
 
+import org.hollowmere.daemon.config.Role;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Callable;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -39,6 +40,11 @@ final class CardCommand implements Callable<Integer> {
                     "A contact card needs an address that other routers can reach: give it with --listen IP:PORT.");
         }
         boolean isNew = !data.directory().hasRouterIdentity();
+        if (isNew && Role.hasAddresses(data.directory())) {
+            throw new Problem(
+                    "Only a relay has a contact card, and this router hosts addresses. " + Role.WHY_NO_DESTINATIONS,
+                    "If it is no secret where they are, first start it with --relay --public-location.");
+        }
         var identity = data.directory().routerIdentity();
         if (isNew)
             System.err.println("Made a new router identity in "

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.config;
 
+import java.nio.file.Files;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.node.problem.Problem;
@@ -30,15 +31,20 @@ public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses
         if (!listed && !known) return new Role(false, true, settings.maxAddresses());
         if (listed
                 && !settings.apps().needDestinations()
-                && directory.destinationNames().isEmpty()) return new Role(true, false, RouterConfig.SHARED_MEMORY);
+                && !hasAddresses(directory)) return new Role(true, false, RouterConfig.SHARED_MEMORY);
         if (!known)
-            throw new Problem(WHY_NO_DESTINATIONS, "Leave out --relay and --floodfill, or add --public-location.");
+            throw new Problem(WHY_NO_DESTINATIONS, "Leave out --relay and --floodfill, or give the relay another --data. If it is no secret where these addresses are, add --public-location.");
         throw new Problem(
                 "%s is a relay's data directory, since it has a router.key. %s Nothing was changed."
                         .formatted(directory.root(), WHY_NO_DESTINATIONS),
                 "If it is no secret where its addresses are, add --public-location. Otherwise move its folders destinations,"
                         + " mail and newsroom, and the options that use them, to another router. If it has not relayed"
                         + " for some days, as behind NAT, you can instead remove router.key.");
+    }
+
+    /** Whether it holds a destination's keys, or a newsroom's mail. */
+    public static boolean hasAddresses(DataDirectory directory) throws Problem {
+        return !directory.destinationNames().isEmpty() || Files.exists(directory.root().resolve("newsroom/host.db"));
     }
 
     private static boolean isListed(Settings settings, boolean known) {

@@ -81,6 +81,9 @@ class RoleTest {
         directory.destinationKeys("blog");
 
         assertRefused("--relay");
+        assertThat(Main.commandLine("card").execute("card", "--data=" + directory.root(), "--listen=192.0.2.7:7470"))
+                .isEqualTo(1);
+        assertThat(directory.hasRouterIdentity()).isFalse();
     }
 
     /** Every router used to have an identity, and to relay if it could. */
