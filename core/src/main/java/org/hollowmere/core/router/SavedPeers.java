@@ -66,7 +66,8 @@ record SavedPeers(SavedGuards guards, List<Contact> peers, Reachability reachabi
         var sample = new ArrayList<SavedGuards.Member>();
         for (int count = in.u8(); count > 0; count--) {
             var relay = new RelayList.Entry(Contact.read(in), (int) in.u32());
-            sample.add(new SavedGuards.Member(relay, readTime(in, withTimes), readTime(in, withTimes), version > WITHOUT_COUNTS ? in.u8() : 0));
+            sample.add(new SavedGuards.Member(
+                    relay, readTime(in, withTimes), readTime(in, withTimes), version > WITHOUT_COUNTS ? in.u8() : 0));
         }
         return new SavedGuards(sample, readTime(in, withTimes));
     }

@@ -22,11 +22,14 @@ class CardAsFarEndTest {
         var farEnds = new ArrayList<Endpoint>();
         for (int visit = 0; visit < 20; visit++) {
             Machine laptop = visitor(network, cards);
-            laptop.hostUnpublished().paths.forEach(path -> farEnds.add(path.getLast().endpoint()));
+            laptop.hostUnpublished()
+                    .paths
+                    .forEach(path -> farEnds.add(path.getLast().endpoint()));
             network.evict(laptop.endpoint);
         }
         assertThat(farEnds)
-                .doesNotContainAnyElementsOf(cards.stream().map(card -> card.endpoint).toList());
+                .doesNotContainAnyElementsOf(
+                        cards.stream().map(card -> card.endpoint).toList());
     }
 
     @Test
@@ -36,7 +39,8 @@ class CardAsFarEndTest {
         var cards = new ArrayList<>(network.floodfills);
         cards.addAll(network.relays);
 
-        assertThat(visitor(network, cards).hostUnpublished().tell(host, new byte[100])).isLessThan(10_000);
+        assertThat(visitor(network, cards).hostUnpublished().tell(host, new byte[100]))
+                .isLessThan(10_000);
     }
 
     private static Machine visitor(VirtualNetwork network, List<Machine> cards) {

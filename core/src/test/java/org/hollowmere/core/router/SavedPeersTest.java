@@ -25,7 +25,14 @@ class SavedPeersTest {
     @Test
     void aFileWithoutCountsOfFailuresKeepsItsGuards() {
         var out = guard.contact().write(new WireWriter().u8(4).u8(1));
-        byte[] saved = out.u32(8_000).u32(0).u32(0).u32(0).u8(0).u8(0).blob(new byte[0]).toBytes();
+        byte[] saved = out.u32(8_000)
+                .u32(0)
+                .u32(0)
+                .u32(0)
+                .u8(0)
+                .u8(0)
+                .blob(new byte[0])
+                .toBytes();
         assertThat(SavedPeers.read(saved).guards()).isEqualTo(SavedGuards.of(List.of(guard)));
     }
 

@@ -1,10 +1,10 @@
 package org.hollowmere.daemon.cli;
 
-import org.hollowmere.daemon.config.Role;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Callable;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.daemon.config.Role;
 import org.hollowmere.node.UdpSocket;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;

@@ -29,11 +29,12 @@ public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses
         boolean listed = isListed(settings, known);
         if (settings.testnet() || settings.publicLocation()) return new Role(listed, true, RouterConfig.SHARED_MEMORY);
         if (!listed && !known) return new Role(false, true, settings.maxAddresses());
-        if (listed
-                && !settings.apps().needDestinations()
-                && !hasAddresses(directory)) return new Role(true, false, RouterConfig.SHARED_MEMORY);
+        if (listed && !settings.apps().needDestinations() && !hasAddresses(directory))
+            return new Role(true, false, RouterConfig.SHARED_MEMORY);
         if (!known)
-            throw new Problem(WHY_NO_DESTINATIONS, "Leave out --relay and --floodfill, or give the relay another --data. If it is no secret where these addresses are, add --public-location.");
+            throw new Problem(
+                    WHY_NO_DESTINATIONS,
+                    "Leave out --relay and --floodfill, or give the relay another --data. If it is no secret where these addresses are, add --public-location.");
         throw new Problem(
                 "%s is a relay's data directory, since it has a router.key. %s Nothing was changed."
                         .formatted(directory.root(), WHY_NO_DESTINATIONS),
@@ -44,7 +45,8 @@ public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses
 
     /** Whether it holds a destination's keys, or a newsroom's mail. */
     public static boolean hasAddresses(DataDirectory directory) throws Problem {
-        return !directory.destinationNames().isEmpty() || Files.exists(directory.root().resolve("newsroom/host.db"));
+        return !directory.destinationNames().isEmpty()
+                || Files.exists(directory.root().resolve("newsroom/host.db"));
     }
 
     private static boolean isListed(Settings settings, boolean known) {

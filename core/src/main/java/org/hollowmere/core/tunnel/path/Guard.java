@@ -196,7 +196,8 @@ public final class Guard {
     private void onNotRelaying() {
         if (failingSince == SavedGuards.NOT) failingSince = env.time().now();
         failedInARow = Math.min(failedInARow + 1, FAILURES_IN_A_ROW_TO_LEAVE);
-        stoppedRelaying = failedInARow == FAILURES_IN_A_ROW_TO_LEAVE && env.time().now() - failingSince >= MAX_FAILING_MILLIS;
+        stoppedRelaying =
+                failedInARow == FAILURES_IN_A_ROW_TO_LEAVE && env.time().now() - failingSince >= MAX_FAILING_MILLIS;
     }
 
     private void addFailures(double count) {

@@ -1,11 +1,11 @@
 package org.hollowmere.core.tunnel.path;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.tunnel.cell.Onion;
@@ -68,7 +68,8 @@ public final class PathSelector {
         var path = new ArrayList<>(List.of(guard));
         while (path.size() < Onion.HOPS) {
             Role role = Role.values()[path.size()];
-            RelayList.Entry next = draw(role == Role.FAR_END ? withoutCards(from) : from, rateClass, path, role, preference);
+            RelayList.Entry next =
+                    draw(role == Role.FAR_END ? withoutCards(from) : from, rateClass, path, role, preference);
             if (next == null) return null;
             path.add(next.contact());
         }
@@ -83,9 +84,12 @@ public final class PathSelector {
                 .filter(relay -> roles.allow(relay, Role.FAR_END) && !reputation.isBanned(relay.id()))
                 .map(this::subnet)
                 .collect(Collectors.toSet());
-        long others = farEnds.stream().filter(subnet -> !cardSubnets.contains(subnet)).count();
+        long others =
+                farEnds.stream().filter(subnet -> !cardSubnets.contains(subnet)).count();
         if (others < MIN_OTHER_FAR_ENDS || 2 * others < farEnds.size()) return from;
-        return from.stream().filter(relay -> !cardSubnets.contains(subnet(relay.contact()))).toList();
+        return from.stream()
+                .filter(relay -> !cardSubnets.contains(subnet(relay.contact())))
+                .toList();
     }
 
     private long subnet(Contact relay) {

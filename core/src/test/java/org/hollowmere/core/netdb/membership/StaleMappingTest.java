@@ -1,17 +1,17 @@
 package org.hollowmere.core.netdb.membership;
 
-import org.hollowmere.core.stream.Refused;
-import org.hollowmere.core.router.App;
-import java.util.function.ToIntFunction;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
+import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.router.VirtualNetwork.Packet;
+import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

@@ -217,7 +217,11 @@ class GuardSetTest {
         List<SavedGuards.Member> dayOld = guards.saved().sample().stream()
                 .map(guard -> guard.failingSince() == SavedGuards.NOT
                         ? guard
-                        : new SavedGuards.Member(guard.relay(), SavedGuards.NOT, guard.failingSince() - 86_400_000, guard.failedInARow()))
+                        : new SavedGuards.Member(
+                                guard.relay(),
+                                SavedGuards.NOT,
+                                guard.failingSince() - 86_400_000,
+                                guard.failedInARow()))
                 .toList();
         var restarted = new GuardSet(env, bystander.links, selector);
         restarted.keepToFirst();
