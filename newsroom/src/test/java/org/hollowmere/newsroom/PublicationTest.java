@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Publishing a roster undoes no other change, and loses no mail. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -111,7 +110,6 @@ class PublicationTest {
     }
 
     @Test
-    @ExpectedToFail("One silent host is taken to be dead, even if the host that stays has not caught up")
     void aSilentHostIsNotDroppedWithTheLastCopyOfATip(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -137,7 +135,12 @@ class PublicationTest {
             newsroom.stop(1);
             newsroom.start(1);
             newsroom.admin.removeHost(2);
-            assertThat(publish(newsroom, newsroom.admin)).hasSize(1);
+            assertThatThrownBy(() -> publish(newsroom, newsroom.admin))
+                    .isInstanceOfSatisfying(
+                            Problem.class, e -> assertThat(e.hint()).contains("--abandon", "loses any mail"));
+            assertThat(newsroom.dial().viewDirectory(0).rosterNumber()).isOne();
+            assertThat(abandon(newsroom, newsroom.admin)).hasSize(1);
+            assertThat(newsroom.dial().directory(0).roster().terms().hosts()).hasSize(1);
         }
     }
 
@@ -183,7 +186,6 @@ class PublicationTest {
     }
 
     @Test
-    @ExpectedToFail("A roster that removes someone is published on the word of a stale host")
     void aSpareFolderThatRemovesOneJournalistDoesNotBringBackAnother(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             for (String name : List.of("Ada", "Ben", "Cy")) newsroom.hire(name);
@@ -213,7 +215,6 @@ class PublicationTest {
     }
 
     @Test
-    @ExpectedToFail("Against a stale roster, a mere renewal looks like a removal")
     void norDoesOneWhoseDiskIsOlderThanARemovalThatTheSpareKnows(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             for (String name : List.of("Ada", "Ben", "Cy")) newsroom.hire(name);
@@ -245,7 +246,6 @@ class PublicationTest {
     }
 
     @Test
-    @ExpectedToFail("A stale host takes each removal, so only one silent host is ever leaving")
     void twoSilentHostsAreNotDroppedOneAtATime(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
@@ -284,6 +284,143 @@ class PublicationTest {
             newsroom.awaitCaughtUp();
             assertThat(newsroom.itemsAt(4)).containsExactlyInAnyOrderElementsOf(items);
         }
+    }
+
+    @Test
+    void aSilentHostIsNotDroppedWithATipThatOnlyItSignedFor(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            cutOff(newsroom, 1);
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isOne();
+            cutOff(newsroom, 2);
+            newsroom.admin.removeHost(2);
+            assertThatThrownBy(() -> publish(newsroom, newsroom.admin)).hasMessageContaining("1 of its 2 answered");
+
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    void theRosterInANewHostsKeyDoesNotShowThatASilentHostHasLeft(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
+            newsroom.stop(2);
+            newsroom.stop(1);
+            Disks.wipe(newsroom.disk(1));
+            newsroom.start(1);
+            newsroom.admin.removeHost(2);
+            newsroom.start(newsroom.admin.addHost());
+            assertThatThrownBy(() -> publish(newsroom, newsroom.admin)).hasMessageContaining("was not published");
+
+            newsroom.start(2);
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(2);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    void aJournalistIsRemovedUnforcedWhileAHostIsDown(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
+            newsroom.stop(2);
+            newsroom.admin.removeJournalist("Ben");
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(1);
+            assertThat(journalists(newsroom)).containsExactly("Ada");
+        }
+    }
+
+    @Test
+    void aFailureAfterTheRosterWasSentSaysSo(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (int host = 1; host <= 2; host++) {
+                newsroom.tamper(
+                        host,
+                        (request, honest) -> request instanceof Request.PutDirectory
+                                ? new Response.Refused(Response.Refusal.STORAGE_FAILED)
+                                : honest);
+            }
+            newsroom.admin.renew(35, 30);
+            assertThatThrownBy(() -> publish(newsroom, newsroom.admin))
+                    .hasMessageContaining("Roster 2 was sent to the hosts, and may be in effect");
+        }
+    }
+
+    @Test
+    void evenAForcedSpareFolderUndoesNoChangeThatAHostRemembers(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben", "Cy")) newsroom.hire(name);
+            Disks.copy(root.resolve("admin"), root.resolve("spare"));
+            newsroom.admin.removeJournalist("Ben");
+            newsroom.start(newsroom.admin.addHost());
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(3);
+            for (int host = 1; host <= 3; host++) newsroom.stop(host);
+            Disks.wipe(newsroom.disk(1));
+            newsroom.start(1);
+            Administration spare = Administration.open(root.resolve("spare"), Days.of(newsroom.network.now()));
+            for (int renewals = 0; renewals < 2; renewals++) spare.renew(35, 30);
+            spare.removeJournalist("Cy");
+            assertThat(abandon(newsroom, spare)).hasSize(1);
+
+            for (int host = 2; host <= 3; host++) newsroom.start(host);
+            newsroom.awaitCaughtUp();
+            assertThat(journalists(newsroom)).containsExactly("Ada");
+            assertThat(newsroom.dial().directory(0).roster().terms().hosts()).hasSize(3);
+            Polling.await(
+                    "a warning", () -> newsroom.host(1).warnings().toString().contains("Two copies"));
+
+            var theirs = new ArrayList<Roster>();
+            var again = new Publication(spare.history(), newsroom.network.join(), true, each -> "" + theirs.add(each));
+            assertThatThrownBy(again::run).hasMessageContaining("It would add Ben");
+            spare.adopt(theirs.getLast());
+            assertThat(publish(newsroom, spare)).hasSize(3);
+            assertThat(journalists(newsroom)).containsExactly("Ada");
+            assertThat(newsroom.dial().directory(0).roster().forks()).isEmpty();
+        }
+    }
+
+    @Test
+    void aNewHostDoesNotGiveItsRosterToAStaleOne(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.stop(2);
+            newsroom.stop(1);
+            newsroom.start(1);
+            startAndAwaitIntroduction(newsroom, newsroom.admin.addHost());
+            assertThat(newsroom.dial().viewDirectory(0).rosterNumber()).isOne();
+        }
+    }
+
+    @Test
+    void aRemovalInTheKeyOfASpareFoldersHostIsNotSpread(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Disks.copy(root.resolve("admin"), root.resolve("spare"));
+            for (String name : List.of("Ada", "Ben", "Cy")) newsroom.hire(name);
+            Administration spare = Administration.open(root.resolve("spare"), Days.of(newsroom.network.now()));
+            spare.removeHost(2);
+            Files.copy(spare.hostFile(spare.addHost()), newsroom.admin.hostFile(3));
+            startAndAwaitIntroduction(newsroom, 3);
+            assertThat(newsroom.dial().directory(0).roster().terms().hosts()).isEqualTo(newsroom.invitation.hosts());
+        }
+    }
+
+    private static void cutOff(FakeNewsroom newsroom, int host) throws Exception {
+        Address address = newsroom.key(host).address();
+        newsroom.network.tap = (from, to, _) -> {
+            if (from.equals(address) || to.equals(address)) throw new IOException("it is cut off");
+        };
+    }
+
+    private static List<String> journalists(FakeNewsroom newsroom) throws Problem {
+        return newsroom.dial().directory(0).roster().terms().journalists().stream()
+                .map(Journalist::name)
+                .toList();
+    }
+
+    private static Set<Address> abandon(FakeNewsroom newsroom, Administration folder) throws Problem {
+        return new Publication(folder.history(), newsroom.network.join(), true, _ -> "").run();
     }
 
     /** A host that is refused introduces itself at once, and announces again when that has failed or succeeded. */

@@ -178,7 +178,8 @@ final class NewsroomCommand {
                     Path file,
             @Option(
                             names = "--abandon",
-                            description = "Remove hosts at once, even if the others have not copied their mail.")
+                            description =
+                                    "Do not wait for hosts that are silent or have not caught up. Mail that only a removed host has is lost.")
                     boolean abandon,
             @Mixin JoinOptions join)
             throws Problem {

@@ -19,7 +19,7 @@ record HostRuns(Map<SimHost, Integer> starts, int roster) {
 
     /**
      * Whether two hosts have since been restarted, added or removed, as far as a reader can tell. A hostile one may claim a
-     * restart, and any two changes of the roster may have added a host and removed it again.
+     * restart.
      */
     boolean twoHaveHadABreak(World world) {
         Set<SimHost> unbroken = world.honestHosts().stream()
@@ -29,7 +29,6 @@ record HostRuns(Map<SimHost, Integer> starts, int roster) {
         long broken = world.everyHost.stream()
                 .filter(host -> !unbroken.contains(host) && host.removedBy > roster)
                 .count();
-        int changes = world.administrator.roster().terms().number() - roster;
-        return broken + changes / 2 >= 2;
+        return broken >= 2;
     }
 }

@@ -86,7 +86,37 @@ final class RandomStory {
         }
         // The oldest host is removed each time, so none of the first remains.
         if (oneIn(8)) insert(steps, Collections.nCopies(6, new Step.ChangeHosts(0)));
+        if (oneIn(6)) insert(steps, spareFolder());
+        if (oneIn(6)) insert(steps, silentHostIsRemoved());
         return steps;
+    }
+
+    private List<Step> spareFolder() {
+        var steps = new ArrayList<Step>(List.of(new Step.BackUp(1), new Step.Dismiss(anyone())));
+        steps.addAll(silenceAndLoseADisk());
+        steps.addAll(List.of(new Step.PublishSpare(!oneIn(3)), new Step.End(0), new Step.End(1)));
+        return steps;
+    }
+
+    private List<Step> silentHostIsRemoved() {
+        var steps = new ArrayList<Step>(List.of(new Step.Tip(anyone(), oneIn(3) ? fileBytes() : 0, 1, 0)));
+        steps.addAll(silenceAndLoseADisk());
+        steps.addAll(Collections.nCopies(random.nextInt(1, 4), new Step.ChangeHosts(0)));
+        steps.addAll(List.of(new Step.Publish(oneIn(3)), new Step.End(0), new Step.Publish(false)));
+        return steps;
+    }
+
+    /** The first host falls silent, and perhaps the third, and then the second loses its disk. */
+    private List<Step> silenceAndLoseADisk() {
+        var steps = new ArrayList<Step>(List.of(new Step.Begin(0, silence(0))));
+        if (oneIn(2)) steps.add(new Step.Begin(1, silence(2)));
+        steps.add(new Step.Begin(2, oneIn(2) ? new Fault.OldDisk(1) : new Fault.EmptyDisk(1)));
+        return steps;
+    }
+
+    private Fault silence(int host) {
+        return oneOf(
+                List.of(new Fault.Kill(host), new Fault.Pause(host), new Fault.Partition(host, true, true, false)));
     }
 
     private List<Step> sharedFiles() {

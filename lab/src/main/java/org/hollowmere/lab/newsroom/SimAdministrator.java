@@ -1,23 +1,28 @@
 package org.hollowmere.lab.newsroom;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.RosterHistory;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.rpc.RpcTransport;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +37,18 @@ final class SimAdministrator extends Person {
     private @Nullable Invitation invitation;
     private @Nullable Roster roster;
     private int lastChangeOfHosts;
+
+    /** The file {@code roster} of the spare folder. */
+    private @Nullable RosterHistory spare;
+
+    /** The roster of the spare folder that the hosts were last found to have. */
+    private @Nullable Roster foreign;
+
+    /** Since the last change. */
+    private boolean spareWasUsed;
+
+    /** The count of disk losses when a host's removal was signed, unless it has been forced since. */
+    private int diskLossesAtRemoval = -1;
 
     SimAdministrator(World world) {
         super(world, "admin");
@@ -72,6 +89,7 @@ final class SimAdministrator extends Person {
             Administration folder = Administration.create(
                     machine.disk().folder(), "The Courier", story.hosts(), story.retentionDays(), today());
             roster = folder.roster();
+            spare = folder.history();
             invitation = new Invitation(roster.newsroom(), roster.terms().hosts(), List.of());
             for (int number = 1; number <= story.hosts(); number++) startHost(folder, number);
         });
@@ -114,6 +132,7 @@ final class SimAdministrator extends Person {
             folder.removeHost(host.number);
             host.removedBy = folder.roster().terms().number();
             world.truth.onDiskLoss(host, () -> host.removed = true);
+            diskLossesAtRemoval = world.truth.diskLosses();
             // An invitation whose only remaining host is hostile leads nowhere, whatever the programs do.
             if (world.honestHosts().stream()
                     .anyMatch(other -> invitation().hosts().contains(other.key.address()))) return;
@@ -122,27 +141,62 @@ final class SimAdministrator extends Person {
         });
     }
 
+    void publishAgain(boolean abandon) {
+        start(abandon ? "publishes with --abandon" : "publishes", process -> publish(open(), process, abandon));
+    }
+
+    void publishSpare(boolean abandon) {
+        start("publishes the spare folder" + (abandon ? " with --abandon" : ""), process -> {
+            Administration main = open();
+            Path copy = machine.disk().folder().resolve("spare");
+            Files.createDirectories(copy);
+            Files.copy(main.rosterFile().resolveSibling("root.key"), copy.resolve("root.key"), REPLACE_EXISTING);
+            requireNonNull(spare).write(copy.resolve("roster"));
+            Administration folder = Administration.open(copy, today());
+            do
+                folder.renew(
+                        Administration.DEFAULT_ROSTER_DAYS,
+                        folder.roster().terms().retentionDays());
+            while (folder.roster().terms().number() <= roster().terms().number());
+            spare = folder.history();
+            spareWasUsed = true;
+            if (abandon) diskLossesAtRemoval = -1;
+            try {
+                new Publication(spare, dial(process).network(), abandon, _ -> "").run();
+                world.log.count("spare folders published");
+            } catch (Problem e) {
+                told(e.what());
+            }
+        });
+    }
+
+    private Administration open() throws Problem {
+        return Administration.open(machine.disk().folder(), today());
+    }
+
     private void change(String what, Change change) {
         start(what, process -> {
-            Administration folder = Administration.open(machine.disk().folder(), today());
+            Administration folder = open();
+            // Otherwise this change would be refused, and would have to be made again.
+            if (spareWasUsed) adopt(folder, requireNonNull(spare).newest().merge(folder.roster()));
+            spareWasUsed = false;
             change.make(folder);
             Roster.Terms terms = folder.roster().terms();
             if (!terms.hosts().equals(roster().terms().hosts())) {
                 lastChangeOfHosts = terms.number();
                 world.calm.onInterruption();
             }
+            boolean dismisses =
+                    !terms.journalists().containsAll(roster().terms().journalists());
+            if (!dismisses) spare = folder.history();
             roster = folder.roster();
-            publish(folder, process);
+            publish(folder, process, false);
         });
     }
 
-    private void publish(Administration folder, SimProcess process) throws Problem, IOException {
+    private void publish(Administration folder, SimProcess process, boolean insists) throws Problem, IOException {
         // A hostile host can keep the others from ever catching up.
-        boolean abandon = world.hasHostileHost();
-        Set<Address> informed = new Publication(folder.history(), dial(process).network(), abandon, _ -> {
-                    throw new AssertionError("the only folder is told that another has signed");
-                })
-                .run();
+        Set<Address> informed = followAdvice(folder, dial(process).network(), insists || world.hasHostileHost());
         List<Integer> numbers = world.hosts.stream()
                 .filter(host -> informed.contains(host.key.address()))
                 .map(host -> host.number)
@@ -150,11 +204,52 @@ final class SimAdministrator extends Person {
         told("Roster " + roster().terms().number() + " is on hosts " + numbers + ".");
         for (SimHost host : List.copyOf(world.hosts)) {
             if (!host.removed) continue;
+            if (diskLossesAtRemoval == world.truth.diskLosses()) world.truth.onRemovedSafely(host);
             world.log.note(name, "switches off " + host.machine.name());
             host.close();
             world.switchedOffAt = world.scheduler.now();
             world.hosts.remove(host);
         }
+    }
+
+    private Set<Address> followAdvice(Administration folder, RpcTransport network, boolean abandon) throws Problem {
+        if (abandon) diskLossesAtRemoval = -1;
+        foreign = null;
+        try {
+            return new Publication(folder.history(), network, abandon, this::onForeign).run();
+        } catch (Problem e) {
+            Roster theirs = foreign;
+            boolean insists = !abandon && e.hint().contains("--abandon") && allWaitForAHostThatIsGone();
+            if (theirs == null && !insists) throw e;
+            told(e.what());
+            world.log.count(insists ? "publications forced past a host that is gone" : "rosters adopted");
+            if (theirs != null) adopt(folder, theirs);
+            return followAdvice(folder, network, abandon || insists);
+        }
+    }
+
+    /** They have lost its removal with their disks, after it was switched off. */
+    private boolean allWaitForAHostThatIsGone() {
+        List<Address> existing =
+                world.hosts.stream().map(host -> host.key.address()).toList();
+        Predicate<SimHost> waits = host -> !existing.containsAll(host.roster().hosts());
+        return world.hosts.stream().anyMatch(waits)
+                && world.hosts.stream()
+                        .allMatch(waits.or(host -> host.contents().directory() == null));
+    }
+
+    private String onForeign(Roster theirs) {
+        if (!spareWasUsed) throw new AssertionError("the folder is told of a roster that it has adopted or signed");
+        foreign = theirs;
+        return "";
+    }
+
+    private void adopt(Administration folder, Roster theirs) throws Problem {
+        folder.adopt(theirs);
+        for (Journalist each : theirs.terms().journalists()) {
+            if (hasDismissed(each.name())) folder.removeJournalist(each.name());
+        }
+        roster = folder.roster();
     }
 
     private void startHost(Administration folder, int number) throws IOException {

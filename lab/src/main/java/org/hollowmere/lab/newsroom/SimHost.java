@@ -10,6 +10,7 @@ import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.host.HostStore;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class SimHost {
 
     /** What it had when it was last looked at. */
     final Set<ItemId> held = new HashSet<>();
+
+    /** The journalists whose removal it had then. */
+    final Set<String> removals = new HashSet<>();
 
     /** The roster no longer names it, though it may not know. */
     boolean removed;
@@ -63,9 +67,13 @@ final class SimHost {
         return disk.read();
     }
 
-    int rosterNumber() {
+    Roster.Terms roster() {
         KeyDirectory directory = contents().directory();
-        return (directory == null ? key.roster() : directory.roster()).terms().number();
+        return (directory == null ? key.roster() : directory.roster()).terms();
+    }
+
+    int rosterNumber() {
+        return roster().number();
     }
 
     /** Does nothing if it is running. */
@@ -111,6 +119,7 @@ final class SimHost {
             close();
             machine.disk().restore(restoreBackup ? backup : SimDisk.Image.EMPTY);
             held.clear();
+            removals.clear();
         });
     }
 

@@ -37,6 +37,15 @@ sealed interface Step {
     /** Adds a third host, or removes this one of three. */
     record ChangeHosts(int host) implements Step {}
 
+    /**
+     * A copy of the administrator's folder, which has missed the dismissals since any other change, is renewed until its
+     * number is the highest, and published.
+     */
+    record PublishSpare(boolean abandon) implements Step {}
+
+    /** The administrator publishes again, as after a refusal. */
+    record Publish(boolean abandon) implements Step {}
+
     /** A stranger who has the invitation stores letters that nobody can open. */
     record Junk(int letters) implements Step {}
 

@@ -102,6 +102,8 @@ final class StoryRun {
             case Step.Dismiss(int who) -> administrator.dismiss(who);
             case Step.Renew(int retentionDays) -> administrator.renew(retentionDays);
             case Step.ChangeHosts(int host) -> administrator.changeHosts(host);
+            case Step.PublishSpare(boolean abandon) -> administrator.publishSpare(abandon);
+            case Step.Publish(boolean abandon) -> administrator.publishAgain(abandon);
             case Step.Junk(int letters) -> world.stranger.sendJunk(letters);
             case Step.BackUp(int number) -> {
                 SimHost host = World.pick(world.hosts, number);

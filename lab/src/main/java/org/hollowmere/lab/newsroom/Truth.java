@@ -20,6 +20,7 @@ import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.protocol.Request;
 import org.jspecify.annotations.Nullable;
@@ -180,11 +181,36 @@ final class Truth {
                 world.log.check(Rule.KEPT, kept, host.machine.name(), "has lost " + mail);
             }
             if (host.warnings().isEmpty()) checkCaughtUp(host, disk, owed);
+            checkRemovalsKept(host);
             host.held.clear();
             host.held.addAll(disk.whole());
             directories.add(disk.directory());
         }
         followDirectories(directories);
+    }
+
+    private void checkRemovalsKept(SimHost host) {
+        for (String name : world.administrator.dismissals().keySet()) {
+            boolean removed = hasRemoved(host.roster(), name);
+            boolean kept = removed || !host.removals.contains(name);
+            world.log.check(Rule.READERS, kept, host.machine.name(), "has taken " + name + " back");
+            if (removed) host.removals.add(name);
+        }
+    }
+
+    /** A spare folder's roster has a higher number, and still names them. */
+    private boolean hasRemoved(Roster.Terms roster, String name) {
+        return roster.number() >= world.administrator.dismissals().getOrDefault(name, Integer.MAX_VALUE)
+                && !names(roster.journalists(), name);
+    }
+
+    /** {@code publish} has removed the host unforced, and no disk was lost since the removal was signed. */
+    void onRemovedSafely(SimHost host) {
+        for (Mail mail : all(each -> isOwed(each) && each.goodReceipts >= 2)) {
+            if (!host.contents().whole().containsAll(mail.items())) continue;
+            String story = "was removed with the last copy of " + mail;
+            world.log.check(Rule.REPLACEABLE, copies(mail) > 0, host.machine.name(), story);
+        }
     }
 
     /** A host that shows no warning has whatever the others had when it started. */
@@ -217,11 +243,12 @@ final class Truth {
         }
         world.administrator
                 .dismissals()
-                .forEach((name, since) -> follow(
+                .keySet()
+                .forEach(name -> follow(
                         removedSince,
                         name,
                         directories,
-                        directory -> directory.roster().terms().number() >= since));
+                        directory -> hasRemoved(directory.roster().terms(), name)));
     }
 
     /** A fact is established once every honest host has it, and stays so while any has. */

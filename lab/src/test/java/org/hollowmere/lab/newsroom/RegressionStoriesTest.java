@@ -15,7 +15,6 @@ import org.hollowmere.lab.newsroom.machine.SimNetwork;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the search has found, each cut down to the steps that show it. Every rule is checked in every story. */
 @Tag("slow")
@@ -342,7 +341,6 @@ class RegressionStoriesTest {
     }
 
     @Test
-    @ExpectedToFail("A host that has lost its disk cannot show that it did so before its new peer was added")
     void nobodyIsWarnedWhenDisksAndThenHostsAreReplacedBetweenTwoChecks() throws Exception {
         Log log = play(
                 3,

@@ -19,6 +19,9 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.format.Changes;
+import org.hollowmere.newsroom.format.Changes.Change;
+import org.hollowmere.newsroom.format.Changes.Kind;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Invitation;
@@ -70,7 +73,14 @@ public final class Administration {
                 .map(seed -> seed.address(Platform.current().crypto()))
                 .toList();
         var terms = new Roster.Terms(
-                1, today + DEFAULT_ROSTER_DAYS, retentionDays, Roster.FormerRetention.NONE, name, addresses, List.of());
+                1,
+                today + DEFAULT_ROSTER_DAYS,
+                retentionDays,
+                Roster.FormerRetention.NONE,
+                name,
+                addresses,
+                List.of(),
+                Changes.noneSince(1));
         var administration = new Administration(folder, root, RosterHistory.of(sign(root, terms)), today);
         try {
             for (int i = 0; i < seeds.size(); i++)
@@ -201,7 +211,8 @@ public final class Administration {
                         old.formerFor(retentionDays, today),
                         old.name(),
                         old.hosts(),
-                        old.journalists())));
+                        old.journalists(),
+                        old.changes())));
     }
 
     /** Writes the invitation for the present hosts, as a link and as a QR code. */
@@ -249,9 +260,19 @@ public final class Administration {
     private Roster next(Roster.Terms old, int number, List<Address> hosts, List<Journalist> journalists)
             throws Problem {
         int expires = Math.max(old.expires(), today + DEFAULT_ROSTER_DAYS);
+        long now = Platform.current().wallClock();
+        var changes = new ArrayList<Change>();
+        for (Address host : without(hosts, old.hosts())) changes.add(new Change(Kind.HOST_ADDED, host, number, now));
+        for (Address host : without(old.hosts(), hosts)) changes.add(new Change(Kind.HOST_REMOVED, host, number, now));
+        for (Journalist each : without(old.journalists(), journalists))
+            changes.add(new Change(Kind.JOURNALIST_REMOVED, each.id(), number, now));
         return sign(
                 root,
-                new Roster.Terms(number, expires, old.retentionDays(), old.former(), old.name(), hosts, journalists));
+                old.with(number, expires, hosts, journalists, old.changes().and(changes)));
+    }
+
+    static <T> List<T> without(List<T> all, List<T> others) {
+        return all.stream().filter(each -> !others.contains(each)).toList();
     }
 
     private static Roster sign(Seed root, Roster.Terms terms) throws Problem {

@@ -1,13 +1,15 @@
 package org.hollowmere.newsroom.admin;
 
+import static org.hollowmere.newsroom.admin.Administration.without;
+
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
@@ -18,10 +20,9 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.platform.Platform;
-import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
-import org.hollowmere.newsroom.rpc.DirectoryView;
+import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.RpcTransport;
 import org.hollowmere.newsroom.text.Text;
@@ -31,8 +32,8 @@ import org.hollowmere.node.problem.Problem;
  * Gives a folder's newest roster to the hosts, unless that would undo another folder's changes or lose mail. It needs no
  * key.
  *
- * <p>Confirmed mail is on two hosts. So hosts that still answer are removed one at a time, each once those that stay have
- * caught up, by publishing the rosters in between.
+ * <p>The hosts are given only what a {@link Survey} allows. Several are removed one at a time, by publishing the rosters
+ * in between.
  */
 public final class Publication {
     /** Is given the hosts' roster, when this folder did not sign it. Returns the advice on what to do. */
@@ -41,61 +42,79 @@ public final class Publication {
         String onForeign(Roster theirs) throws Problem;
     }
 
+    private static final String RISKS = " If a host is gone for good, or a removal cannot wait, --abandon publishes it"
+            + " now. That loses any mail which only a removed host has. And if another copy of this folder was used since,"
+            + " someone whom it removed can read new tips until a host that knows of it is back.";
+
     private final RosterHistory history;
     private final Roster newest;
-    private final RpcTransport network;
+    private final HostGroup hosts;
     private final boolean abandon;
     private final Conflict conflict;
-    private final Set<Address> silent = new HashSet<>();
+    private final Set<Address> asked;
 
-    /** With {@code abandon}, hosts are removed whatever they alone may hold. */
+    /** The number of the last roster that any host may have been given. */
+    private int offered;
+
+    /** With {@code abandon}, the roster is given to whichever hosts answer, unless one shows that it would undo another. */
     public Publication(RosterHistory history, RpcTransport network, boolean abandon, Conflict conflict) {
         this.history = history;
-        this.network = network;
         this.abandon = abandon;
         this.conflict = conflict;
         newest = history.newest();
+        hosts = groupOf(newest, network);
+        asked = new LinkedHashSet<>(hosts.addresses());
     }
 
     /** Returns the hosts that have the newest roster. */
     public Set<Address> run() throws Problem {
-        HostGroup named = groupOf(newest.terms().hosts());
-        checkInDate(newest, named);
-        HostGroup hosts = groupOf(rosterInUse(named).terms().hosts());
-        for (long movedAt = Platform.current().nanoTime(); ; ) {
-            DirectoryView view = hosts.viewDirectory(0);
-            checkOwn(view.answers().values());
-            if (!abandon && !removesAnyone(view)) view.requireConclusive();
-            if (!abandon && dropsTwoSilentHosts(view))
-                throw notCopied(view.directory().roster());
-            if (abandon || isSafe(newest, view))
-                return give(newest, groupOf(newest.terms().hosts()));
-            Optional<Roster> step = nextStep(view, Days.of(hosts.now()));
-            if (step.isPresent()) {
-                give(step.get(), groupOf(step.get().terms().hosts()));
-                movedAt = Platform.current().nanoTime();
-            } else if (Futures.hasPassed(network.timeouts().response(), movedAt)) {
-                throw notCopied(view.directory().roster());
-            } else {
-                spread(view, hosts);
-            }
-            pause();
+        try {
+            return publish();
+        } catch (Problem e) {
+            if (offered == 0) throw e;
+            throw new Problem(
+                    e.what() + " Roster " + offered + " was sent to the hosts, and may be in effect all the same.",
+                    e.hint());
         }
     }
 
-    /** Without any check of what it replaces. Returns the hosts that have it. */
+    private Set<Address> publish() throws Problem {
+        checkInDate(newest, hosts);
+        for (long movedAt = Platform.current().nanoTime(); ; pause()) {
+            Survey survey = survey();
+            checkOwn(survey);
+            if (abandon || survey.allows(newest.terms())) return offer(newest);
+            Optional<Roster> step = nextStep(survey);
+            if (step.isPresent()) {
+                offer(step.get());
+                movedAt = Platform.current().nanoTime();
+            } else if (Futures.hasPassed(hosts.network().timeouts().response(), movedAt)) {
+                throw refusal(survey);
+            }
+        }
+    }
+
+    private Set<Address> offer(Roster roster) throws Problem {
+        offered = roster.terms().number();
+        return give(roster, groupOf(roster, hosts.network()));
+    }
+
+    /** Without any check of what it replaces. Returns the hosts that show it afterwards. */
     public static Set<Address> give(Roster roster, HostGroup hosts) throws Problem {
         checkInDate(roster, hosts);
-        Request request = putting(roster);
-        Set<Address> told =
-                hosts.askAll(host -> host.ask(request, Response.Done.class)).keySet();
-        Roster theirs = hosts.directory(0).roster();
-        if (!Arrays.equals(theirs.signature(), roster.signature())) {
+        var request = new Request.PutDirectory(new KeyDirectory(roster, List.of()));
+        Map<Address, Roster> shown = new LinkedHashMap<>(hosts.askAll(host -> {
+            host.ask(request, Response.Done.class);
+            return directoryOf(host).directory().roster();
+        }));
+        Roster theirs = shown.values().stream().reduce(Roster::merge).orElseThrow();
+        if (!theirs.isSameAs(roster)) {
             throw new Problem(
                     "The hosts have roster " + theirs.terms().number() + ", which this one does not replace.",
                     "Publish again, to see how they differ.");
         }
-        return told;
+        shown.values().removeIf(each -> !each.isSameAs(roster));
+        return shown.keySet();
     }
 
     private static void checkInDate(Roster roster, HostGroup hosts) throws Problem {
@@ -109,39 +128,48 @@ public final class Publication {
                         + ". Check the date on the computer that signs, and run `hollowmere newsroom renew` there.");
     }
 
-    /** A host that has just been added shows the roster in its key, which may be newer, but it is stale until that is in use. */
-    private Roster rosterInUse(HostGroup hosts) throws Problem {
-        var answers = new ArrayList<>(ask(hosts));
-        checkOwn(answers);
-        if (answers.stream().allMatch(Publication::isStale)) {
-            int today = Days.of(hosts.now());
-            List<Address> earlier = history.newestFirst().stream()
-                    .filter(roster -> roster.terms().expires() > today)
-                    .flatMap(roster -> without(roster.terms().hosts(), hosts.addresses()).stream())
-                    .distinct()
-                    .toList();
-            answers.addAll(tryAsk(earlier));
+    /** Of the hosts of the newest roster and of the one in use, or of all that may know which that is. */
+    private Survey survey() throws Problem {
+        while (true) {
+            try {
+                var survey = new Survey(hosts.ask(List.copyOf(asked), Publication::directoryOf));
+                Optional<Roster> inUse = survey.inUse();
+                if (!alsoAsk(inUse.isPresent() ? List.of(inUse.get()) : inDate())) return survey;
+            } catch (Problem e) {
+                if (!alsoAsk(inDate())) throw e;
+            }
         }
-        return answers.stream()
-                .max(Comparator.<Response.Published, Boolean>comparing(answer -> !isStale(answer))
-                        .thenComparingInt(Publication::numberOf))
-                .orElseThrow()
-                .directory()
-                .roster();
     }
 
-    /** Two copies of a folder can each have signed a roster of the highest number. */
-    private void checkOwn(Collection<Response.Published> answers) throws Problem {
-        int highest = answers.stream().mapToInt(Publication::numberOf).max().orElse(0);
-        for (Response.Published answer : answers) {
-            Roster theirs = answer.directory().roster();
-            if (theirs.terms().number() < highest || history.includes(theirs)) continue;
-            throw new Problem(
-                    "The hosts have roster " + highest
-                            + ", which this one does not follow from, so it was not published."
-                            + changesFrom(theirs.terms()),
-                    conflict.onForeign(theirs));
-        }
+    /** Says whether they name any host that has not been asked. */
+    private boolean alsoAsk(List<Roster> rosters) {
+        return asked.addAll(rosters.stream()
+                .flatMap(roster -> roster.terms().hosts().stream())
+                .toList());
+    }
+
+    private List<Roster> inDate() throws Problem {
+        int today = Days.of(hosts.now());
+        return history.newestFirst().stream()
+                .filter(roster -> roster.terms().expires() > today)
+                .toList();
+    }
+
+    /** Another folder's roster counts unless it has been replaced, and its changes count even then. */
+    private void checkOwn(Survey survey) throws Problem {
+        int replacedBelow =
+                survey.inUse().map(roster -> roster.terms().number()).orElse(0);
+        Optional<Roster> foreign = survey.rosters().stream()
+                .filter(shown -> !newest.terms().follows(shown.terms())
+                        || (shown.terms().number() >= replacedBelow && !history.includes(shown)))
+                .reduce(Roster::merge);
+        if (foreign.isEmpty()) return;
+        Roster theirs = survey.inUse().map(foreign.get()::merge).orElse(foreign.get());
+        throw new Problem(
+                "The hosts have roster " + theirs.terms().number()
+                        + ", which this one does not follow from, so it was not published."
+                        + changesFrom(theirs.terms()),
+                conflict.onForeign(theirs));
     }
 
     private String changesFrom(Roster.Terms theirs) {
@@ -155,113 +183,51 @@ public final class Publication {
     }
 
     /** The newest that is safe now. It must not bring in anyone who was added by mistake and removed again. */
-    private Optional<Roster> nextStep(DirectoryView view, int today) {
-        Roster.Terms theirs = view.directory().roster().terms();
+    private Optional<Roster> nextStep(Survey survey) throws Problem {
+        Roster.Terms theirs = survey.inUse().map(Roster::terms).orElse(null);
+        if (theirs == null) return Optional.empty();
         Roster.Terms ours = newest.terms();
-        return history.newestFirst().stream()
-                .filter(step ->
-                        step.terms().number() > theirs.number() && step.terms().expires() > today)
+        return inDate().stream()
+                .filter(step -> step.terms().number() > Math.max(theirs.number(), offered))
                 .filter(step ->
                         ours.journalists().containsAll(without(step.terms().journalists(), theirs.journalists())))
                 .filter(step -> ours.hosts().containsAll(without(step.terms().hosts(), theirs.hosts())))
-                .filter(step -> isSafe(step, view))
+                .filter(step -> survey.allows(step.terms()))
                 .findFirst();
     }
 
-    /** A host that has lost its disk may be waiting for a dead one, which the others' roster has removed. */
-    private void spread(DirectoryView view, HostGroup hosts) {
-        Roster theirs = view.directory().roster();
-        List<Roster> older = view.answers().values().stream()
-                .filter(answer -> numberOf(answer) < view.rosterNumber())
-                .map(answer -> answer.directory().roster())
-                .toList();
-        boolean safe = older.stream()
-                .flatMap(
-                        roster -> without(roster.terms().hosts(), theirs.terms().hosts()).stream())
-                .noneMatch(this::answers);
-        if (safe && !older.isEmpty()) hosts.tryAll(host -> host.ask(putting(theirs)));
-    }
-
-    /** Nothing can be copied from a host that is down, and the others cannot catch up until it has been removed. */
-    private boolean isSafe(Roster next, DirectoryView view) {
-        List<Address> now = view.directory().roster().terms().hosts();
-        List<Address> leaving = without(now, next.terms().hosts());
-        List<Address> staying = without(now, leaving);
-        if (leaving.size() == 1 && !staying.isEmpty() && view.hostsCaughtUp().containsAll(staying)) return true;
-        return leaving.stream().noneMatch(host -> answers(host, view));
-    }
-
-    /** Stale hosts may have forgotten another folder's roster. Only a removal is worth that risk, since it cannot wait. */
-    private boolean removesAnyone(DirectoryView view) {
-        Roster.Terms theirs = view.directory().roster().terms();
-        return !newest.terms().hosts().containsAll(theirs.hosts())
-                || !newest.terms().journalists().containsAll(theirs.journalists());
-    }
-
-    /** Two hosts may be the only ones with a confirmed letter, and silence does not show that they are dead. */
-    private boolean dropsTwoSilentHosts(DirectoryView view) {
-        List<Address> leaving = without(
-                view.directory().roster().terms().hosts(), newest.terms().hosts());
-        return leaving.size() > 1
-                && leaving.stream().filter(host -> !answers(host, view)).count() > 1;
-    }
-
-    private boolean answers(Address host, DirectoryView view) {
-        return view.answers().containsKey(host) || answers(host);
-    }
-
-    private boolean answers(Address host) {
-        return !silent.contains(host) && !tryAsk(List.of(host)).isEmpty();
-    }
-
-    private Collection<Response.Published> tryAsk(List<Address> hosts) {
-        try {
-            return hosts.isEmpty() ? List.of() : ask(groupOf(hosts));
-        } catch (Problem _) {
-            silent.addAll(hosts);
-            return List.of();
+    private Problem refusal(Survey survey) {
+        String refused = "Roster " + newest.terms().number() + " was not published";
+        Roster.Terms theirs = survey.inUse().map(Roster::terms).orElse(null);
+        if (theirs == null) {
+            return new Problem(
+                    Text.of("problem_catching_up") + " " + refused + ".",
+                    "Start the other hosts, and publish again." + RISKS);
         }
-    }
-
-    private static Collection<Response.Published> ask(HostGroup hosts) throws Problem {
-        return hosts.askAll(host -> host.ask(new Request.GetDirectory(0, 0), Response.Published.class))
-                .values();
-    }
-
-    private static Request putting(Roster roster) {
-        return new Request.PutDirectory(new KeyDirectory(roster, List.of()));
-    }
-
-    private static boolean isStale(Response.Published answer) {
-        return answer.freshness() == Freshness.STALE;
-    }
-
-    private static int numberOf(Response.Published answer) {
-        return answer.directory().roster().terms().number();
-    }
-
-    private Problem notCopied(Roster theirs) {
+        long heard =
+                theirs.hosts().stream().filter(survey.answers()::containsKey).count();
         return new Problem(
-                "Roster " + newest.terms().number() + " was not published: it removes a host whose mail the others may"
-                        + " not all have copied. The hosts have roster "
-                        + theirs.terms().number() + ".",
+                refused + ": it removes a host whose mail the others may not all have copied. The hosts have roster "
+                        + theirs.number() + ", and " + heard + " of its "
+                        + theirs.hosts().size() + " answered.",
                 "Keep every host running, old and new, and publish again once `hollowmere status` says that they have"
-                        + " caught up. If that cannot wait, --abandon removes it now, and may lose mail.");
+                        + " caught up." + RISKS);
     }
 
     private void pause() throws Problem {
         try {
-            Futures.sleep(network.timeouts().retry());
+            Futures.sleep(hosts.network().timeouts().retry());
         } catch (InterruptedIOException _) {
             throw Text.problem("stopped");
         }
     }
 
-    private HostGroup groupOf(List<Address> hosts) {
-        return new HostGroup(network, new Invitation(newest.newsroom(), hosts, List.of()));
+    private static Response.Published directoryOf(HostClient host) throws IOException {
+        return host.ask(new Request.GetDirectory(0, 0), Response.Published.class);
     }
 
-    private static <T> List<T> without(List<T> all, List<T> others) {
-        return all.stream().filter(each -> !others.contains(each)).toList();
+    private static HostGroup groupOf(Roster roster, RpcTransport network) {
+        return new HostGroup(
+                network, new Invitation(roster.newsroom(), roster.terms().hosts(), List.of()));
     }
 }

@@ -43,7 +43,13 @@ public final class Encoding {
     }
 
     public static void version(WireReader in) throws Malformed {
-        if (in.u8() != VERSION) throw new Malformed(OTHER_VERSION);
+        version(in, VERSION, VERSION);
+    }
+
+    static int version(WireReader in, int oldest, int newest) throws Malformed {
+        int version = in.u8();
+        if (version < oldest || version > newest) throw new Malformed(OTHER_VERSION);
+        return version;
     }
 
     /** What to do about a file that does not parse. One of another version is not damaged. */

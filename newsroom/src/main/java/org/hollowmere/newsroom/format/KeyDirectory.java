@@ -29,9 +29,9 @@ public record KeyDirectory(Roster roster, List<WeeklyPrekey> prekeys) {
         Encoding.writeList(out, prekeys, WeeklyPrekey::write);
     }
 
-    /** The higher roster, and the highest generation of each of its journalists' prekeys. A tie keeps ours. */
+    /** The merged roster, and the highest generation of each of its journalists' prekeys. */
     public KeyDirectory merge(KeyDirectory other) {
-        Roster newest = other.roster.terms().number() > roster.terms().number() ? other.roster : roster;
+        Roster newest = roster.merge(other.roster);
         var best = new LinkedHashMap<Place, WeeklyPrekey>();
         for (List<WeeklyPrekey> side : List.of(prekeys, other.prekeys)) {
             for (WeeklyPrekey prekey : side) {

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.format;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -11,14 +13,23 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
-/** Who a newsroom's hosts and journalists are, signed by its root key. The highest number wins. */
-public record Roster(NewsroomId newsroom, Terms terms, byte[] signature) {
+/**
+ * Who a newsroom's hosts and journalists are, signed by its root key. The highest number wins.
+ *
+ * @param forks lower rosters with changes that this one has missed, as {@link Forks} explains. Mostly there are none.
+ */
+public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<Roster> forks) {
     public static final int MAX_HOSTS = 5;
     public static final int MAX_JOURNALISTS = 32;
     public static final int MAX_RETENTION_DAYS = 90;
 
     /** This long before it expires, hosts and desks start to warn. */
     public static final int WARNING_DAYS = 10;
+
+    /** One with no changes and no forks is still written as version 2. */
+    private static final int VERSION = 3;
+
+    private static final int PLAIN_VERSION = 2;
 
     /** A retention that an earlier roster had. Mail of that many {@code days} can be stored {@code until} that day. */
     public record FormerRetention(int days, int until) {
@@ -33,16 +44,19 @@ public record Roster(NewsroomId newsroom, Terms terms, byte[] signature) {
             FormerRetention former,
             String name,
             List<Address> hosts,
-            List<Journalist> journalists) {
+            List<Journalist> journalists,
+            Changes changes) {
         static Terms read(WireReader in) throws Malformed {
+            int number = Encoding.number(in);
             var terms = new Terms(
-                    Encoding.number(in),
+                    number,
                     Encoding.number(in),
                     in.u8(),
                     new FormerRetention(in.u8(), Encoding.number(in)),
                     Encoding.name(Encoding.text(in)),
                     readHosts(in),
-                    Encoding.list(in, MAX_JOURNALISTS, Journalist::read));
+                    Encoding.list(in, MAX_JOURNALISTS, Journalist::read),
+                    in.remaining() == 0 ? Changes.noneSince(number) : Changes.read(in));
             if (terms.retentionDays < 1 || Math.max(terms.retentionDays, terms.former.days) > MAX_RETENTION_DAYS) {
                 throw new Malformed("mail is kept for 1 to " + MAX_RETENTION_DAYS + " days");
             }
@@ -50,6 +64,15 @@ public record Roster(NewsroomId newsroom, Terms terms, byte[] signature) {
                 throw new Malformed("a journalist is named twice");
             }
             return terms;
+        }
+
+        public Terms with(int number, int expires, List<Address> hosts, List<Journalist> journalists, Changes changes) {
+            return new Terms(number, expires, retentionDays, former, name, hosts, journalists, changes);
+        }
+
+        /** Whether these have missed none of the other's changes. */
+        public boolean follows(Terms other) {
+            return changes.missedOf(other.changes).isEmpty();
         }
 
         /** What a successor with that retention must say of the longer ones before it. */
@@ -66,8 +89,17 @@ public record Roster(NewsroomId newsroom, Terms terms, byte[] signature) {
             Encoding.writeText(out, name);
             Encoding.writeIds(out, hosts);
             Encoding.writeList(out, journalists, Journalist::write);
+            if (!isPlain()) changes.write(out);
             return out.toBytes();
         }
+
+        private boolean isPlain() {
+            return changes.equals(Changes.noneSince(number));
+        }
+    }
+
+    public Roster(NewsroomId newsroom, Terms signed, byte[] signature) {
+        this(newsroom, signed, signature, List.of());
     }
 
     /** Refuses terms that no reader would accept. */
@@ -79,41 +111,68 @@ public record Roster(NewsroomId newsroom, Terms terms, byte[] signature) {
 
     /** Checks the signature against the root key that the roster names. Whose key that is, the caller must check. */
     public static Roster read(WireReader in) throws Malformed {
-        Encoding.version(in);
-        byte[] root = in.bytes(Id.SIZE);
-        byte[] terms = in.blob();
-        byte[] signature = in.bytes(Crypto.SIGNATURE);
-        Suite.verify(root, signature, "roster", root, terms);
-        return new Roster(new NewsroomId(root), Encoding.whole(terms, Terms::read), signature);
+        int version = Encoding.version(in, PLAIN_VERSION, VERSION);
+        var newsroom = new NewsroomId(in.bytes(Id.SIZE));
+        var all = new ArrayList<>(List.of(readSigned(in, newsroom)));
+        if (version == VERSION) all.addAll(Encoding.list(in, Forks.MAX, _ -> readSigned(in, newsroom)));
+        return Forks.merge(all);
     }
 
     public void write(WireWriter out) {
-        out.u8(Encoding.VERSION).bytes(newsroom.reveal()).blob(terms.toBytes()).bytes(signature);
+        boolean plain = signed.isPlain() && forks.isEmpty();
+        writeSigned(out.u8(plain ? PLAIN_VERSION : VERSION).bytes(newsroom.reveal()));
+        if (!plain) Encoding.writeList(out, forks, Roster::writeSigned);
+    }
+
+    /** Those that hold: the signed ones, with the changes of the forks. */
+    public Terms terms() {
+        return forks.isEmpty() ? signed : Forks.apply(signed, forks);
+    }
+
+    /** The higher of the two, which undoes none of the other's {@link Changes}. */
+    public Roster merge(Roster other) {
+        return Forks.merge(List.of(this, other));
+    }
+
+    /** Whether both are one signed roster, with the same forks. */
+    public boolean isSameAs(Roster other) {
+        return Arrays.equals(Encoding.bytesOf(this::write), Encoding.bytesOf(other::write));
     }
 
     /** An item made late on {@code day} is still kept for the whole retention. */
     public int expiryOfItem(int day) {
-        return day + terms.retentionDays + 1;
+        return day + signed.retentionDays + 1;
     }
 
     /** The latest expiry that an item of that day can have, since it may have been sealed under an earlier roster. */
     public int latestExpiryOfItem(int day) {
-        return Math.max(expiryOfItem(day), Math.min(day + terms.former.days + 1, terms.former.until));
+        return Math.max(expiryOfItem(day), Math.min(day + signed.former.days + 1, signed.former.until));
     }
 
     /** The day of the oldest item that a host can still have. */
     public int oldestStoredDay(int today) {
-        return today - Math.max(terms.retentionDays, terms.former.until > today ? terms.former.days : 0);
+        return today - Math.max(signed.retentionDays, signed.former.until > today ? signed.former.days : 0);
     }
 
     public Optional<Journalist> journalist(JournalistId id) {
-        return terms.journalists.stream().filter(each -> each.id().equals(id)).findFirst();
+        return terms().journalists.stream().filter(each -> each.id().equals(id)).findFirst();
     }
 
     /** The author of a reply, if this roster vouches for them on the reply's day. */
     public Optional<Journalist> authorOf(Letter reply) {
         JournalistId author = reply.journalist();
-        return author == null || reply.day() >= terms.expires ? Optional.empty() : journalist(author);
+        return author == null || reply.day() >= signed.expires ? Optional.empty() : journalist(author);
+    }
+
+    private static Roster readSigned(WireReader in, NewsroomId newsroom) throws Malformed {
+        byte[] terms = in.blob();
+        byte[] signature = in.bytes(Crypto.SIGNATURE);
+        Suite.verify(newsroom.reveal(), signature, "roster", newsroom.reveal(), terms);
+        return new Roster(newsroom, Encoding.whole(terms, Terms::read), signature);
+    }
+
+    private void writeSigned(WireWriter out) {
+        out.blob(signed.toBytes()).bytes(signature);
     }
 
     /** One host named twice could give two receipts. */

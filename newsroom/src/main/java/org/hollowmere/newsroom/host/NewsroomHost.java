@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Credential;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Item;
@@ -20,6 +22,7 @@ import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.MailboxTag;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.platform.Futures;
@@ -140,8 +143,12 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         // A stale host's roster may still name someone who has left, and who can open a provisional letter.
         boolean showsProvisional = freshness != Freshness.STALE;
         return switch (request) {
-            case Request.GetDirectory(int firstWeek, int weeks) ->
-                new Response.Published(freshness, runId, storage.directory().weeks(firstWeek, weeks));
+            case Request.GetDirectory(int firstWeek, int weeks) -> {
+                KeyDirectory directory = storage.directory().weeks(firstWeek, weeks);
+                // If a host has left this roster meanwhile, catching up has started again.
+                followRoster(network);
+                yield new Response.Published(Collections.min(List.of(freshness, freshness())), runId, directory);
+            }
             case Request.PutDirectory(KeyDirectory directory) -> {
                 storage.merge(directory, today);
                 yield new Response.Done();
@@ -296,7 +303,12 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     private void followRoster(RpcTransport network) {
         synchronized (peers) {
-            List<Address> hosts = storage.directory().roster().terms().hosts();
+            Roster.Terms roster = storage.directory().roster().terms();
+            List<Address> hosts = roster.hosts();
+            for (Address peer : hosts) {
+                boolean isNew = noLongerStale && !peer.equals(address) && !peers.containsKey(peer);
+                if (isNew && wasAddedDuringThisRun(peer, roster, network)) inherit(peer, List.of(Lineage.BEGINNING));
+            }
             // What a removed host had may now have a single copy, so catching up with the others starts again.
             if (!hosts.containsAll(peers.keySet())) {
                 peers.values().forEach(Replicator::close);
@@ -304,16 +316,29 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             }
             for (Address peer : hosts) {
                 if (peer.equals(address) || peers.containsKey(peer)) continue;
-                var replicator =
-                        new Replicator(network, storage, peer, this::onProgress, theirs -> inherit(peer, theirs));
+                var replicator = new Replicator(
+                        network, storage, peer, this::onProgress, theirs -> inherit(peer, theirs.runsWith(address)));
                 peers.put(peer, replicator);
                 replicator.start();
             }
         }
     }
 
-    private synchronized void inherit(Address peer, Lineage theirs) {
-        lineage = lineage.inheriting(peer, theirs.runsWith(address));
+    /** That a peer is new to this run is not enough: an old disk may have forgotten it, and the others never have heard. */
+    private boolean wasAddedDuringThisRun(Address peer, Roster.Terms roster, RpcTransport network) {
+        try {
+            long now = Math.max(network.now(), Platform.current().wallClock());
+            long began = now - Futures.since(startedAt).toMillis();
+            return roster.changes()
+                    .of(Changes.Kind.HOST_ADDED)
+                    .anyMatch(added -> added.subject().equals(peer) && began < added.at() && added.at() <= now);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private synchronized void inherit(Address peer, List<Long> runs) {
+        lineage = lineage.inheriting(peer, runs);
     }
 
     private void runUpkeep(RpcTransport network) {

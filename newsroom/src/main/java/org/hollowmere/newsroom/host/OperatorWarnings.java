@@ -59,7 +59,7 @@ final class OperatorWarnings {
         else if (current.contains(CATCHING_UP)) LOG.info("The newsroom host has caught up, files included");
         if (freshness == Freshness.STALE && settled) {
             now.add(
-                    "The newsroom host cannot check its disk against another host, so nobody can write or read through it alone. Start the other hosts, or remove a lost one with `hollowmere newsroom remove-host` and publish the roster.");
+                    "The newsroom host cannot check its disk against another host, so nobody can write or read through it alone. Start the other hosts, or remove one that is gone for good with `hollowmere newsroom remove-host` and `publish --abandon`.");
         }
         if (storage.takeRefusedForSpace() || peers.stream().anyMatch(Replicator::lacksRoom)) {
             now.add("The newsroom host has refused mail for lack of space." + MAKE_ROOM);
@@ -79,6 +79,10 @@ final class OperatorWarnings {
         if (roster.expires() - today.network() <= Roster.WARNING_DAYS) {
             now.add("From " + LocalDate.ofEpochDay(roster.expires()) + " the roster is out of date, and nobody can"
                     + " write. Run `hollowmere newsroom renew`, and publish the result.");
+        }
+        if (!storage.directory().roster().forks().isEmpty()) {
+            now.add(
+                    "Two copies of the newsroom's folder have signed different rosters. Whoever either has removed stays removed. Run `hollowmere newsroom publish`, and follow its advice.");
         }
         if (!roster.hosts().contains(address)) now.add("This host is no longer in its newsroom's roster.");
         if (peers.stream().anyMatch(peer -> peer.silence().compareTo(PEER_SILENCE) > 0)) {

@@ -17,6 +17,7 @@ import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Receipt;
+import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
@@ -47,10 +48,10 @@ final class StoragePolicy {
         this.quota = quota;
         this.run = run;
         this.onChange = onChange;
-        var given = new KeyDirectory(key.roster(), List.of());
-        Optional<KeyDirectory> stored = store.directory();
-        directory = stored.orElse(given).merge(given);
-        rosterPublished = stored.filter(this::hasOurRoster).isPresent();
+        directory = new KeyDirectory(key.roster(), List.of());
+        Optional<KeyDirectory> published = store.directory().filter(this::hasOurRoster);
+        rosterPublished = published.isPresent();
+        directory = published.orElse(directory);
     }
 
     HostStore store() {
@@ -66,10 +67,11 @@ final class StoragePolicy {
         return rosterPublished;
     }
 
-    /** Changes with the roster and the prekeys, whose numbers only rise. */
+    /** Changes with the roster, its forks and the prekeys. */
     long directoryDigest() {
         KeyDirectory now = directory;
-        long digest = now.roster().terms().number();
+        long digest = Bytes.i64(now.roster().signature(), 0);
+        for (Roster fork : now.roster().forks()) digest += Bytes.i64(fork.signature(), 0);
         for (WeeklyPrekey prekey : now.prekeys()) digest += Bytes.i64(prekey.signature(), 0);
         return digest;
     }
@@ -85,19 +87,20 @@ final class StoragePolicy {
         return refused;
     }
 
+    /** The roster in the key may never be published, so it is neither stored nor kept as a fork, but only replaced. */
     synchronized void merge(KeyDirectory offered, Today today) throws IOException {
+        if (!rosterPublished && !hasOurRoster(offered)) return;
         int thisWeek = Days.week(today.network() - 1);
-        KeyDirectory merged = directory
+        KeyDirectory merged = (rosterPublished ? directory : new KeyDirectory(offered.roster(), List.of()))
                 .merge(offered.weeks(thisWeek, KeyDirectory.MAX_WEEKS))
                 .weeks(Days.week(today.earliest() - 1), Integer.MAX_VALUE);
         // A clock that stays behind must not make the directory grow until it cannot be read.
         if (merged.prekeys().size() > KeyDirectory.MAX_PREKEYS) merged = merged.weeks(thisWeek, KeyDirectory.MAX_WEEKS);
         byte[] bytes = Encoding.bytesOf(merged::write);
-        boolean publishes = !rosterPublished && hasOurRoster(offered);
-        if (!publishes && Arrays.equals(bytes, Encoding.bytesOf(directory::write))) return;
+        if (rosterPublished && Arrays.equals(bytes, Encoding.bytesOf(directory::write))) return;
         store.saveDirectory(bytes);
-        rosterPublished |= publishes;
         directory = merged;
+        rosterPublished = true;
         onChange.run();
     }
 

@@ -1,18 +1,17 @@
 package org.hollowmere.newsroom.journalist;
 
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.protocol.Lineage;
@@ -53,7 +52,10 @@ final class LostMailDetector {
             boolean addedAfterPeerLeft =
                     names(peer) && !names(host) && !lineage.firstHosts().contains(peer);
             List<Long> since = lineage.runsWith(peer);
-            return addedAfterPeerLeft || since.contains(runs.get(host)) || since.contains(runs.get(peer));
+            return addedAfterPeerLeft
+                    || since.contains(Lineage.BEGINNING)
+                    || since.contains(runs.get(host))
+                    || since.contains(runs.get(peer));
         }
     }
 
@@ -80,7 +82,12 @@ final class LostMailDetector {
     private static boolean mayHaveLost(Checkpoint last, Roster roster, Map<Address, Lineage> lineages) {
         var hosts = new LinkedHashSet<>(last.roster.terms().hosts());
         hosts.addAll(lineages.keySet());
-        int unseen = unseenHosts(last.roster.terms(), roster.terms());
+        Changes changes = roster.terms().changes();
+        for (Changes.Change change : last.roster.terms().changes().missedOf(changes)) {
+            if (change.kind() == Changes.Kind.HOST_REMOVED) hosts.add((Address) change.subject());
+        }
+        // Any two changes that are not listed may have added a host and removed it again.
+        int unseen = (changes.since() - last.roster.terms().number()) / 2;
         boolean alone = hosts.size() == 1 && roster.terms().hosts().size() == 1;
         hosts.removeIf(host -> roster.terms().hosts().contains(host) && !lineages.containsKey(host));
         for (Address host : hosts) {
@@ -93,18 +100,6 @@ final class LostMailDetector {
             }
         }
         return unseen > 1;
-    }
-
-    /** How many hosts may have been added and removed again between two rosters. Each change takes one number. */
-    private static int unseenHosts(Roster.Terms from, Roster.Terms to) {
-        int explained = differences(from.hosts(), to.hosts()) + differences(from.journalists(), to.journalists());
-        return (to.number() - from.number() - explained) / 2;
-    }
-
-    private static <T> int differences(List<T> some, List<T> others) {
-        Set<T> all = new HashSet<>(some);
-        all.addAll(others);
-        return 2 * all.size() - some.size() - others.size();
     }
 
     private Optional<Checkpoint> load() throws IOException {

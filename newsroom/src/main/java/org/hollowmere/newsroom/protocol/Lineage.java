@@ -26,6 +26,9 @@ public record Lineage(long run, List<Address> firstHosts, Map<Address, List<Long
     /** For a source, who keeps nothing to compare it with. */
     public static final Lineage NONE = new Lineage(0, List.of(), Map.of());
 
+    /** Stands for a run that began before one of the two was added, and so before they had signed for anything. */
+    public static final long BEGINNING = -1;
+
     /** Beyond these the oldest are forgotten, which can cause a warning but cannot hide one. */
     private static final int MAX_RUNS = 16;
 

@@ -230,7 +230,7 @@ public final class HostGroup {
         return ask(addresses, task);
     }
 
-    <T> Map<Address, T> ask(List<Address> hosts, Task<T> task) throws Problem {
+    public <T> Map<Address, T> ask(List<Address> hosts, Task<T> task) throws Problem {
         return new Broadcast<>(this, suspected, task).run(hosts, hosts.size(), _ -> true);
     }
 

@@ -60,7 +60,14 @@ final class Example {
         return Roster.sign(
                 ROOT,
                 new Roster.Terms(
-                        number, DAY + 30, 30, Roster.FormerRetention.NONE, "The Courier", hosts, List.of(journalists)));
+                        number,
+                        DAY + 30,
+                        30,
+                        Roster.FormerRetention.NONE,
+                        "The Courier",
+                        hosts,
+                        List.of(journalists),
+                        Changes.noneSince(number)));
     }
 
     static Journalist ada() {

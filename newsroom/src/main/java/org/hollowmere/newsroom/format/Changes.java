@@ -1,0 +1,78 @@
+package org.hollowmere.newsroom.format;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/**
+ * The changes that led to a roster, and that no other roster may undo unawares. Two copies of the administrator's folder
+ * can each sign rosters, and their numbers do not show that one has missed what the other did.
+ *
+ * @param since the number of the roster after which none is left out
+ */
+public record Changes(int since, List<Change> oldestFirst) {
+    private static final int MAX = 128;
+
+    public enum Kind {
+        HOST_ADDED,
+        HOST_REMOVED,
+        JOURNALIST_REMOVED
+    }
+
+    /** The {@code roster} that made it was signed {@code at} these Unix milliseconds, by the signer's clock. */
+    public record Change(Kind kind, Id subject, int roster, long at) {
+        static Change read(WireReader in) throws Malformed {
+            Kind kind = in.oneOf(Kind.values());
+            byte[] id = in.bytes(Id.SIZE);
+            return new Change(
+                    kind,
+                    kind == Kind.JOURNALIST_REMOVED ? new JournalistId(id) : new Address(id),
+                    Encoding.number(in),
+                    in.i64());
+        }
+
+        void write(WireWriter out) {
+            out.u8(kind.ordinal()).bytes(subject.reveal()).u32(roster).i64(at);
+        }
+    }
+
+    /** For a first roster, and for one of version 2. */
+    public static Changes noneSince(int roster) {
+        return new Changes(roster, List.of());
+    }
+
+    public Changes and(Collection<Change> more) {
+        List<Change> all = Stream.concat(oldestFirst.stream(), more.stream())
+                .distinct()
+                .sorted(Comparator.comparingInt(Change::roster))
+                .toList();
+        int excess = all.size() - MAX;
+        if (excess <= 0) return new Changes(since, all);
+        return new Changes(Math.max(since, all.get(excess - 1).roster), all.subList(excess, all.size()));
+    }
+
+    /** Those of the other's that these lack, and have not merely forgotten. */
+    public List<Change> missedOf(Changes other) {
+        return other.oldestFirst.stream()
+                .filter(change -> !oldestFirst.contains(change) && (oldestFirst.size() < MAX || change.roster > since))
+                .toList();
+    }
+
+    public Stream<Change> of(Kind kind) {
+        return oldestFirst.stream().filter(change -> change.kind == kind);
+    }
+
+    static Changes read(WireReader in) throws Malformed {
+        return new Changes(Encoding.number(in), Encoding.list(in, MAX, Change::read));
+    }
+
+    void write(WireWriter out) {
+        Encoding.writeList(out.u32(since), oldestFirst, Change::write);
+    }
+}
