@@ -37,13 +37,13 @@ class Administrator:
             await self._sign("remove-host", host.key_number)
             host.key_number = re.search(r"--newsroom-host .*host-(\d+)\.key", added)[1]
             host.start()
-            await self.publish()
+            await self.publish("--abandon")
             await self._sign("invite")
 
-    async def publish(self):
+    async def publish(self, *flags):
         """Until it says that all hosts have the roster."""
         for _ in range(PUBLISH_TRIES):
-            result = await self.commands.run("newsroom", "publish", *self.commands.admin, *self.commands.join)
+            result = await self.commands.run("newsroom", "publish", *flags, *self.commands.admin, *self.commands.join)
             self.record.add("publish", who="administrator", calm=False, **result)
             if re.search(r"(\d) of \1 hosts", result["out"]):
                 return

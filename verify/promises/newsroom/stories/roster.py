@@ -247,7 +247,7 @@ async def the_dead_host_is_removed_and_the_other_has_an_old_disk(room):
     one.come_back(old)
     await room.sign("remove-host", 2)
     await sleep(10)
-    await room.publish()
+    await room.publish(abandon=True)
     room.claim("T19", await one.caught_up(), "removing the dead host opens the newsroom again")
     ada, visit = await asyncio.gather(room.desk("list", "Ada"), room.replies("s"))
     room.claim(
@@ -257,6 +257,45 @@ async def the_dead_host_is_removed_and_the_other_has_an_old_disk(room):
         ada,
         visit,
     )
+
+
+@story("roster")
+async def a_silent_host_has_the_last_copy(room):
+    one, two = await room.open()
+    old = one.snapshot()
+    tip = await room.sent("s")
+    two.pause()
+    one.come_back(old)
+    await room.sign("remove-host", 2)
+    await sleep(10)
+    refused = await room.admin("publish", *joining())
+    room.claim("T38", refused.code and refused.says("--abandon"), "silence is not taken for death", refused)
+    two.resume()
+    await room.settled(one, two)
+    published = await room.publish()
+    two.kill()
+    inbox = await room.inbox("Ada")
+    room.claim("T38", published and whole(inbox, tip), "once it is back, it is removed and nothing is lost", inbox)
+
+
+@story("roster")
+async def the_spare_stick_is_forced_on_an_old_disk(room):
+    one, two = await room.open(desks=("Ada", "Ben", "Cy"))
+    spare, old = shutil.copytree(room.stick, room.dir / "spare"), one.snapshot()
+    await room.sign("remove-journalist", "Ben")
+    await room.publish()
+    two.pause()
+    one.come_back(old)
+    await room.admin("renew", stick=spare)
+    await room.admin("remove-journalist", "Cy", stick=spare)
+    await sleep(10)
+    refused = await room.admin("publish", *joining(), stick=spare)
+    room.claim("T36", refused.code and refused.says("--abandon"), "a stale host vouches for nothing", refused)
+    forced = await room.admin("publish", "--abandon", *joining(), stick=spare)
+    two.resume()
+    await room.settled(one, two)
+    tip = await room.sent("s")
+    room.claim("T36", tip.rows[-1]["readers"] == ["Ada"], "both sticks' removals hold", forced, tip)
 
 
 @story("roster")

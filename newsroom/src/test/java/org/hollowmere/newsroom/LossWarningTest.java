@@ -3,6 +3,7 @@ package org.hollowmere.newsroom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import org.hollowmere.newsroom.protocol.Freshness;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -153,6 +154,40 @@ class LossWarningTest {
                             ? new Response.Progress(it.chunks(), it.receipt(), runs.incrementAndGet())
                             : honest);
             assertThat(newsroom.send(newsroom.newSource(), "tip")).isOne();
+        }
+    }
+
+    @Test
+    void renewalsAreNotTakenForAHostThatCameAndWent(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            loseDisks(newsroom, 1);
+            newsroom.awaitCaughtUp();
+            for (int renewals = 0; renewals < 4; renewals++) newsroom.admin.renew(35, 30);
+            newsroom.publish();
+            assertThat(newsroom.sync(ada)).isEmpty();
+        }
+    }
+
+    @Test
+    void anOldDiskThatHasForgottenANewPeerDoesNotHideWhatBothLost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            Address second = newsroom.key(2).address();
+            newsroom.network.tap = (from, to, _) -> {
+                if (from.equals(second) || to.equals(second)) throw new IOException("host 2 is cut off");
+            };
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.publish();
+            assertThat(newsroom.send(newsroom.newSource(), "on hosts 1 and 3")).isEqualTo(2);
+            newsroom.stop(3);
+            Disks.wipe(newsroom.disk(3));
+            loseDisks(newsroom, 1);
+            newsroom.network.tap = (_, _, _) -> {};
+            Polling.await("host 1", () -> newsroom.listingAt(1).freshness() == Freshness.CAUGHT_UP);
+            newsroom.start(3);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.sync(ada)).contains(WARNING);
         }
     }
 

@@ -95,6 +95,7 @@ final class RandomStory {
         var steps = new ArrayList<Step>(List.of(new Step.BackUp(1), new Step.Dismiss(anyone())));
         steps.addAll(silenceAndLoseADisk());
         steps.addAll(List.of(new Step.PublishSpare(!oneIn(3)), new Step.End(0), new Step.End(1)));
+        if (oneIn(2)) steps.add(new Step.Publish(false));
         return steps;
     }
 

@@ -1,0 +1,67 @@
+package org.hollowmere.newsroom.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.format.Changes.Change;
+import org.hollowmere.newsroom.format.Changes.Kind;
+import org.junit.jupiter.api.Test;
+
+class ForksTest {
+    private final Journalist ada = Example.ada();
+    private final Journalist ben = Example.ben();
+    private final Roster first = Example.roster(1, ada, ben);
+
+    ForksTest() throws Malformed {}
+
+    @Test
+    void aRemovalOutlastsAHigherRosterThatMissedIt() throws Malformed {
+        Roster removal = next(first, ada);
+        Roster spare = next(next(first, ada, ben), ada, ben);
+        for (Roster merged : List.of(removal.merge(spare), spare.merge(removal))) {
+            Roster read = Encoding.whole(Encoding.bytesOf(merged::write), Roster::read);
+            assertThat(read.terms().number()).isEqualTo(3);
+            assertThat(read.merge(spare).terms().journalists()).containsExactly(ada);
+        }
+    }
+
+    @Test
+    void twoRostersOfOneNumberMergeAlikeInEitherOrder() throws Malformed {
+        Roster one = next(first, ada);
+        Roster other = next(first, ben);
+        assertThat(one.merge(other).isSameAs(other.merge(one))).isTrue();
+        assertThat(one.merge(other).terms().journalists()).isEmpty();
+    }
+
+    @Test
+    void aReplayedRemovalDoesNotUndoALaterHiring() throws Malformed {
+        Roster removal = next(first, ada);
+        Roster newest = next(removal, ada, ben);
+        // Far more changes than a roster lists.
+        for (int round = 0; round < 200; round++) {
+            assertThat(newest.merge(removal).isSameAs(newest)).isTrue();
+            newest = next(next(newest, ben), ada, ben);
+        }
+    }
+
+    @Test
+    void aRosterOfVersion2IsReadAndWrittenAsItWas() throws Malformed {
+        byte[] bytes = Encoding.bytesOf(Example.roster(7, ada)::write);
+        assertThat(bytes[0]).isEqualTo((byte) 2);
+        assertThat(Encoding.bytesOf(Encoding.whole(bytes, Roster::read)::write)).isEqualTo(bytes);
+        assertThat(Encoding.bytesOf(next(first, ada)::write)[0]).isEqualTo((byte) 3);
+    }
+
+    private static Roster next(Roster roster, Journalist... journalists) throws Malformed {
+        Roster.Terms old = roster.terms();
+        int number = old.number() + 1;
+        List<Journalist> staying = List.of(journalists);
+        List<Change> removals = old.journalists().stream()
+                .filter(each -> !staying.contains(each))
+                .map(each -> new Change(Kind.JOURNALIST_REMOVED, each.id(), number, 0))
+                .toList();
+        return Roster.sign(
+                Example.ROOT, old.with(number, old.expires(), old.hosts(), staying, old.changes().and(removals)));
+    }
+}
