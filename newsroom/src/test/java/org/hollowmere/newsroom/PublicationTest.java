@@ -18,9 +18,11 @@ import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.testing.Disks;
@@ -403,6 +405,31 @@ class PublicationTest {
             Files.copy(spare.hostFile(spare.addHost()), newsroom.admin.hostFile(3));
             startAndAwaitIntroduction(newsroom, 3);
             assertThat(newsroom.dial().directory(0).roster().terms().hosts()).isEqualTo(newsroom.invitation.hosts());
+        }
+    }
+
+    @Test
+    void aDeskThatHasTheNewInvitationTooEarlyDoesNotPublishItsRoster(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.admin.removeHost(2);
+            newsroom.start(newsroom.admin.addHost());
+            var early = new HostGroup(newsroom.network.join(), newsroom.admin.invite(List.of()));
+            var _ = catchThrowable(new HostSync(ada, early)::sync);
+            assertThat(newsroom.dial().directory(0).roster().terms().hosts()).isEqualTo(newsroom.invitation.hosts());
+        }
+    }
+
+    @Test
+    void newHostsCanBeStartedThoughAllTheOldOnesAreGone(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (int old = 1; old <= 2; old++) {
+                newsroom.stop(old);
+                newsroom.start(newsroom.admin.addHost());
+                newsroom.admin.removeHost(old);
+            }
+            assertThat(abandon(newsroom, newsroom.admin)).hasSize(2);
+            newsroom.awaitCaughtUp();
         }
     }
 

@@ -136,7 +136,10 @@ public final class Publication {
                 Optional<Roster> inUse = survey.inUse();
                 if (!alsoAsk(inUse.isPresent() ? List.of(inUse.get()) : inDate())) return survey;
             } catch (Problem e) {
-                if (!alsoAsk(inDate())) throw e;
+                if (alsoAsk(inDate())) continue;
+                // Hosts that have nothing but their keys say so until they are given a roster.
+                if (e.what().equals(Text.of("problem_catching_up"))) return new Survey(Map.of());
+                throw e;
             }
         }
     }

@@ -13,8 +13,7 @@ import org.hollowmere.newsroom.protocol.Response;
 /** What the hosts said at one time, and which rosters that makes it safe to give them. Silence counts for nothing. */
 record Survey(Map<Address, Response.Published> answers) {
     /**
-     * The newest roster of a host that it names, and that is not stale. A stale host may have an old disk, or the roster
-     * in its key, which need never have been published.
+     * The newest roster of a host that it names, and that is not stale. A stale host may have an old disk.
      */
     Optional<Roster> inUse() {
         return answers.entrySet().stream()

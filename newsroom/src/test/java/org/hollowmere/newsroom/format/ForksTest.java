@@ -62,6 +62,12 @@ class ForksTest {
                 .map(each -> new Change(Kind.JOURNALIST_REMOVED, each.id(), number, 0))
                 .toList();
         return Roster.sign(
-                Example.ROOT, old.with(number, old.expires(), old.hosts(), staying, old.changes().and(removals)));
+                Example.ROOT,
+                old.with(
+                        number,
+                        old.expires(),
+                        old.hosts(),
+                        staying,
+                        old.changes().and(removals)));
     }
 }
