@@ -16,16 +16,16 @@ incomplete fetches too. A host now counts as caught up only when a further listi
 **Options that lost.** Comparing runs alone is shorter, but warns after every rolling restart, which the guide promises not to do. One list of runs for all peers would let a hostile host vouch for two honest ones.
 
 **Cost.** The listing changed, and grew by 60 to 400 bytes for desks and hosts. Catching up takes one more round trip. A desk also warns, with nothing lost, if between two checks a dead host was replaced by
-`add-host` and then `remove-host`, or a host was added and another restarted, or a host restarted and the roster was renewed twice. Nothing can be called certainly lost any more. A source whose reply was lost has only a standing sentence,
+`add-host` and then `remove-host`, or a host was added and another restarted before it had caught up with it. Nothing can be called certainly lost any more. A source whose reply was lost has only a standing sentence,
 that a reply can be lost; the desks are warned.
 
 **Checkers.** The search's judge no longer excuses a missing warning because a host is hostile, takes "has not caught up" for one, or accepts one after any single restart, and it requires that the warning clears. Its hostile host
 now lies about its runs. Its rule for sources, and that of `verify/newsroom`, accept the standing sentence, since the other is gone. `nobodyIsWarnedWhenDisksAreReplacedOneAfterTheOther` has the desks check once between the
-restarts and the change of hosts; without that they get [a false warning](bug-false-warning-after-new-host.md), which is open. Two of the new rules were narrowed after a seed had failed: a check under a fault does not count as the last full one (9301357), and a failure is
+restarts and the change of hosts; without that they got [a false warning](bug-false-warning-after-new-host.md), which has since been fixed. Two of the new rules were narrowed after a seed had failed: a check under a fault does not count as the last full one (9301357), and a failure is
 excused while every host has lost a removal with its disk (9300856).
 
 **Rerun.** Seeds 1101281 and 1107106, and 8,000 new ones, whose few failures had other causes and were mended. On real processes, rolling restarts and disks (twice over) and the replacement of a running host raised no warning, and both desks were warned when every disk went back.
 That check's claim that a source is told "may have lost" fails, since the sentence is gone. No hostile host was run on real processes.
 
 **Attacked.** By reading: a peer that restarts during the copying, runs that a third host supplies, and hosts that are added or removed. No missed loss was found, but for [one race](bug-loss-between-receipts.md), since mended: between one letter's two receipts, the first host loses its disk and
-catches up, and then the second loses its disk at once. Four changes of the roster between two checks can also warn a desk, with no restart at all. [The changes to the judge](changed-tests-hosts.md) were checked, and one excuse was narrowed.
+catches up, and then the second loses its disk at once. Four changes of the roster between two checks also warned a desk, with no restart at all, until rosters [listed their changes](bug-false-warning-after-new-host.md). [The changes to the judge](changed-tests-hosts.md) were checked, and one excuse was narrowed.

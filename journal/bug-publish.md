@@ -19,16 +19,14 @@ theirs over. A host that answers is removed only by itself, and only when all th
 The search, once its administrator used these checks, found `publish` waiting for ever for hosts that had lost an earlier removal (seed 9301802). While it waits, it now gives them the newest of the hosts' own rosters, if that drops
 only hosts that are silent.
 
-**What remains.** One host that does not answer for 30 s
-is taken to be dead, and is removed. If the other has lost its disk too, desks are warned. A spare folder that removes someone is published even if only a host with an old disk answers, which cannot know of
-an earlier removal. Refusing would keep today's leaver in the roster for as long as a host is down.
-Both are open bugs, with tests: [the silent host](bug-silent-host-dropped.md) and [the spare's removal](bug-spare-removal-undoes-another.md).
+**What remained.** One host that did not answer for 30 s was taken to be dead, and a spare folder that removed someone was published even if only a host with an old disk answered.
+[One rule](bug-publish-through-stale-hosts.md) has since replaced these cases, and the giving of rosters while it waits.
 
-**Cost.** One more round trip for `publish`, up to 30 s more to remove a dead host, and up to 60 s of waiting for each host that is removed. The file `roster` grows by a roster with each change, up to 256.
+**Cost.** One more round trip for `publish`, and up to 60 s of waiting for each host that is removed. The file `roster` grows by a roster with each change, up to 256.
 
 **Rerun.** Both cases on real processes, and the replacement of every host, one at a time. `adopt`, `--abandon` and the sibling only in tests and the search.
 
 **Attacked.** Both bugs came back by other ways. With both old hosts silent for 30 s, `publish` dropped them, and all their mail; that now needs `--abandon` (`twoSilentHosts…`). And while only a host with an empty disk answered,
 a spare folder's renewal was given to it before the command failed, and Ben was back; the command now fails first (`aHostWithAnOldDiskDoesNotVouch…`). Both tests failed. Neither case was run on real processes, but the three earlier ones were run again, and hold.
 
-**Attacked.** A later reader ran more cases. Both bugs still come back while only stale hosts answer: [an open bug of its own](bug-publish-through-stale-hosts.md).
+**Attacked.** A later reader ran more cases. Both bugs still came back while only stale hosts answered: [a bug of its own](bug-publish-through-stale-hosts.md).

@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -31,6 +32,15 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class FalseHostTest {
     private final SecureRandom random = new SecureRandom();
+
+    @Test
+    void hostsOfAnotherVersionAreNotCalledImpostors(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            byte[] refusalOfVersion1 = {1, 2, 0};
+            newsroom.network.services.replaceAll((_, _) -> (_, _) -> refusalOfVersion1);
+            assertThatThrownBy(() -> newsroom.dial().directory(0)).hasMessageContaining("another version");
+        }
+    }
 
     @Test
     void aRemovedJournalistReadsAndErasesATipThatNoDeskHasFetched(@TempDir Path root) throws Exception {

@@ -44,8 +44,8 @@ final class SimAdministrator extends Person {
     /** The roster of the spare folder that the hosts were last found to have. */
     private @Nullable Roster foreign;
 
-    /** Since the last change. */
     private boolean spareWasUsed;
+    private boolean spareIsAhead;
 
     /** The count of disk losses when a host's removal was signed, unless it has been forced since. */
     private int diskLossesAtRemoval = -1;
@@ -160,6 +160,7 @@ final class SimAdministrator extends Person {
             while (folder.roster().terms().number() <= roster().terms().number());
             spare = folder.history();
             spareWasUsed = true;
+            spareIsAhead = true;
             if (abandon) diskLossesAtRemoval = -1;
             try {
                 new Publication(spare, dial(process).network(), abandon, _ -> "").run();
@@ -178,8 +179,8 @@ final class SimAdministrator extends Person {
         start(what, process -> {
             Administration folder = open();
             // Otherwise this change would be refused, and would have to be made again.
-            if (spareWasUsed) adopt(folder, requireNonNull(spare).newest().merge(folder.roster()));
-            spareWasUsed = false;
+            if (spareIsAhead) adopt(folder, requireNonNull(spare).newest().merge(folder.roster()));
+            spareIsAhead = false;
             change.make(folder);
             Roster.Terms terms = folder.roster().terms();
             if (!terms.hosts().equals(roster().terms().hosts())) {
@@ -239,7 +240,7 @@ final class SimAdministrator extends Person {
     }
 
     private String onForeign(Roster theirs) {
-        if (!spareWasUsed) throw new AssertionError("the folder is told of a roster that it has adopted or signed");
+        if (!spareWasUsed) throw new AssertionError("the only folder is told that another has signed");
         foreign = theirs;
         return "";
     }

@@ -109,6 +109,10 @@ final class SimHost {
         return warnings().stream().anyMatch(warning -> warning.contains("cannot check its disk"));
     }
 
+    boolean saysRostersHaveForked() {
+        return warnings().stream().anyMatch(warning -> warning.contains("have signed different rosters"));
+    }
+
     void backUp() throws IOException {
         backup = machine.disk().image();
     }

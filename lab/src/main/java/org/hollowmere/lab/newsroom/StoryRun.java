@@ -137,6 +137,11 @@ final class StoryRun {
         removeHostThatBlocksTheOthers();
         finish(() -> employed.forEach(each -> each.fetch(1)));
         Futures.sleep(PATIENCE);
+        // A desk may have remembered a roster that every host had lost, and its hosts now say what to do.
+        if (world.honestHosts().stream().anyMatch(SimHost::saysRostersHaveForked)) {
+            finish(() -> world.administrator.publishAgain(false));
+            Futures.sleep(PATIENCE);
+        }
 
         world.log.note("", "the final checks begin");
         world.judge.expectRecovery();

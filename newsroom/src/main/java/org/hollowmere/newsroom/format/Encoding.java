@@ -54,7 +54,11 @@ public final class Encoding {
 
     /** What to do about a file that does not parse. One of another version is not damaged. */
     public static String advice(Malformed failure, String ifDamaged) {
-        return OTHER_VERSION.equals(failure.getMessage()) ? "Use it with the version that made it." : ifDamaged;
+        return isOtherVersion(failure) ? "Use it with the version that made it." : ifDamaged;
+    }
+
+    public static boolean isOtherVersion(Exception failure) {
+        return OTHER_VERSION.equals(failure.getMessage());
     }
 
     /** A u32 that fits an int. */

@@ -155,6 +155,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             }
             case Request.PutDirectory(KeyDirectory directory) -> {
                 storage.merge(directory, today);
+                storage.saveDirectory();
                 yield new Response.Done();
             }
             case Request.Put(long proof, Item item) -> {

@@ -41,6 +41,7 @@ final class StoragePolicy {
     private volatile KeyDirectory directory;
     private volatile boolean rosterPublished;
     private volatile boolean refusedForSpace;
+    private boolean directoryUnsaved;
 
     StoragePolicy(HostStore store, HostKey key, long quota, long run, Runnable onChange) throws IOException {
         this.store = store;
@@ -87,8 +88,11 @@ final class StoragePolicy {
         return refused;
     }
 
-    /** The roster in the key may never be published, so it is neither stored nor kept as a fork, but only replaced. */
-    synchronized void merge(KeyDirectory offered, Today today) throws IOException {
+    /**
+     * It holds at once, so that a host which cannot write still heeds a removal. The roster in the key may never be
+     * published, so it is neither stored nor kept as a fork, but only replaced.
+     */
+    synchronized void merge(KeyDirectory offered, Today today) {
         if (!rosterPublished && !hasOurRoster(offered)) return;
         int thisWeek = Days.week(today.network() - 1);
         KeyDirectory merged = (rosterPublished ? directory : new KeyDirectory(offered.roster(), List.of()))
@@ -96,12 +100,17 @@ final class StoragePolicy {
                 .weeks(Days.week(today.earliest() - 1), Integer.MAX_VALUE);
         // A clock that stays behind must not make the directory grow until it cannot be read.
         if (merged.prekeys().size() > KeyDirectory.MAX_PREKEYS) merged = merged.weeks(thisWeek, KeyDirectory.MAX_WEEKS);
-        byte[] bytes = Encoding.bytesOf(merged::write);
-        if (rosterPublished && Arrays.equals(bytes, Encoding.bytesOf(directory::write))) return;
-        store.saveDirectory(bytes);
+        if (rosterPublished && Arrays.equals(Encoding.bytesOf(merged::write), Encoding.bytesOf(directory::write)))
+            return;
         directory = merged;
         rosterPublished = true;
+        directoryUnsaved = true;
         onChange.run();
+    }
+
+    synchronized void saveDirectory() throws IOException {
+        if (directoryUnsaved) store.saveDirectory(Encoding.bytesOf(directory::write));
+        directoryUnsaved = false;
     }
 
     /** What another host has already accepted pays only the base price, and keeps the retention that it was given. */

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.protocol.Response;
@@ -102,8 +103,11 @@ final class Broadcast<T> {
     }
 
     private Problem whyNone() {
-        boolean forged = failures.values().stream().anyMatch(HostClient.BadResponse.class::isInstance);
-        if (forged) return Text.problem("forged");
+        List<IOException> unreadable = failures.values().stream()
+                .filter(HostClient.BadResponse.class::isInstance)
+                .toList();
+        if (!unreadable.isEmpty())
+            return Text.problem(unreadable.stream().allMatch(Encoding::isOtherVersion) ? "hosts_version" : "forged");
         List<Response.Refusal> refusals = failures.values().stream()
                 .flatMap(failure ->
                         failure instanceof HostClient.Refusal refusal ? Stream.of(refusal.why) : Stream.empty())
