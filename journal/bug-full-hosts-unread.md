@@ -13,3 +13,7 @@ The fault search now checks "None of the newsroom's servers can be reached", and
 A refusal is now reported as what it is.
 
 It was not run on a real network, and nor was the review's case.
+
+**Attacked.** The cure holds for hosts that keep running, but two siblings did not, in the lab. A full host that restarted in a later week could not store its directory, so it stayed stale, and nothing could be read once the other was down.
+And a full host that had seen a journalist's removal went on naming them, and listing letters to them. A host now goes by a merged directory at once, and stores it when it can; it still confirms only what is stored.
+Both stories are in `UnjudgedStoriesTest`, and failed before. A restarted host whose disk fails while it copies the log still stays stale, since it may lack a tombstone.

@@ -1,21 +1,33 @@
-# `publish` gives a removal to hosts that cannot vouch for their roster
+# `publish` gave a removal to hosts that could not vouch for their roster
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: PublicationTest
 
-While no host that is up to date answers, `publish` can report a failure and take effect all the same. From an old spare folder it can then bring back a removed journalist,
-and removing two silent hosts one at a time drops their mail without `--abandon`.
+While no host that was up to date answered, `publish` could report a failure and take effect all the same. From an old spare folder it could then bring back a removed journalist,
+and removing two silent hosts one at a time dropped their mail without `--abandon`.
 
-**How it showed.** In an attack on [the cures for `publish`](bug-publish.md), with `FakeNewsroom`. Neither case was run on real processes.
+**How it showed.** In an attack on [the cures for `publish`](bug-publish.md), with `FakeNewsroom`.
 
 1. Ada, Ben and Cy are in the roster, and host 1's disk is copied. Cy is removed, the folder is copied to a spare, and Ben is removed. Host 2 stops, and host 1 returns on the old disk.
-   The spare is renewed twice and published. The command fails. Once host 2 is back, the roster has Ada and Ben.
-2. Hosts 3 and 4 are added, and hosts 1 and 2 go silent with a confirmed tip. Host 1 is removed, and `publish` fails, with the advice to start the other hosts "or remove them".
-   Host 2 is removed, and `publish` succeeds. Host 3 has none of the mail, even after 1 and 2 have returned. It is still on their disks.
+   The spare is renewed twice and published. The command failed. Once host 2 was back, the roster had Ada and Ben.
+2. Hosts 3 and 4 are added, and hosts 1 and 2 go silent with a confirmed tip. Host 1 is removed, and `publish` failed. Host 2 is removed, and `publish` succeeded. Host 3 had none of the mail.
 
-**Cause.** `Publication.run` needs no conclusive view if the roster removes anyone, and compares it with the stale host's roster to see that. In the first case the spare's old removal of Cy counts.
-`give` then stores the roster, and only afterwards fails to read it back. In the second case `dropsTwoSilentHosts` compares with the roster that the failed command left, so it sees one silent host each time.
+**Cause.** `publish` needed no conclusive view if the roster removed anyone, and went by a stale host's roster to see that. It then stored the roster, and only afterwards failed to read it back.
+Two earlier cures had each added a case: one for renewals, and one for two silent hosts.
 
-**To try next.** No cure was tried. Give nothing on an inconclusive view without `--abandon`. That puts one more step before removing a journalist or a dead host, while the only live host has restarted.
-At the least, a command that has given its roster must say so.
+**Fix.** Those cases are deleted, with the giving of rosters during the wait. `Survey` has the rule: silence counts for nothing. A host that is not stale must show the roster in use, and
+a host leaves it [only if all answer and the others have caught up](bug-silent-host-dropped.md). Otherwise nothing is sent, and the refusal says what `--abandon` risks. Any failure after a roster was sent says that it may be in effect.
+Hosts are counted only if they show the roster afterwards.
+
+**A wrong guess.** A *conclusive* view is not enough. A wiped host and an added one are all the hosts of the roster in the latter's key, so their two stale answers would have dropped a silent third.
+
+**Siblings.** The roster in an added host's key had two more ways past `publish`. The host gave it to a stale peer. And it showed it to a desk that had the new invitation too early, which gave it to everyone.
+It now does neither, and does not store it, so a restart cannot make it seem published. Also, a hostile host could block its own removal for ever by showing a rival of the roster that had been adopted.
+
+**Cost.** While only stale hosts answer, even a journalist's removal needs `--abandon`, and the refusal takes 60 s. An added host whose disk is empty takes no provisional tip until it has heard from another.
+
+**Checkers.** The search now draws a spare folder, and a host's removal, while one host is silent and another has lost its disk. It has two more checks: no host takes a removed journalist back, and none is removed
+unforced with the last copy of a letter. With the cures taken out, 9 of 400 seeds fail those. Its administrator passes `--abandon` if all hosts wait for one that was switched off, and publishes again if hosts report a fork.
+
+**Rerun.** Both cases in `PublicationTest`. On real processes all the `roster` stories, with two new ones for a silent host and a spare stick, but not these two cases exactly.

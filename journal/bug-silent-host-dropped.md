@@ -1,15 +1,18 @@
-# `publish` drops a silent host that has the last copy of confirmed mail
+# `publish` dropped a silent host that had the last copy of confirmed mail
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: PublicationTest
 
-If a host is removed while it does not answer, and the host that stays has lost its disk, `publish` drops confirmed mail that only the silent host has, without `--abandon`.
+**How it showed.** It was left by [the cure for `publish`](bug-publish.md). A tip has two receipts, host 2 stops, host 1 returns with an empty disk, and host 2 is removed.
+Host 2 then returned with the tip, and the desk did not get it. That broke T38 of [the promises](../verify/promises/promises-newsroom.md): a pause may cost only time.
 
-**How it showed.** It was left by [the cure for `publish`](bug-publish.md). In `aSilentHostIsNotDroppedWithTheLastCopyOfATip`, a tip has two receipts, host 2 stops, host 1 returns with an empty disk, and host 2 is removed.
-Host 2 then returns with the tip, and the desk does not get it. That breaks T38 of [the promises](../verify/promises/promises-newsroom.md): a pause may cost only time. It was not run on real processes.
+**Cause.** Thirty seconds of silence were taken to show that a host was dead, and nobody copies from a removed host.
 
-**Cause.** `Publication.isSafe` accepts a roster if no leaving host answers, whether or not those that stay have caught up. Thirty seconds of silence do not show that a host is dead, and nobody copies from a removed host.
+**Fix.** By [the one rule](bug-publish-through-stale-hosts.md), a host is removed only if it answers, and all that stay have caught up. That they have caught up would do for mail with two receipts, but a silent host may have the only copy of mail with one.
+They must have caught up under a roster of the same hosts, since each removal starts that again; and a host no longer gives its old freshness with its new roster.
 
-**To try next.** No cure was tried. Unless all that stay have caught up, refuse, and name `--abandon`. Removing a dead host after the other has restarted (T19) then needs that flag,
-in the guide and in `aHostThatIsDownCanBeRemovedThoughTheOtherCannotCatchUp`. The same rule should mend [two silent hosts](bug-publish-through-stale-hosts.md).
+**Cost.** Removing a dead host always needs `--abandon`. The guide says so. The flag was added to `aHostThatIsDownCanBeRemovedThoughTheOtherCannotCatchUp`, which now also requires the refusal,
+to the story `the_dead_host_is_removed…`, and to the replacement of a destroyed host in the two checks under load. A letter with one receipt is still as unsafe as its author was told: a host that answers `publish` may be cut off from its peers.
+
+**Rerun.** The case in `PublicationTest`, and on real processes as `a_silent_host_has_the_last_copy`.

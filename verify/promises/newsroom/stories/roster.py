@@ -299,6 +299,20 @@ async def the_spare_stick_is_forced_on_an_old_disk(room):
 
 
 @story("roster")
+async def a_host_is_added_after_restarts(room):
+    for host in await room.open():
+        host.come_back()
+        await room.settled(host)
+    await room.sign("add-host")
+    three = room.host(3)
+    await sleep(10)
+    await room.publish()
+    await room.settled(three)
+    ada = await room.desk("list", "Ada")
+    room.claim("T16", not ada.code and not ada.says(MAY_HAVE_LOST), "a desk that missed it all is not alarmed", ada)
+
+
+@story("roster")
 async def a_removed_host_runs_on(room):
     """Host 2 is honest, but nobody has switched it off. Sources hold the first invitation, which names hosts 1 and 2."""
     one, two = await room.open(desks=("Ada", "Ben"))

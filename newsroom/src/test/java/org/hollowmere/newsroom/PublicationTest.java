@@ -17,12 +17,12 @@ import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
-import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.testing.Disks;
@@ -414,8 +414,8 @@ class PublicationTest {
             JournalistStore ada = newsroom.hire("Ada");
             newsroom.admin.removeHost(2);
             newsroom.start(newsroom.admin.addHost());
-            var early = new HostGroup(newsroom.network.join(), newsroom.admin.invite(List.of()));
-            var _ = catchThrowable(new HostSync(ada, early)::sync);
+            ada.follow(newsroom.admin.invite(List.of()));
+            newsroom.sync(ada);
             assertThat(newsroom.dial().directory(0).roster().terms().hosts()).isEqualTo(newsroom.invitation.hosts());
         }
     }
@@ -430,6 +430,38 @@ class PublicationTest {
             }
             assertThat(abandon(newsroom, newsroom.admin)).hasSize(2);
             newsroom.awaitCaughtUp();
+        }
+    }
+
+    @Test
+    void aHostThatKeepsShowingARivalRosterDoesNotPreventItsOwnRemoval(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Disks.copy(root.resolve("admin"), root.resolve("spare"));
+            Administration spare = Administration.open(root.resolve("spare"), Days.of(newsroom.network.now()));
+            spare.renew(40, 30);
+            newsroom.admin.renew(50, 30);
+            Roster winner = spare.roster().merge(newsroom.admin.roster());
+            Roster loser = winner.isSameAs(spare.roster()) ? newsroom.admin.roster() : spare.roster();
+            Publication.give(winner, newsroom.dial());
+            var rival = new Response.Published(Freshness.CAUGHT_UP, 1, new KeyDirectory(loser, List.of()));
+            newsroom.tamper(2, (_, honest) -> honest instanceof Response.Published ? rival : honest);
+
+            spare.adopt(winner);
+            spare.removeHost(2);
+            assertThat(abandon(newsroom, spare)).hasSize(1);
+        }
+    }
+
+    @Test
+    void aHostIsNotUsedBeforeTheTimeAtWhichItIsSaidToBeAdded(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.network.networkErrorDays = -1;
+            startAndAwaitIntroduction(newsroom, newsroom.admin.addHost());
+            assertThatThrownBy(() -> publish(newsroom, newsroom.admin)).hasMessageContaining("is ahead");
+            assertThat(newsroom.dial().directory(0).roster().terms().hosts()).hasSize(2);
+
+            newsroom.network.networkErrorDays = 0;
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(3);
         }
     }
 

@@ -4,7 +4,9 @@ import static org.hollowmere.newsroom.admin.Administration.without;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -132,13 +134,13 @@ public final class Publication {
     private Survey survey() throws Problem {
         while (true) {
             try {
-                var survey = new Survey(hosts.ask(List.copyOf(asked), Publication::directoryOf));
+                var survey = new Survey(hosts.ask(List.copyOf(asked), Publication::directoryOf), hosts.now());
                 Optional<Roster> inUse = survey.inUse();
                 if (!alsoAsk(inUse.isPresent() ? List.of(inUse.get()) : inDate())) return survey;
             } catch (Problem e) {
                 if (alsoAsk(inDate())) continue;
                 // Hosts that have nothing but their keys say so until they are given a roster.
-                if (e.what().equals(Text.of("problem_catching_up"))) return new Survey(Map.of());
+                if (e.what().equals(Text.of("problem_catching_up"))) return new Survey(Map.of(), hosts.now());
                 throw e;
             }
         }
@@ -206,6 +208,14 @@ public final class Publication {
             return new Problem(
                     Text.of("problem_catching_up") + " " + refused + ".",
                     "Start the other hosts, and publish again." + RISKS);
+        }
+        long addedAt = newest.terms().hostsAddedAt(theirs);
+        if (addedAt > survey.time()) {
+            return new Problem(
+                    refused + ": it adds a host at "
+                            + Instant.ofEpochMilli(addedAt).truncatedTo(ChronoUnit.SECONDS)
+                            + ", so the clock of the computer that signs is ahead.",
+                    "Publish after that time. Or set the clock, remove that host and add another.");
         }
         long heard =
                 theirs.hosts().stream().filter(survey.answers()::containsKey).count();

@@ -51,9 +51,9 @@ public record RosterHistory(List<Roster> newestFirst) {
                 .toList());
     }
 
-    /** False if another copy of the folder signed it, or this one did after this file was copied. */
+    /** False if another copy of the folder signed it, or this one did after this file was copied. Not so for one that the oldest has replaced. */
     boolean includes(Roster roster) {
-        return roster.terms().number() < newestFirst.getLast().terms().number()
+        return roster.terms().number() <= newestFirst.getLast().terms().number()
                 || newestFirst.stream().anyMatch(own -> Arrays.equals(own.signature(), roster.signature()));
     }
 }

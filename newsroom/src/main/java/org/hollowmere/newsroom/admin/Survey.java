@@ -11,7 +11,7 @@ import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Response;
 
 /** What the hosts said at one time, and which rosters that makes it safe to give them. Silence counts for nothing. */
-record Survey(Map<Address, Response.Published> answers) {
+record Survey(Map<Address, Response.Published> answers, long time) {
     /**
      * The newest roster of a host that it names, and that is not stale. A stale host may have an old disk.
      */
@@ -32,7 +32,7 @@ record Survey(Map<Address, Response.Published> answers) {
     /** Confirmed mail is on two hosts. So one may leave, if all answer and the others have caught up among them all. */
     boolean allows(Roster.Terms next) {
         Roster.Terms now = inUse().map(Roster::terms).orElse(null);
-        if (now == null) return false;
+        if (now == null || next.hostsAddedAt(now) > time) return false;
         var leaving = new HashSet<>(now.hosts());
         // A host that has just restarted may be the only one here with a later roster.
         rosters().stream()

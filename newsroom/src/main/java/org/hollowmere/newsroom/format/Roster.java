@@ -75,6 +75,18 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
             return changes.missedOf(other.changes).isEmpty();
         }
 
+        /**
+         * When the last of the hosts that the other lacks was added, by the signer's clock, or 0. It must not come into use
+         * earlier, since a peer that started before that time takes it that they have lost nothing.
+         */
+        public long hostsAddedAt(Terms other) {
+            return changes.of(Changes.Kind.HOST_ADDED)
+                    .filter(added -> hosts.contains(added.subject()) && !other.hosts.contains(added.subject()))
+                    .mapToLong(Changes.Change::at)
+                    .max()
+                    .orElse(0);
+        }
+
         /** What a successor with that retention must say of the longer ones before it. */
         public FormerRetention formerFor(int nextRetentionDays, int today) {
             FormerRetention earlier = former.until > today ? former : FormerRetention.NONE;
