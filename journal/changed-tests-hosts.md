@@ -12,7 +12,7 @@ The changes since `557cbaf4`, by reading each against the code.
 | G5's two tests | The second letter is given the first one's link directly | The same assertions. A visit no longer shares files |
 | `oneHostCannotMakeADeskSay…`, `aDeskIsWarnedWhen…`, two stories of old disks | "Have lost mail" is gone | As strict for desks |
 | `AdministrationTest`, `SealedLetterTest`, `JunkTest`, `HostileHostTest`, the vectors | New fields and names | As strict |
-| `nobodyIsWarnedWhenDisks…` | The desks check once more, before the hosts are changed | **Weaker.** A desk that misses both the restarts and the change is now warned. A host with an empty disk cannot show that it restarted before its new peer was added. The warning says only "cannot confirm", and [its cost](bug-epoch.md) is recorded. The old story is back beside the new one, and fails: [an open bug](bug-false-warning-after-new-host.md) |
+| `nobodyIsWarnedWhenDisks…` | The desks check once more, before the hosts are changed | **Weaker.** A desk that misses both the restarts and the change is now warned. A host with an empty disk cannot show that it restarted before its new peer was added. The warning says only "cannot confirm", and [its cost](bug-epoch.md) is recorded. The old story is back beside the new one, and passes since [its cure](bug-false-warning-after-new-host.md) |
 | `LOSS` for sources, here and in `verify/newsroom` | The standing sentence is enough | **Weaker**, and nearly empty: the sentence that it judged is gone. The count of stored tips is still judged. See below |
 | "Have lost mail" in the judge, `rules.py` and `selftest.py` | Removed | The sentence is gone |
 | `REASON` for "may have lost" | Two hosts must have had a break, and two changes of the roster count as one | Stricter than "any restart", except after four changes with no restart |
