@@ -141,8 +141,8 @@ class MailboxIT {
 
     @Test
     void theReaderOfARestoredMailboxIsToldBeforeAnyMessage() throws Exception {
-        String address = create(8);
-        Path file = NETWORK.data(8).resolve("mail/box.db");
+        String address = create(6);
+        Path file = NETWORK.data(6).resolve("mail/box.db");
         byte[] backup;
         try (Client source = NETWORK.connect(SENDER)) {
             source.openThrowaway();
@@ -152,11 +152,11 @@ class MailboxIT {
             Client.await(source.send("s", address, Probe.make(1, 50)));
             assertThat(source.next()).isEqualTo(new Event.Delivered("s", 1));
         }
-        NETWORK.kill(8);
+        NETWORK.kill(6);
         Files.write(file, backup);
-        NETWORK.restart(8);
+        NETWORK.restart(6);
 
-        try (Client reader = NETWORK.connect(8)) {
+        try (Client reader = NETWORK.connect(6)) {
             reader.openMailbox("box");
             Event first = reader.next();
             while (first instanceof Event.Published) first = reader.next();
