@@ -1,17 +1,26 @@
 # A message timed out although three later ones got through
 
     Findings: new
-    Status: open
-    Test: verify/promises/router/record
+    Status: fixed
+    Test: SpareLeasesTest
 
-While every floodfill was cut off, one message timed out although three later ones between the same two ends were confirmed. Its sender was told in time.
+**How it showed.** Row R14, once, in the plan `floodfills`, on seed 7106 at 15a2d0e4. Eight of 16 routers, and all the floodfills, were cut off from 180 s to 245 s.
+A stream's first message was accepted at 194 s, never arrived, and failed at 246 s. New streams between the same two at 196, 197 and 198 s were confirmed in 0.3 s each.
 
-**How it showed.** Row R14, once, in the plan `floodfills`, on seed 7106 at 15a2d0e4. It did not show on seed 7101. Eight of 16 routers, and all the floodfills, were cut off from 180 s to 245 s.
-A stream's first message was accepted at 194 s, never arrived, and failed at 246 s with `timeout` and `unknown`. New streams at 196, 197 and 198 s were confirmed in 0.3 s each.
-From 199 s until the cut ended, no message between the two was confirmed.
+**Cause.** The record shows that the receiver had published ten leases, and could publish no others during the cut. A stream draws three of a large set, and threw the rest away. Only another lookup gave it others, and no floodfill could answer one.
+So a stream that drew three dead gateways tried those for 52 s, while streams that drew a live one got through. The record does not hold the draw itself, so this is the mechanism that fits it, and not a trace of that stream.
 
-**Cause.** Not traced. The stream had about 4 s in which the two could still talk, and did not find the route that the others used. It may have been waiting on a tunnel through a router that was cut off.
+**Fix.** `RouteSelector` keeps the rest of the set until a route works. It takes one more lease after each timeout, and whenever none in use may be tried. It still asks for a lookup as soon as it did.
+Once a route has worked the peer sends its own leases, so the spares are dropped.
 
-**It may not be a bug.** The rule does not ask for how long the two could talk, and no stream can be sure to find a route in 4 s. The rule has been left as it is; whoever narrows it needs a second reader.
+**The test.** Twenty streams each look up a peer with ten leases, of which nine are dead, and then every lookup fails. Most timed out. Now all are delivered, whether the dead gateways are silent or reported.
 
-**To try next.** Nothing was tried. Repeat the fault in the simulator, and trace which routes the first retries take. There is no unit test: the plan is the test, and it does not fail every time.
+**Cost.** Up to 13 leases in a stream's memory until it is answered, which its weight counts. A stream to a busy address that has gone can send one try to each of its leases, where it repeated three.
+Silent gateways still cost a timeout each, of up to 5 s, so one message has time for about a dozen.
+
+**Wrong guesses.**
+- That the two ends could talk for only 4 s more, and so the rule asked too much. What ended at 199 s was probably the cached lease set, which only new streams need. The rule is unchanged.
+- That the sender's retry budget was spent on unreachable peers. The same cut on whole routers, in virtual time, lost no such message on 114 draws; their receivers were idle, and so had few leases.
+- The first cure put each spare last. Old strikes lapse after 20 s, so a stream went back to dead leases before it had tried the tenth.
+
+**Rerun.** The test, and the other tests of streams.

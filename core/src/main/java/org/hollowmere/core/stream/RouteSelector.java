@@ -59,6 +59,9 @@ final class RouteSelector {
     private final List<Route> used = new ArrayList<>(2);
     private final PathConflicts conflicts;
     private List<Lease> leases = List.of();
+    /** The rest of a large lease set, kept until a route works: the floodfills may not be there to be asked again. */
+    private List<Lease> spares = List.of();
+
     private @Nullable Route preferred;
     private @Nullable Route lastSilent;
     private Obstacle obstacle = Obstacle.NO_LEASE;
@@ -74,6 +77,7 @@ final class RouteSelector {
     boolean onPushed(List<Lease> pushed) {
         boolean withdraws = leases.stream().anyMatch(lease -> find(pushed, lease) == null);
         setLeases(permitted(pushed));
+        spares = List.of();
         return withdraws;
     }
 
@@ -86,12 +90,26 @@ final class RouteSelector {
 
     /** A lookup may be older than leases sent by the peer, so its leases are merged in. Returns whether any was new. */
     boolean onLookedUp(List<Lease> found) {
-        var merged = new ArrayList<>(permitted(found));
-        while (merged.size() > Cloves.MAX_LEASES) merged.removeLast();
+        List<Lease> all = permitted(found);
+        var merged = new ArrayList<>(all.subList(0, Math.min(all.size(), Cloves.MAX_LEASES)));
         boolean news = merged.stream().anyMatch(lease -> find(leases, lease) == null);
         for (Lease lease : leases) if (merged.size() < MAX_LEASES && find(merged, lease) == null) merged.add(lease);
         setLeases(List.copyOf(merged));
+        spares = all.stream().filter(lease -> find(merged, lease) == null).toList();
         return news;
+    }
+
+    /** Adds the next spare lease to those in use, in place of one that was tried if they are many. False if there is none. */
+    boolean takeSpare() {
+        if (spares.isEmpty()) return false;
+        var next = new ArrayList<>(leases);
+        next.addFirst(spares.getFirst());
+        // Untried ones go first, since the strikes against the others may have lapsed before their turn comes.
+        next.sort(Comparator.comparing(lease -> used.stream().anyMatch(route -> Route.isSame(route.lease, lease))));
+        if (next.size() > MAX_LEASES) next.removeLast();
+        setLeases(List.copyOf(next));
+        spares = List.copyOf(spares.subList(1, spares.size()));
+        return true;
     }
 
     /** Whether the route's tunnel and lease are both still usable. */
@@ -101,12 +119,14 @@ final class RouteSelector {
 
     void onWorked(Route route) {
         if (preferred == null || !isHealthy(preferred)) preferred = route;
+        spares = List.of();
     }
 
     void onSilent(Route route) {
         route.strike(env.now());
         if (!route.isCongested(env.now())) route.tunnel.suspect();
         lastSilent = route;
+        takeSpare();
     }
 
     /** A gateway that was silent gets another try, or one that always says "busy" would keep all of them. */
@@ -225,13 +245,14 @@ final class RouteSelector {
         tunnels.request(wanted.get(env.random().nextInt(wanted.size())));
     }
 
-    /** How many routes it keeps in memory. One that has carried fragments is kept twice. */
+    /** How many routes and spare leases it keeps in memory. A route that has carried fragments is kept twice. */
     int count() {
-        return used.size() + conflicts.count();
+        return used.size() + spares.size() + conflicts.count();
     }
 
     void clear() {
         used.clear();
+        spares = List.of();
         conflicts.forgetBefore(Timers.NEVER);
     }
 

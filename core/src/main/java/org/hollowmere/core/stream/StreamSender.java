@@ -436,12 +436,14 @@ final class StreamSender {
                 long lookupAt = refresh.dueWhileStuckAt(sendBuffer.oldestAcceptedAt());
                 retryAt = env.sooner(routes.backoffEndsAt(), lookupAt);
                 if (env.now() >= lookupAt && refresh.request()) owner.wake();
+                if (routes.takeSpare()) owner.wake();
             }
             case NO_LEASE -> {
                 // A new peer's reply leases may arrive just after its first fragment.
                 boolean expectsLeases = replyLeasesCounter < 0 && session.counter() == 0 && session.isEstablished();
                 if (!expectsLeases && refresh.request()) owner.wake();
                 retryAt = Math.min(retryAt, env.now() + NO_ROUTE_RETRY_MILLIS);
+                if (routes.takeSpare()) owner.wake();
             }
         }
         owner.rearm();

@@ -263,6 +263,11 @@ final class FakeTunnels implements Tunnels {
         destination.onTunnelsChanged();
     }
 
+    void addInbound(int count) {
+        for (int i = 0; i < count; i++) add(new In(), LIFE_MILLIS);
+        destination.onTunnelsChanged();
+    }
+
     void close() {
         closed = true;
     }
