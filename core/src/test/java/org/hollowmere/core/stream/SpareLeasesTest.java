@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A peer has ten leases, of which a stream draws three. Then most of them die, and so do the floodfills. */
 class SpareLeasesTest {
-    private enum Death {
+    enum Death {
         SILENT,
         REPORTED,
         BOTH
