@@ -119,6 +119,11 @@ public final class Destinations implements Opener {
         }
 
         @Override
+        public boolean awaitsPublication() {
+            return destination.awaitsPublication();
+        }
+
+        @Override
         public RouterStatus.OfDestination status() {
             return destination.status();
         }

@@ -19,6 +19,11 @@ public interface Destination extends Resolver {
     /** Whether it has tunnels and, if it publishes, can be found. */
     boolean isReady();
 
+    /** Whether it has tunnels, and is not ready only because floodfills have not lately acknowledged its lease set. */
+    default boolean awaitsPublication() {
+        return false;
+    }
+
     Aliases aliases();
 
     RouterStatus.OfDestination status();

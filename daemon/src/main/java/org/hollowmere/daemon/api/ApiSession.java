@@ -4,6 +4,8 @@ import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.Set;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.mail.Mailbox;
 import org.hollowmere.daemon.serve.Service;
@@ -110,7 +112,7 @@ final class ApiSession {
             throw Rejection.badRequest("A mailbox needs a name, and must publish.");
         }
 
-        var attempt = new PendingOpen(request.reply(), services.loop(), this::releaseDestination);
+        var attempt = new PendingOpen(request.reply(), services.loop(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
         if (name == null) {
             bindDirect(attempt, Seed.generate(new SecureRandom()), publish);
@@ -138,7 +140,7 @@ final class ApiSession {
         } catch (Problem e) {
             throw Rejection.badRequest(e.what() + " " + e.hint());
         }
-        var attempt = new PendingOpen(request.reply(), services.loop(), this::releaseDestination);
+        var attempt = new PendingOpen(request.reply(), services.loop(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
         services.disk()
                 .run(
@@ -191,6 +193,11 @@ final class ApiSession {
             binding =
                     new MailboxBinding(mailbox, credit, services.loop(), attempt, labelledStreams, outputQueue, hangUp);
         onUnblocked.run();
+    }
+
+    private Rejection whyLate() {
+        Destination destination = binding != null ? binding.destination() : offer != null ? offer.destination() : null;
+        return destination == null ? Rejection.of(Reason.NOT_READY) : Rejection.notReady(destination);
     }
 
     private DestinationBinding binding() throws Rejection {

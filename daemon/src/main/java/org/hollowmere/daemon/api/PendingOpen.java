@@ -1,9 +1,9 @@
 package org.hollowmere.daemon.api;
 
+import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.Timer;
-import org.hollowmere.node.RouterLoop;
+import org.hollowmere.node.Reactor;
 
 /** An {@code open} request that awaits its reply. No event of the destination is sent before that reply. */
 final class PendingOpen {
@@ -15,10 +15,10 @@ final class PendingOpen {
     private boolean answered;
     private long publishedEarly = -1;
 
-    PendingOpen(ApiReply reply, RouterLoop loop, Runnable onFailed) {
+    PendingOpen(ApiReply reply, Reactor loop, Supplier<Rejection> whyLate, Runnable onFailed) {
         this.reply = reply;
         this.onFailed = onFailed;
-        timeout = loop.after(TIMEOUT_MILLIS, () -> fail(Rejection.of(Reason.NOT_READY)));
+        timeout = loop.after(TIMEOUT_MILLIS, () -> fail(whyLate.get()));
     }
 
     boolean isAnswered() {

@@ -3,6 +3,7 @@ package org.hollowmere.daemon.api;
 import java.util.Set;
 import org.hollowmere.client.Refusal;
 import org.hollowmere.core.netdb.membership.NetworkSize;
+import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.config.Role;
@@ -37,6 +38,10 @@ final class Rejection extends Exception {
 
     static Rejection taken() {
         return inUse("Another application has that name open. Stop it, or choose another name.");
+    }
+
+    static Rejection notReady(Destination destination) {
+        return destination.awaitsPublication() ? of(Reason.NOT_READY, ErrorHints.UNPUBLISHED) : of(Reason.NOT_READY);
     }
 
     /** Converts an exception from a disk job. */

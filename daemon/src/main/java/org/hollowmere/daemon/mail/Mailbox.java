@@ -80,7 +80,9 @@ public final class Mailbox implements Destination.Listener {
 
     @Override
     public void onMessage(Stream stream, long seq, Message message, long deadline) {
-        groupCommit.onMessage(stream, cursor == null ? null : cursor.reader().labelOf(stream), seq, message, deadline);
+        Object readersLabel = cursor == null ? null : cursor.reader().labelOf(stream);
+        groupCommit.onMessage(stream, readersLabel, seq, message, deadline);
+        onReady(); // A peer has reached it, so it is ready even if no floodfill has lately confirmed that.
     }
 
     @Override

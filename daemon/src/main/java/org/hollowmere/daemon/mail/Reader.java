@@ -21,7 +21,7 @@ public interface Reader {
     @Nullable
     Object labelOf(Stream stream);
 
-    /** The mailbox is published. May be called more than once. */
+    /** The mailbox is published, or a peer has reached it. May be called more than once. */
     void onReady();
 
     void onPublished(long version);

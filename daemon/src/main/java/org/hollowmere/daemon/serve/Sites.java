@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.bytes.ByteDestination;
@@ -58,6 +59,10 @@ public final class Sites {
             this.whenReady = whenReady;
         }
 
+        public Destination destination() {
+            return site.byteDestination.destination();
+        }
+
         public void withdraw() {
             if (!site.offers.remove(this) || !site.offers.isEmpty()) return;
             sites.values().remove(site);
@@ -66,7 +71,7 @@ public final class Sites {
 
         private void announce() {
             if (site.offers.contains(this)) {
-                whenReady.accept(site.byteDestination.destination().address());
+                whenReady.accept(destination().address());
             }
         }
     }

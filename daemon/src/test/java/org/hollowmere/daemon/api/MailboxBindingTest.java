@@ -1,0 +1,102 @@
+package org.hollowmere.daemon.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.daemon.Daemon;
+import org.hollowmere.daemon.fixture.LoneRouter;
+import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.mail.Mailbox;
+import org.hollowmere.daemon.mail.Mailboxes;
+import org.hollowmere.node.Budget;
+import org.hollowmere.node.RouterLoop;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The router is alone, so no floodfill ever acknowledges its mailbox. */
+@Timeout(240)
+class MailboxBindingTest {
+    private static final int MIB = 1 << 20;
+
+    private final OutputQueue outputQueue = new OutputQueue(new Budget(64 * MIB), () -> {});
+    private final ByteArrayOutputStream written = new ByteArrayOutputStream();
+    private Daemon daemon;
+    private RouterLoop loop;
+    private Mailboxes mailboxes;
+    private Mailbox mailbox;
+
+    @BeforeEach
+    void start(@TempDir Path data) throws Exception {
+        daemon = LoneRouter.start(data);
+        loop = daemon.loop();
+        mailboxes = new Mailboxes(loop, daemon.directory(), MIB, new Budget(MIB));
+        var opened = new CompletableFuture<Mailbox>();
+        loop.execute(() -> mailboxes.open("box", opened::complete, opened::completeExceptionally));
+        mailbox = opened.get();
+    }
+
+    @AfterEach
+    void stop() throws InterruptedException {
+        daemon.close();
+        mailboxes.close(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void aReaderThatWaitsIsLetInWhenMailArrives() throws Exception {
+        loop.submit(this::bindReader).get();
+        assertThat(lines()).isEmpty();
+
+        loop.execute(() -> mailbox.onMessage(streamFromAPeer(), 0, new Message(new byte[1]), loop.now() + 600_000));
+
+        assertThat(lines()).first().asString().contains("\"ok\":true");
+        Run.await("the message", () -> lines().size() == 2);
+        assertThat(lines().getLast()).contains("\"event\":\"message\"");
+    }
+
+    private MailboxBinding bindReader() {
+        var reply = new ApiReply(1, outputQueue, () -> null);
+        var open = new PendingOpen(reply, loop, () -> Rejection.notReady(mailbox.destination()), () -> {});
+        var streams = new LabelledStreams(loop, outputQueue, new Budget(MIB));
+        return new MailboxBinding(mailbox, Long.MAX_VALUE, loop, open, streams, outputQueue, () -> {});
+    }
+
+    private List<String> lines() {
+        return loop.submit(() -> {
+                    try {
+                        outputQueue.flush(Channels.newChannel(written), ByteBuffer.allocate(MIB));
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                    return written.toString(UTF_8).lines().toList();
+                })
+                .join();
+    }
+
+    private static Stream streamFromAPeer() {
+        return (Stream) Proxy.newProxyInstance(
+                Stream.class.getClassLoader(),
+                new Class<?>[] {Stream.class},
+                (self, method, arguments) -> switch (method.getName()) {
+                    case "peer" -> new Address(new byte[Address.SIZE]);
+                    case "hashCode" -> 1;
+                    case "equals" -> self == arguments[0];
+                    default -> null;
+                });
+    }
+}
