@@ -75,10 +75,11 @@ public final class ApiServer implements Closeable {
 
     private void accept(SelectionKey key) {
         try {
-            if (connections < MAX_CONNECTIONS) {
+            // All that wait, since applications come back together after a restart, when turns are long.
+            while (connections < MAX_CONNECTIONS) {
                 SocketChannel channel = listener.accept();
-                if (channel != null) serve(channel);
-                return;
+                if (channel == null) return;
+                serve(channel);
             }
         } catch (IOException e) {
             LoggerFactory.getLogger("api").debug("Cannot accept an application's connection: {}", e.getMessage());
