@@ -206,6 +206,10 @@ public final class Links {
         context.uplink().favourOwnUntil(time);
     }
 
+    public void setShortOfCpu(boolean isShort) {
+        context.uplink().setShortOfCpu(isShort);
+    }
+
     /** What the uplink is estimated to carry. It changes, but never exceeds the operator's limit. */
     public int capacityKbit() {
         return context.capacity().kbit();

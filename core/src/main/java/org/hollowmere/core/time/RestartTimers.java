@@ -17,7 +17,7 @@ public final class RestartTimers {
     /** A build that has no reply after this long is hedged with a second build. */
     public static final long BUILD_HEDGE_DELAY = 1_000;
 
-    /** The longest pause after a refused build, for a destination that has no lasting tunnel in that direction. */
+    /** The longest pause after a refused build, for a destination that has one tunnel in that direction, or none that lasts. */
     public static final long MAX_BUILD_PAUSE = 3_000;
 
     /** From a destination's first tunnels to its first publication. */

@@ -31,6 +31,35 @@ class PacingTest {
         assertThat(a.counter("link_resends")).isZero();
     }
 
+    /** A router that is short of CPU has few turns, and each is late. */
+    @Test
+    void theUplinkIsFilledByARouterWithThreeTurnsASecond() {
+        Node a = network.add(1_000);
+        a.links.setShortOfCpu(true);
+        Node.send(a.connect(b), 0, 2_000, EXPEDITED);
+        for (int turn = 0; turn < 30; turn++) {
+            a.frozen = false;
+            network.run(1);
+            a.frozen = true;
+            network.run(332);
+        }
+        assertThat(a.counter("bytes_sent") * 8 / 10_000).isBetween(400L, 960L);
+    }
+
+    @Test
+    void anIdleUplinkSavesNothingUpForABurst() {
+        Node a = network.add(1_000);
+        Link link = a.connect(b);
+        Node.send(link, 0, 100, EXPEDITED);
+        network.run(5_000);
+        network.log.clear();
+
+        Node.send(link, 100, 200, EXPEDITED);
+        network.run(1);
+
+        assertThat(network.sentBy(a)).hasSizeLessThanOrEqualTo(3);
+    }
+
     @Test
     void promptFramesPassSpareOnesAndLinksShareWhatIsLeft() {
         Node a = network.add(1_000);

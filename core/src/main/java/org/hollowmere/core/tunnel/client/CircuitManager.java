@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.CoDel;
-import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
@@ -36,18 +35,9 @@ public final class CircuitManager {
     /** In a small network, relays that come or go change the roles of others, even while nothing is being built. */
     private static final long REVIEW_ROLES_MILLIS = 5_000;
 
-    /** Each successful build earns this many attempts. With half the network dead, one in eight succeeds at first. */
-    private static final int TRIES_PER_TUNNEL = 12;
-
     private final Environment env;
     private final Links links;
-    /**
-     * The router's budget of build attempts. Each pool has its own too, but a disconnected router would exhaust them
-     * all.
-     */
-    private final TokenBucket tries;
-
-    private final BuildPriority priority;
+    private final BuildBudget budget;
     private final Reputation reputation;
     private final PathSelector selector;
     private final GuardSet guards;
@@ -64,8 +54,7 @@ public final class CircuitManager {
         this.relays = relays;
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
-        tries = new TokenBucket(env.timers(), 2, 240);
-        priority = new BuildPriority(env.timers());
+        budget = new BuildBudget(env.timers());
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation);
         guards = new GuardSet(env, links, selector);
@@ -100,6 +89,10 @@ public final class CircuitManager {
                 .filter(Link::isProven)
                 .distinct()
                 .toList();
+    }
+
+    public void setShortOfCpu(boolean isShort) {
+        budget.setShortOfCpu(isShort);
     }
 
     public SavedGuards savedGuards() {
@@ -149,11 +142,6 @@ public final class CircuitManager {
         }
     }
 
-    /** Whether another build may be tried now. */
-    boolean mayTry() {
-        return tries.has();
-    }
-
     /** Whether even expedited frames have a long wait for this router's uplink. */
     boolean isUplinkBacklogged() {
         return links.queueDelayMillis(Link.Priority.EXPEDITED) >= CoDel.TARGET_MILLIS;
@@ -182,7 +170,7 @@ public final class CircuitManager {
         if (hops == null || link == null) return null;
         var circuit = new Circuit(this, guard, link, hops, inbound, rateClass, builder);
         circuit.build();
-        tries.take();
+        budget.onStarted();
         provisionalPaths.onPathDrawn();
         all.add(circuit);
         byId.put(circuit.id, circuit);
@@ -192,7 +180,7 @@ public final class CircuitManager {
     void onBuildEnded(Guard guard, TunnelObserver.BuildResult result) {
         results.merge(result, 1L, Long::sum);
         guard.onBuildEnded(result == TunnelObserver.BuildResult.BUILT);
-        if (result == TunnelObserver.BuildResult.BUILT) tries.spend(-TRIES_PER_TUNNEL);
+        if (result == TunnelObserver.BuildResult.BUILT) budget.onBuilt();
     }
 
     void forget(Circuit circuit) {
@@ -200,8 +188,8 @@ public final class CircuitManager {
         byId.remove(circuit.id);
     }
 
-    BuildPriority priority() {
-        return priority;
+    BuildBudget budget() {
+        return budget;
     }
 
     GuardSet guards() {

@@ -141,6 +141,15 @@ public final class Relay {
         admission.reportLag(millis);
     }
 
+    /** For a router that has no other load. The lag of its start will not return with the first tunnels. */
+    public void endShortageIfIdle() {
+        if (hops.isEmpty()) admission.skipHysteresis();
+    }
+
+    public boolean isShortOfCpu() {
+        return admission.isShortOfCpu();
+    }
+
     public void drain() {
         admission.drain();
         askToLeave();

@@ -81,7 +81,7 @@ public final class TunnelAdmission {
     @Nullable
     BuildRefusal reserve(long neighbour, RateClass rateClass) {
         if (draining) return BuildRefusal.SHUTTING_DOWN;
-        if (calmReportsAwaited > 0) return BuildRefusal.CPU;
+        if (isShortOfCpu()) return BuildRefusal.CPU;
         if (uplinkIsFull.getAsBoolean()) return BuildRefusal.BANDWIDTH;
         return admitted.reserve(neighbour, rateClass);
     }
@@ -102,9 +102,17 @@ public final class TunnelAdmission {
     /** Smoothed, so that one collection pause does not count as a shortage of CPU. */
     void reportLag(long millis) {
         lagMillis = (lagMillis + Math.min(millis, 2 * MAX_LAG_MILLIS - 1)) / 2;
-        boolean wasShort = calmReportsAwaited > 0;
+        boolean wasShort = isShortOfCpu();
         if (lagMillis > (wasShort ? CALM_LAG_MILLIS : MAX_LAG_MILLIS)) calmReportsAwaited = CALM_REPORTS;
         else if (wasShort) calmReportsAwaited--;
+    }
+
+    void skipHysteresis() {
+        if (lagMillis <= MAX_LAG_MILLIS) calmReportsAwaited = 0;
+    }
+
+    boolean isShortOfCpu() {
+        return calmReportsAwaited > 0;
     }
 
     void drain() {

@@ -93,6 +93,18 @@ class RefusedBuildsTest {
         assertThat(longestPauseWhileAllRefuse(app, 30)).isLessThanOrEqualTo(3);
     }
 
+    /** Every message and lookup depends on that one, and no other can show whether it works. */
+    @Test
+    void aDestinationWithOneTunnelMakesNoLongPause() {
+        App app = owner.host();
+        network.run(30_000);
+        var pool = (TunnelPool) app.tunnels();
+        longestPauseWhileAllRefuse(app, 3);
+        while (pool.count(true) > 1) ((OwnedTunnel) pool.inbound().getFirst()).onLost();
+
+        assertThat(longestPauseWhileAllRefuse(app, 60)).isLessThanOrEqualTo(3);
+    }
+
     /** In whole seconds without a new build. */
     private int longestPauseWhileAllRefuse(App app, int seconds) {
         int longest = 0;
