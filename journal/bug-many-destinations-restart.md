@@ -2,7 +2,7 @@
 
     Findings: A7
     Status: open
-    Test: BuildPriorityTest, OverloadedRestartTest
+    Test: ShortOfCpuTest, PacingTest
 
 A restart can take over 45 s when the routers are starved of CPU during a surge, so that relays refuse most builds. It took up to 74 s with twenty routers on one busy core.
 
