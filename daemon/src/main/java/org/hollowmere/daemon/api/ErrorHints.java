@@ -40,7 +40,8 @@ public final class ErrorHints {
             case BAD_ADDRESS -> "No destination can have that address. Copy it again.";
             case TOO_LARGE -> "A message holds at most 1 MiB. Split it into several.";
             case NOT_FOUND -> "That address is not online. Check it, or try again when its owner's router is running.";
-            case NOT_READY -> "The router lacks working tunnels or the network's time, or is stopping. `hollowmere status` says more.";
+            case NOT_READY ->
+                "The router lacks working tunnels or the network's time, or is stopping. `hollowmere status` says more.";
             case NO_CAPACITY ->
                 "The router is at one of its limits. Slow down, close what is unused, or raise --max-tunnels or --max-addresses.";
             case TIMEOUT -> "The peer did not answer in time. Try again, on a new stream.";

@@ -23,7 +23,8 @@ class VerifiedRouterInfosTest {
 
     @Test
     void theSameBytesAreCheckedOnce() throws Malformed {
-        for (int i = 0; i < 3; i++) assertThat(reader.read(card.toBytes().clone())).isEqualTo(card);
+        for (int i = 0; i < 3; i++)
+            assertThat(reader.read(card.toBytes().clone())).isEqualTo(card);
 
         assertThat(checks).isOne();
     }

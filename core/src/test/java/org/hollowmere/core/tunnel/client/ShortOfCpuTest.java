@@ -77,7 +77,8 @@ class ShortOfCpuTest {
     }
 
     private List<Machine> everyone() {
-        return Stream.concat(network.floodfills.stream(), network.relays.stream()).toList();
+        return Stream.concat(network.floodfills.stream(), network.relays.stream())
+                .toList();
     }
 
     private List<App> open() {
