@@ -34,6 +34,22 @@ session. Random bytes reach none of it, so a count of inputs would prove nothing
 None failed. **One bug was found**, in a trial run before these, by `streams` after 67,026 inputs: a lease that names one gateway at two
 endpoints ([finding 7](../docs/review.md)). That target was written with the bug already suspected from reading.
 
+### After the review's fixes
+
+At `550eb3a8`, each target ran on one core for two minutes or ten million inputs, from the kept corpus. That is a look, and far from the runs above. No fault of the product was found.
+
+| target | inputs | | target | inputs | | target | inputs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `udp` | 7,505,276 | | `cards` | 10,000,000 | | `api` | 575,479 |
+| `link` | 788,793 | | `records` | 10,000,000 | | `sam` | 886,014 |
+| `link-sequences` | 190,998 | | `garlic` | 5,722,156 | | `socks` | 1,267,170 |
+| `frames` | 895,003 | | `streams` | 409,749 | | `addresses` | 10,000,000 |
+| `network` | 128,747 | | `byte-streams` | 5,154,208 | | `saved-peers` | 6,362,656 |
+| `builds` | 10,000,000 | | `newsroom` | 3,860,083 | | `letter-cost` | 6,728 |
+
+`letter-cost` first failed at its sixth input, with 125 MB allocated. Without Jazzer that letter takes 11 MB: the rest was Jazzer's hooks on regular expressions, so the target could never have been fuzzed.
+Those hooks are now off for it, and the limit is the same. Its count is from the second try, of 150 s, on a later commit.
+
 ## Would they find anything?
 
 Four checks were taken out of the code, one at a time, and each was found from the first few seeds:
