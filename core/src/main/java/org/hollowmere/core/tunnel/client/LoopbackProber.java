@@ -21,8 +21,11 @@ final class LoopbackProber {
     private static final long TIMEOUT_MILLIS = 1_200;
 
     private static final long FIRST_BACKOFF_MILLIS = 4_000;
-    /** When a tunnel keeps passing, the trouble is elsewhere, perhaps overload, and tests would only add to it. */
-    private static final long MAX_BACKOFF_MILLIS = 32_000;
+    /**
+     * When a tunnel keeps passing, the trouble is elsewhere, perhaps overload, and tests would only add to it. But a hop
+     * that turns hostile just then must be found, and the new leases published, while waiting messages can still arrive.
+     */
+    private static final long MAX_BACKOFF_MILLIS = 16_000;
 
     private static final int STRIKES_IF_PARTNER_WORKS = 2;
     private static final int STRIKES_REGARDLESS = 4;
@@ -34,6 +37,8 @@ final class LoopbackProber {
         private long firstStrikeAt;
         private int strikes;
         private boolean underTest;
+        /** It was dropped although no partner was seen to work, so its loss explains no other tunnel's lost loop. */
+        private boolean droppedInDoubt;
     }
 
     private record Loop(OwnedTunnel suspect, OwnedTunnel partner, long target, long sentAt, Timer timeout) {}
@@ -52,7 +57,7 @@ final class LoopbackProber {
 
     void suspect(OwnedTunnel tunnel) {
         History history = tunnel.probeHistory;
-        if (!history.underTest && env.now() >= history.passedAt + history.backoff) test(tunnel);
+        if (env.now() >= history.passedAt + history.backoff) test(tunnel);
     }
 
     /** False if the datagram is not a loop's. */
@@ -84,6 +89,7 @@ final class LoopbackProber {
     }
 
     private void test(OwnedTunnel suspect) {
+        if (suspect.probeHistory.underTest) return;
         List<OwnedTunnel> partners = partnersOf(suspect);
         if (!suspect.isInService() || partners.isEmpty()) return;
         OwnedTunnel partner = partners.get(suspect.probeHistory.strikes % partners.size());
@@ -110,23 +116,30 @@ final class LoopbackProber {
         History history = suspect.probeHistory;
         history.underTest = false;
         if (history.passedAt >= loop.sentAt) {
-            suspect(loop.partner);
+            testPartnerOf(loop);
             return;
         }
-        if (loop.partner.isInService() && history.strikes++ == 0) history.firstStrikeAt = loop.sentAt;
+        boolean isExplained = !loop.partner.isInService() && !loop.partner.probeHistory.droppedInDoubt;
+        if (!isExplained && history.strikes++ == 0) history.firstStrikeAt = loop.sentAt;
         boolean partnerWorks = loop.partner.probeHistory.passedAt >= history.firstStrikeAt;
         // A tunnel that has never passed is dropped sooner, because a restarted destination may be waiting for a
         // working one.
         boolean isAtFault = partnerWorks || history.passedAt == Long.MIN_VALUE;
         if (history.strikes >= (isAtFault ? STRIKES_IF_PARTNER_WORKS : STRIKES_REGARDLESS)) {
             if (suspect.isInService() && isAtFault) suspect.circuit.penaliseHops();
+            history.droppedInDoubt = !partnerWorks;
             suspect.onLost();
             return;
         }
         test(suspect);
         // The other tunnels in the suspect's direction can show whether the partners work.
         for (OwnedTunnel other : List.copyOf((suspect.circuit.inbound ? inbound : outbound).serving())) suspect(other);
-        suspect(loop.partner);
+        testPartnerOf(loop);
+    }
+
+    /** A lost loop ends the partner's backoff, or new tunnels would take the blame for an old one until then. */
+    private void testPartnerOf(Loop lost) {
+        if (lost.partner.probeHistory.passedAt < lost.sentAt) test(lost.partner);
     }
 
     /** The likeliest to work first. */
