@@ -15,3 +15,5 @@
 **Rerun.** The same plan and seed (`verify/promises/router/record applications --seed 7101`) peaked at 233 MiB.
 
 **Attacked.** By reading only. Above 192 MB nothing spaces the forced collections but the look every 200 ms, and they stop the router. A load that keeps regrowing the heap by a quarter could cause several a second. That was not measured.
+
+**The test was seen to fail** without the collection above 192 MB, and without the condition of growth. It passed with a look every second, because its garbage happened to reach the limit on a full second. A second rate now fails then. That the daemon starts the trimmer is checked only by R48.

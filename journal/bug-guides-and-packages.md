@@ -14,3 +14,5 @@
 **Cost.** Two builds of one commit give different .debs.
 
 **Rerun.** The review's `real.sh`, changed to follow the new guides: the service's real home for J2, and every server's card for J3. As it was, it repeats the old steps, and still fails both. No .deb was installed, and the guide was not followed over SSH.
+
+**The tests were seen to fail.** With only four cards collected (J3), `GuidesIT` fails. With no time in the version (J5), and with no packaged list (J7), `OperatingIT` does. J7's other three points are words in the guides, and have no test.

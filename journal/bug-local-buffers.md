@@ -2,7 +2,7 @@
 
     Findings: H6
     Status: fixed
-    Test: LineBufferTest, OutputQueueTest, LabelledStreamsTest, LongLinesTest
+    Test: LineBufferTest, OutputQueueTest, LabelledStreamsTest, LongLinesTest, ApplicationSocketIT
 
 **How it showed.** Applications connected one after another, and each sent one message of 1 MiB. After 59 the router exited with `OutOfMemoryError`.
 
@@ -22,3 +22,5 @@
 **Rerun.** The review's `many_senders` on real processes, and `ApplicationSocketIT`. No real run has filled all the budgets at once.
 
 **Attacked.** A second reader went through the budgets, by reading. Nothing is unbounded. About three applications that stop reading can keep messages of 1 MiB from the others, whose senders are told `peer_full`.
+
+**`LongLinesTest` was seen to fail** without the limit on turns, and without closing a stalled connection. Two gaps were closed, each with a test that fails without its rule: no more connections are closed than are waiting, and `ApplicationSocketIT` shows that real connections ask for a turn at all.

@@ -13,3 +13,5 @@
 **Cost.** Such a router draws its guards from an earlier and shorter list.
 
 **Rerun,** simulated: the p99 is 14.6 s and the slowest 15.8 s; with seed 2702, 11.8 and 14 s. The rest of the rise was not traced; there are twice as many tunnels to build.
+
+**The test was seen to fail** with the early drop taken out: `provisionalGuardsThatAllRefuseAreNotWaitedForOnceOthersAreListed`.

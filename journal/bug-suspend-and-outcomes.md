@@ -2,7 +2,7 @@
 
     Findings: A2, K17
     Status: fixed
-    Test: SuspendTest
+    Test: SuspendTest, NetworkClockTest
 
 **How it showed.** A laptop that woke without a network failed its messages 82 s after accepting them. One that accepted a message
 without the time, and slept again, had it handed over after 72 s. And a mere forward step of the wall clock was once seen to fail a healthy stream.
@@ -23,3 +23,5 @@ and explicitly, on a router that no peer answers for 2 s, or that accepted them 
 
 **Attacked.** By reading only. K17 does not occur in the code before this fix, where `SendBuffer` never looked at the wall clock, so its test cannot fail there. It is this fix that lets a step fail
 messages, in the two cases under *Cost*. Those failures are explicit, and the late outcomes were worse.
+
+**The tests were seen to fail.** With a jump counted at once, K17's test fails. With jumps not counted, three cases of A2 do. Nothing failed when peers that agree with the old time were ignored, since nine of them answer within the 2 s there; `NetworkClockTest` now has one peer, and fails.
