@@ -1,6 +1,5 @@
 package org.hollowmere.core.tunnel.client;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.tunnel.relay.EndpointHop;
 import org.hollowmere.core.tunnel.relay.RelayInstruments;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,7 +47,9 @@ class SwallowingGatewaysTest {
     private List<Tunnel.Inbound> swallow() {
         List<Tunnel.Inbound> tunnels = victim.tunnels().inbound();
         Stream.concat(network.relays.stream(), network.floodfills.stream())
-                .filter(relay -> tunnels.stream().anyMatch(in -> in.lease().gateway().id().equals(relay.contact().id())))
+                .filter(relay -> tunnels.stream()
+                        .anyMatch(in ->
+                                in.lease().gateway().id().equals(relay.contact().id())))
                 .forEach(gateway -> gateway.conduct = new RelayInstruments() {
                     @Override
                     public void forward(Onward onward, byte[] buffer, int offset, int length) {
