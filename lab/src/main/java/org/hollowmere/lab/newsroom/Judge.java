@@ -192,7 +192,8 @@ final class Judge {
         List<Mail> tips = truth.all(mail -> !mail.reply && mail.thread == source.thread);
         if (world.untrustedHosts(source) > 0 || truth.diskLosses() > source.diskLossesAtStart) return;
         int most = tips.stream()
-                .filter(tip -> tip.destroyedAt >= source.startedAt || truth.copies(tip) > 0)
+                .filter(tip ->
+                        tip.destroyedAt >= source.startedAt || truth.copies(tip) > 0 || wasHeldAtStart(source, tip))
                 .mapToInt(tip -> tip.letters.size())
                 .sum();
         log.check(Rule.LOSS, stored <= most, source.name, "is told that " + stored + " tips are stored, not " + most);
@@ -205,6 +206,11 @@ final class Judge {
                 stored >= least,
                 source.name,
                 "is told that " + stored + " tips are stored, not " + least);
+    }
+
+    /** A request that was still on its way can bring back a tip whose every copy was destroyed. */
+    private static boolean wasHeldAtStart(Person reader, Mail mail) {
+        return reader.heldAtStart.values().stream().anyMatch(held -> held.containsAll(mail.items()));
     }
 
     void onReplySent(SimJournalist author, Mail reply, int copies, List<String> warnings) {

@@ -26,7 +26,7 @@ import org.hollowmere.newsroom.rpc.RpcTransport;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
-/** Uses {@link Administration} as {@code hollowmere newsroom} does. Their own clock is right. */
+/** Uses {@link Administration} as {@code hollowmere newsroom} does. They know the date, whatever their clock says. */
 final class SimAdministrator extends Person {
     @FunctionalInterface
     private interface Change {
@@ -220,11 +220,14 @@ final class SimAdministrator extends Person {
             return new Publication(folder.history(), network, abandon, this::onForeign).run();
         } catch (Problem e) {
             Roster theirs = foreign;
-            boolean insists = !abandon && e.hint().contains("--abandon") && allWaitForAHostThatIsGone();
+            boolean insists = !abandon
+                    && e.hint().contains("--abandon")
+                    && (allWaitForAHostThatIsGone() || e.what().contains("is ahead"));
             if (theirs == null && !insists) throw e;
             told(e.what());
-            world.log.count(insists ? "publications forced past a host that is gone" : "rosters adopted");
-            if (theirs != null) adopt(folder, theirs);
+            world.log.count(insists ? "publications forced past a lost host or a wrong clock" : "rosters adopted");
+            // A change that the spare folder does not know is kept, as if it were made again.
+            if (theirs != null) adopt(folder, lacksOnlyDismissals(theirs) ? theirs : theirs.merge(folder.roster()));
             return followAdvice(folder, network, abandon || insists);
         }
     }
@@ -237,6 +240,10 @@ final class SimAdministrator extends Person {
         return world.hosts.stream().anyMatch(waits)
                 && world.hosts.stream()
                         .allMatch(waits.or(host -> host.contents().directory() == null));
+    }
+
+    private boolean lacksOnlyDismissals(Roster theirs) {
+        return spareIsAhead && theirs.terms().hosts().equals(roster().terms().hosts());
     }
 
     private String onForeign(Roster theirs) {

@@ -215,7 +215,7 @@ public final class Publication {
                     refused + ": it adds a host at "
                             + Instant.ofEpochMilli(addedAt).truncatedTo(ChronoUnit.SECONDS)
                             + ", so the clock of the computer that signs is ahead.",
-                    "Publish after that time. Or set the clock, remove that host and add another.");
+                    "Publish after that time. Or set the clock, remove that host and add another. If a removal cannot wait, --abandon publishes it now, but until that time a desk may miss a loss of mail.");
         }
         long heard =
                 theirs.hosts().stream().filter(survey.answers()::containsKey).count();
