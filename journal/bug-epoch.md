@@ -16,8 +16,8 @@ incomplete fetches too. A host now counts as caught up only when a further listi
 **Options that lost.** Comparing runs alone is shorter, but warns after every rolling restart, which the guide promises not to do. One list of runs for all peers would let a hostile host vouch for two honest ones.
 
 **Cost.** The listing changed, and grew by 60 to 400 bytes for desks and hosts. Catching up takes one more round trip. A desk also warns, with nothing lost, if between two checks a dead host was replaced by
-`add-host` and then `remove-host`, or a host was added and another restarted before it had caught up with it. Nothing can be called certainly lost any more. A source whose reply was lost has only a standing sentence,
-that a reply can be lost; the desks are warned.
+`add-host` and then `remove-host`, or a host was added and another restarted before it had caught up with it. Nothing can be called certainly lost any more. A source whose reply was lost had only a standing sentence,
+[until tips got a checkpoint](bug-source-not-warned-of-lost-reply.md).
 
 **Checkers.** The search's judge no longer excuses a missing warning because a host is hostile, takes "has not caught up" for one, or accepts one after any single restart, and it requires that the warning clears. Its hostile host
 now lies about its runs. Its rule for sources, and that of `verify/newsroom`, accept the standing sentence, since the other is gone. `nobodyIsWarnedWhenDisksAreReplacedOneAfterTheOther` has the desks check once between the

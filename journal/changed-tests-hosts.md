@@ -34,7 +34,7 @@ Both now accept the standing sentence, which a complete visit shows whether or n
 - **that a source is alerted to a lost tip while another is still stored.** They must compare the count with what they remember sending.
 
 For sources, the rule still checks that the standing sentence is shown, and that the count of stored tips includes no lost one. So a pass of T15 says only that much about sources. Desks must still get the real warning.
-The old rule was not restored, since the sentence that it looked for went with [the epoch](bug-epoch.md).
+The old rule was not restored, since the sentence that it looked for went with [the epoch](bug-epoch.md). It has been [since](bug-source-not-warned-of-lost-reply.md).
 
 ## New seeds under this judge
 

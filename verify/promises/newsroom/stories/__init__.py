@@ -17,4 +17,4 @@ def warned(said):
 
 
 def told_of_loss(visit, stored):
-    return visit.says(f"Still stored there, with any files: {stored}.") and visit.says("A reply can be lost")
+    return visit.says(f"Still stored there, with any files: {stored}.") and visit.says("may have lost")

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
@@ -181,7 +182,15 @@ class HostileHostTest {
                     .toList();
             newsroom.tamper(1, (request, response) -> switch (request) {
                 case Request.ListLetters _ ->
-                    new Response.Listing(Cursor.START, false, Freshness.CAUGHT_UP, Lineage.NONE, 0, 0, junk, List.of());
+                    new Response.Listing(
+                            Cursor.START,
+                            false,
+                            Freshness.CAUGHT_UP,
+                            new Lineage(0, List.of(), Map.of()),
+                            0,
+                            0,
+                            junk,
+                            List.of());
                 case Request.Get _ -> {
                     if (ada.inbox().threads().isEmpty())
                         LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,7 +60,14 @@ class JunkTest {
                 if (request instanceof Request.ListAll) offered.incrementAndGet();
                 LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
                 return new Response.Listing(
-                        Cursor.START, true, Freshness.CAUGHT_UP, Lineage.NONE, 0, 0, List.of(), junk);
+                        Cursor.START,
+                        true,
+                        Freshness.CAUGHT_UP,
+                        new Lineage(0, List.of(), Map.of()),
+                        0,
+                        0,
+                        List.of(),
+                        junk);
             });
             newsroom.send(newsroom.newSource(), "tip");
             Polling.await("host 2 to be offered the junk twice", () -> offered.get() >= 2);
@@ -86,7 +94,14 @@ class JunkTest {
                         host,
                         (request, response) -> request instanceof Request.ListLetters && first.getAndSet(false)
                                 ? new Response.Listing(
-                                        Cursor.START, true, Freshness.CAUGHT_UP, Lineage.NONE, 0, 0, gone, List.of())
+                                        Cursor.START,
+                                        true,
+                                        Freshness.CAUGHT_UP,
+                                        new Lineage(0, List.of(), Map.of()),
+                                        0,
+                                        0,
+                                        gone,
+                                        List.of())
                                 : response);
             }
             newsroom.sync(ada);

@@ -12,11 +12,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
@@ -188,6 +191,55 @@ class LossWarningTest {
             newsroom.start(3);
             newsroom.awaitCaughtUp();
             assertThat(newsroom.sync(ada)).contains(WARNING);
+        }
+    }
+
+    @Test
+    void aSourceIsWarnedWhenOnlyTheReplyIsLost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            var tip = newsroom.dial()
+                    .connect(newsroom.key(1).address())
+                    .getItem(
+                            ada.inbox().letters(source.thread().id()).getFirst().id());
+            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply"))
+                    .isEqualTo(2);
+            assertThat(newsroom.visit(source).read().warnings()).isEmpty();
+
+            // Disks from before the reply.
+            loseDisks(newsroom, 1, 2);
+            newsroom.publish();
+            Upload.store(newsroom.dial(), tip, Upload.ProgressListener.NONE);
+            newsroom.awaitCaughtUp();
+            SourceThread thread = newsroom.visit(source).read();
+            assertThat(thread.tipsStored()).isOne();
+            assertThat(thread.replies()).isEmpty();
+            assertThat(thread.warnings()).containsExactly(Text.of("source_may_have_lost"));
+        }
+    }
+
+    @Test
+    void aSourceIsNotWarnedWhenDisksAndHostsAreReplacedOneAtATime(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.publish();
+            newsroom.awaitCaughtUp();
+            newsroom.admin.removeHost(2);
+            newsroom.publish();
+            newsroom.stop(2);
+            newsroom.awaitCaughtUp();
+            for (int host : List.of(1, 3, 1)) {
+                loseDisks(newsroom, host);
+                newsroom.publish();
+                newsroom.awaitCaughtUp();
+                assertThat(newsroom.visit(source).read().warnings()).isEmpty();
+            }
         }
     }
 

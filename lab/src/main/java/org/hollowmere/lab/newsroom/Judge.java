@@ -78,8 +78,15 @@ final class Judge {
     }
 
     void onSentence(Person person, String sentence) {
-        if (sentence.contains(MAY_HAVE_LOST) || CAN_BE_LOST.matcher(sentence).find())
-            person.warnedOfLossAt = world.scheduler.now();
+        if (sentence.contains(MAY_HAVE_LOST)) person.warnedOfLossAt = world.scheduler.now();
+        if (person instanceof SimSource source) {
+            if (CAN_BE_LOST.matcher(sentence).find()) source.toldCountAt = world.scheduler.now();
+            HostRuns first = source.beforeFirstTip;
+            if (sentence.contains(MAY_HAVE_LOST) && first != null && source.hasHeardEveryHost) {
+                String story = "is warned of a loss, though at most one host has had a break";
+                log.check(Rule.REASON, first.twoHaveHadABreak(world), source.name, story);
+            }
+        }
         if (sentence.contains("Nothing is stored under this phrase") && person instanceof SimSource source) {
             for (Mail mail : owedTo(source, truth.all(each -> each.thread == source.thread))) {
                 checkShown(person, mail, mail.reply, List.of());
@@ -374,11 +381,20 @@ final class Judge {
 
     /** Of a letter with one honest copy, only its author can be told that it could be lost, and was. */
     private void checkWarnedOfLoss(Person reader, Mail mail, boolean claimsAll) {
-        boolean warned = reader instanceof SimSource
-                ? reader.warnedOfLossAt >= reader.startedAt || !claimsAll
+        boolean warned = reader instanceof SimSource source
+                ? reader.warnedOfLossAt >= reader.startedAt || !claimsAll || canTellFromCount(source, mail)
                 : reader.warnedOfLossAt >= mail.destroyedAt;
         if (!warned && !mail.hadTwoCopies) log.count(DESTROYED);
         else log.check(Rule.LOSS, warned, reader.name, "is not warned, though " + mail + " is lost");
+    }
+
+    /** With every earlier tip gone, nothing stored shows that the source wrote before the loss. Only they know it. */
+    private boolean canTellFromCount(SimSource source, Mail lost) {
+        List<Mail> earlier =
+                truth.all(mail -> !mail.reply && mail.thread == source.thread && mail.confirmedAt <= lost.destroyedAt);
+        return source.toldCountAt >= source.startedAt
+                && earlier.stream()
+                        .allMatch(tip -> truth.mayHaveExpired(tip) || truth.copies(tip.letters.getLast()) == 0);
     }
 
     /** A hostile host can keep what was deleted, and show it while the others are silent. */

@@ -22,6 +22,7 @@ public final class SealedLetter {
 
     private static final int MAX_SLOTS = Roster.MAX_JOURNALISTS + 1;
     private static final int MEMO = Memo.SIZE + Crypto.TAG;
+    private static final int MAX_POSTSCRIPT = EncryptionKey.SLOT - Crypto.TAG;
     private static final int MIN_BODY = 4096;
 
     static final int MIN_PAYLOAD = MEMO + Crypto.KEY + Short.BYTES + MIN_BODY + Crypto.TAG;
@@ -49,27 +50,59 @@ public final class SealedLetter {
         }
     }
 
+    /** The parts of the preamble that only the author can read. */
+    private record Own(byte[] memo, List<byte[]> slots) {}
+
     private SealedLetter() {}
 
     /** The source cannot open it again, but can read its {@link #memo}. */
     public static Item tip(
             Letter letter, SourceKeys source, KeyDirectory directory, boolean provisional, RandomGenerator random) {
-        Memo memo = Memo.of(letter, source.newsroom());
-        Function<Item.Header, byte[]> sealedMemo =
-                header -> Suite.seal(source.ownKey(header), 0, Encoding.bytesOf(memo::write));
-        return seal(letter, source.signer(), source.boxKey(letter.day()), provisional, directory, sealedMemo, random);
+        return tip(letter, source, directory, provisional, new byte[0], random);
+    }
+
+    /** They can also read its {@link #postscript}, which takes the place of one more reader's slot, unless it is empty. */
+    public static Item tip(
+            Letter letter,
+            SourceKeys source,
+            KeyDirectory directory,
+            boolean provisional,
+            byte[] postscript,
+            RandomGenerator random) {
+        assert postscript.length <= MAX_POSTSCRIPT;
+        byte[] memo = Encoding.bytesOf(Memo.of(letter, source.newsroom())::write);
+        Function<Item.Header, Own> own = header -> new Own(
+                Suite.seal(source.ownKey(header), 0, memo),
+                postscript.length == 0
+                        ? List.of()
+                        : List.of(Suite.seal(source.ownKey(header), 1, Arrays.copyOf(postscript, MAX_POSTSCRIPT))));
+        return seal(letter, source.signer(), source.boxKey(letter.day()), provisional, directory, own, random);
     }
 
     /** The journalists can open it too, so that each sees the whole thread. */
     public static Item reply(Letter letter, Seed journalist, KeyDirectory directory, RandomGenerator random) {
         Seed boxKey = letter.thread().replyBoxKey(letter.day());
-        return seal(letter, journalist, boxKey, false, directory, _ -> Bytes.random(random, MEMO), random);
+        return seal(
+                letter,
+                journalist,
+                boxKey,
+                false,
+                directory,
+                _ -> new Own(Bytes.random(random, MEMO), List.of()),
+                random);
     }
 
     /** Of one of this source's own tips. */
     public static Memo memo(Item tip, SourceKeys source) throws Malformed {
         byte[] sealed = new WireReader(tip.payload()).bytes(MEMO);
         return Encoding.whole(Suite.open(source.ownKey(tip.header()), 0, sealed), Memo::read);
+    }
+
+    /** With zeros after it. It fails if the tip has none. */
+    public static byte[] postscript(Item tip, SourceKeys source) throws Malformed {
+        List<byte[]> slots = Preamble.read(new WireReader(tip.payload())).slots;
+        if (slots.isEmpty()) throw new Malformed("it has no slots");
+        return Suite.open(source.ownKey(tip.header()), 1, slots.getLast());
     }
 
     public static Opened open(Item item, DecryptionKey key) throws Malformed {
@@ -105,7 +138,7 @@ public final class SealedLetter {
             Seed boxKey,
             boolean provisional,
             KeyDirectory directory,
-            Function<Item.Header, byte[]> memo,
+            Function<Item.Header, Own> forAuthor,
             RandomGenerator random) {
         Roster roster = directory.roster();
         Seed deleteToken = Seed.generate(random);
@@ -118,7 +151,9 @@ public final class SealedLetter {
         if (letter.isReply()) readers.add(letter.thread().replyKey());
         var slots = new ArrayList<byte[]>();
         for (EncryptionKey reader : readers) slots.add(reader.wrap(contentKey, random));
-        var preamble = new Preamble(memo.apply(header), commitment(contentKey), slots);
+        Own own = forAuthor.apply(header);
+        slots.addAll(own.slots);
+        var preamble = new Preamble(own.memo, commitment(contentKey), slots);
 
         byte[] context = preamble.context(roster.newsroom(), header);
         byte[] plain = Encoding.bytesOf(letter::write);

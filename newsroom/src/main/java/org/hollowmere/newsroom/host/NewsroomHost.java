@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Changes;
@@ -176,7 +177,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 yield new Response.Tombstones(freshness, tombstones);
             }
             case Request.ListBoxes(Cursor after, List<MailboxTag> boxes) ->
-                listing(after, freshness, Lineage.NONE, store.changesIn(boxes, positionOf(after, freshness)), false);
+                listing(after, freshness, lineage, store.changesIn(boxes, positionOf(after, freshness)), false);
             case Request.ListLetters(Cursor after, Credential credential) ->
                 admitDesk(caller, credential)
                         ? listing(
@@ -322,7 +323,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             for (Address peer : hosts) {
                 if (peer.equals(address) || peers.containsKey(peer)) continue;
                 var replicator = new Replicator(
-                        network, storage, peer, this::onProgress, theirs -> inherit(peer, theirs.runsWith(address)));
+                        network, storage, peer, this::onProgress, theirs -> onCopiedRun(peer, theirs, hosts));
                 peers.put(peer, replicator);
                 replicator.start();
             }
@@ -340,6 +341,13 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         } catch (IOException _) {
             return false;
         }
+    }
+
+    /** A replicator is replaced whenever a host leaves, so it has copied all this since those were the {@code hosts}. */
+    private synchronized void onCopiedRun(Address peer, Lineage theirs, List<Address> hosts) {
+        List<Address> known = Stream.concat(hosts.stream(), storage.directory().roster().terms().hosts().stream())
+                .toList();
+        lineage = lineage.inheriting(peer, theirs.runsWith(address)).takingOver(peer, theirs, known);
     }
 
     private synchronized void inherit(Address peer, List<Long> runs) {

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
@@ -27,6 +28,7 @@ import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.newsroom.rpc.Checkpoint;
 import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.LogFetcher;
@@ -130,6 +132,7 @@ public record SourceThread(
         private final List<ResumeNote> notes = new ArrayList<>();
         private final List<Memo> tips = new ArrayList<>();
         private final Map<Memo, Item> withFiles = new LinkedHashMap<>();
+        private final List<Checkpoint> checkpoints = new ArrayList<>();
         private int nextNumber;
         private boolean unverified;
 
@@ -165,11 +168,12 @@ public record SourceThread(
                     notes.add(ResumeNote.open(item, keys));
                 } else if (header.box().equals(keys.box(header.day()))) {
                     readTip(item, SealedLetter.memo(item, keys));
+                    checkpoints.add(Checkpoint.read(new WireReader(SealedLetter.postscript(item, keys))));
                 } else {
                     readReply(item.id(), SealedLetter.open(item, keys.replyKey()));
                 }
             } catch (Malformed _) {
-                // A host can list anything. What does not open is not ours.
+                // A host can list anything. What does not open is not ours, or is from before tips had checkpoints.
             }
         }
 
@@ -221,6 +225,8 @@ public record SourceThread(
             }
             if (unverified) warnings.add(view.qualify(Text.of("source_unverified")));
             if (!complete) warnings.add(Text.of("source_incomplete"));
+            if (checkpoints.stream().anyMatch(since -> since.mayHaveLost(roster, fetched.lineages())))
+                warnings.add(Text.of("source_may_have_lost"));
             // If the network's clock is the wrong one, so were the boxes.
             if (!today.clocksAgree()) warnings.add(Text.of("source_clock"));
             Set<ItemId> noted = notes.stream()
