@@ -27,4 +27,4 @@ frames are bounded by their credit and the link's room.
 **Rerun.** The review's cases, which are in virtual time; 300 seeds of the fault search, with no failure. These findings never had a case on real processes.
 
 **Attacked.** A second reader found that one address could still [stop a chosen link](bug-builds-starve-a-link.md), and make an endpoint [drop reserved datagrams](bug-endpoint-drops-reserved-datagrams.md) unseen by the ledger. Both are mended.
-By reading, an attacker [inside a neighbour's /16](bug-shared-subnet.md) can still use up that neighbour's shares.
+By reading, an attacker [inside a neighbour's /16](bug-shared-subnet.md) could also use up that neighbour's shares, which is mended.

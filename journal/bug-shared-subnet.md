@@ -1,14 +1,22 @@
-# An attacker in a router's own /16 can spend its shares at a relay
+# An attacker in a router's own /16 could spend its shares at a relay
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: HonestCellsTest
 
-An attacker in the same /16 as an honest router can make a relay ignore that router's tunnel builds, where promise 5 asks for a refusal. By reading, it can also slow their link to one frame a round trip, and have it closed if the relay's memory for signals runs out.
+**How it showed.** The attacker sent 12,000 empty builds, and acknowledged no refusal. A build from another router in his /16 then got no answer, where promise 5 asks for a refusal, and its owner took the relay for dead.
+By spending the memory for frames, he could also slow that router's link to one frame a round trip.
 
-**How it shows.** The attacker sends 12,000 empty builds, and acknowledges no refusal. The neighbour's build then gets no answer, and its owner takes the relay for dead.
+**Cause.** [Memory is shared by subnet](bug-sum-of-bounds.md), and within a subnet it went to whoever asked first.
 
-**Cause.** [Memory is shared by subnet](bug-sum-of-bounds.md), and within a subnet it goes to whoever asks first. The same attacker could always fill the subnet's quota of tunnels, but that is refused aloud.
+**Fix.**
 
-**What was considered.** If every link could always have one answer, 6,300 links would take 3.2 of the 3.6 MB for signals, and one address could then cause evictions. To try next: divide a subnet's share again by address,
-with the same dynamic thresholds. That leaves an attacker behind the same NAT, or with many addresses in the subnet.
+- Addresses divide their subnet's shares by the same dynamic thresholds (`QueueAccount`). One alone leaves a third. When the memory for signals runs out, a subnet's heaviest address loses its links first.
+- A build that finds no room for a signal is declined in an ordinary frame, of which a link may always have one. Up to 32 wait for that on each link (`OwedDeclines`). So even an attacker behind the same NAT
+  cannot make a relay ignore a build, unless 32 others on that link are unanswered. [What he still can do](bug-shared-address.md) has its own file.
+
+**Cost.** A link is counted as 5,400 bytes and not 4,800, so a router keeps 5,600 and not 6,300. One address can have 3.6 MB of frames in flight, and not 5.4. Empty builds can now fill their address's memory for frames, which took tunnels before.
+
+**What was considered.** If every link could always have one answer among the signals, they would take 3.2 of the 3.6 MB, and one address could then cause evictions.
+
+**Rerun.** The case is in virtual time, and never had a run on real processes.

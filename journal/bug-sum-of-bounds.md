@@ -31,4 +31,4 @@ users of a large carrier's NAT. The table evicts a crowded subnet's links when i
 The router ran on, and its heap peaked at 96 MB, against 117 MB in the three shares that were attacked. 550 seeds of the fault search found no failure. Not run: a real floodfill with destinations under every attack at once.
 
 **Attacked.** A real floodfill with a mailbox and a site stood [six attacks at once](../verify/siege/README.md) for ten minutes, in at most 266 MiB of resident memory. Its store of records was not filled.
-The shares by subnet can be spent [from inside a neighbour's /16](bug-shared-subnet.md), which is open, and the smaller table [exposed newcomers](bug-newcomers-evicted-first.md), which is mended.
+The shares by subnet could be spent [from inside a neighbour's /16](bug-shared-subnet.md), and the smaller table [exposed newcomers](bug-newcomers-evicted-first.md). Both are mended.
