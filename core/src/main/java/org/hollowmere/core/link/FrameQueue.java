@@ -1,21 +1,22 @@
 package org.hollowmere.core.link;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An intrusive linked list of frames, so that an empty queue is small and a busy one allocates nothing. */
-final class FrameQueue {
+final class FrameQueue implements WaitingFrames {
     private @Nullable OutgoingFrame first;
     private @Nullable OutgoingFrame last;
     private @Nullable OutgoingFrame lastUrgent;
     private int cost;
 
-    @Nullable
-    OutgoingFrame first() {
+    @Override
+    public @Nullable OutgoingFrame first() {
         return first;
     }
 
-    /** The cost of all its frames. */
-    int cost() {
+    @Override
+    public int cost() {
         return cost;
     }
 
@@ -23,8 +24,13 @@ final class FrameQueue {
         insertAfter(last, frame);
     }
 
-    /** Queues the frame ahead of all that were queued by {@link #add}. */
-    void addUrgent(OutgoingFrame frame) {
+    @Override
+    public void removeFirst() {
+        remove(null, Objects.requireNonNull(first));
+    }
+
+    @Override
+    public void addUrgent(OutgoingFrame frame) {
         insertAfter(lastUrgent, frame);
         lastUrgent = frame;
     }

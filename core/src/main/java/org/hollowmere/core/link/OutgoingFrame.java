@@ -37,6 +37,12 @@ final class OutgoingFrame {
     @Nullable
     OutgoingFrame next;
 
+    // For a FairFrameQueue.
+    long finish;
+
+    @Nullable
+    OutgoingFrame child;
+
     OutgoingFrame(int capacity) {
         bytes = new byte[capacity];
     }

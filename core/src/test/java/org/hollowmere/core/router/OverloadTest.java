@@ -10,7 +10,6 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Twenty routers on thin lines. Seven destinations chat, and seventy new ones try to send far more than fits. */
 @Tag("slow")
@@ -57,7 +56,6 @@ class OverloadTest {
     }
 
     @Test
-    @ExpectedToFail("K15: a crowd's first messages fill the relays before any report can slow it.")
     void aCrowdThatSendsAllAtOnceDoesNotHoldUpConversations() {
         // One surge can go well by chance, so there are three, each in a new network.
         for (int seconds = 35; seconds < 38; seconds++) new OverloadTest().surgeAfter(seconds);

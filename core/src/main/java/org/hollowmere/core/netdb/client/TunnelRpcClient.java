@@ -166,6 +166,7 @@ public final class TunnelRpcClient {
     }
 
     void onSilent(long floodfill) {
+        tunnels.load().onOverdue();
         silent.put(floodfill, true);
     }
 

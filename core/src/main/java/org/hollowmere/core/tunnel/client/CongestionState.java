@@ -14,6 +14,9 @@ public final class CongestionState {
     /** A stream's later messages wait behind a long one, so even that should take only seconds. */
     private static final double MIN_TRANSFER_RATE = 2_000;
 
+    /** A crowd's transfers must be able to give way altogether: its floors add up, whatever the lines carry. */
+    private static final double MIN_BULK_RATE = 250;
+
     private static final double FIRST_TRANSFER_RATE = 64_000;
     private static final long TRANSFER_DOUBLING_MILLIS = 4_000;
 
@@ -28,13 +31,13 @@ public final class CongestionState {
     private long queueDelay;
     private boolean mostHaveQueue;
     private long failedAt;
-    private long lateAckAt = Long.MIN_VALUE;
+    private long lateAnswerAt = Long.MIN_VALUE;
 
     public CongestionState(Timers timers) {
         this.timers = timers;
         this.failedAt = timers.now(); // A new destination has no evidence that its paths work.
         this.transfers = new RateController(timers, MIN_TRANSFER_RATE, FIRST_TRANSFER_RATE, TRANSFER_DOUBLING_MILLIS);
-        this.bulk = new RateController(timers, MIN_TRANSFER_RATE, MIN_TRANSFER_RATE, TRANSFER_DOUBLING_MILLIS);
+        this.bulk = new RateController(timers, MIN_BULK_RATE, MIN_TRANSFER_RATE, TRANSFER_DOUBLING_MILLIS);
         this.retries = new RetryBudget(timers);
         this.newStreams = new StreamRateLimiter(timers);
     }
@@ -52,6 +55,12 @@ public final class CongestionState {
     /** A tunnel was lost, or a datagram went unanswered. */
     public void onFailure() {
         failedAt = timers.now();
+        onOverdue();
+    }
+
+    /** An answer has not come in time. Behind the longest queues none comes at all, so none can be measured as late. */
+    public void onOverdue() {
+        lateAnswerAt = timers.now();
     }
 
     /** Whether a first try is likely enough to be lost that a hedged copy is worth its bytes. */
@@ -69,7 +78,7 @@ public final class CongestionState {
 
     /**
      * Paces transfers while the destination has much to send. They yield to conversations at the first report, as a
-     * scavenger transport does (RFC 6297), and start from the least rate if they were idle then.
+     * scavenger transport does (RFC 6297), and start from a low rate if they were idle then.
      */
     public RateController bulk() {
         return bulk;
@@ -89,15 +98,15 @@ public final class CongestionState {
         mostHaveQueue = delays.length >= 2 && delays[delays.length / 4] > 0;
         int half = Math.min(delays.length / 2, delays.length - 2);
         queueDelay = half < 0 ? 0 : delays[half];
-        // Two tunnels may have one hostile relay in common, so two reports count only if ACKs are late as well.
+        // Two tunnels may have one hostile relay in common, so two reports count only if answers are late as well.
         boolean hasThirdReport = delays.length >= 3 && delays[delays.length - 3] > 0;
-        if (!hasThirdReport && timers.now() >= lateAckAt + TunnelHealth.REPORT_LIFETIME_MILLIS) queueDelay = 0;
+        if (!hasThirdReport && timers.now() >= lateAnswerAt + TunnelHealth.REPORT_LIFETIME_MILLIS) queueDelay = 0;
         newStreams.setHasQueue(queueDelay > 0);
     }
 
     /** An acknowledgement has come, this much later than it would have through empty tunnels. */
     public void onRoundTrip(long queuingMillis) {
-        if (queuingMillis >= CoDel.TARGET_MILLIS) lateAckAt = timers.now();
+        if (queuingMillis >= CoDel.TARGET_MILLIS) lateAnswerAt = timers.now();
         newStreams.onRoundTrip(queuingMillis);
     }
 

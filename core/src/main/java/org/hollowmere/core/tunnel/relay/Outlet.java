@@ -2,6 +2,7 @@ package org.hollowmere.core.tunnel.relay;
 
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import org.hollowmere.core.link.FairShare;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
@@ -36,12 +37,19 @@ final class Outlet {
 
     /** A frame can wait for ever, so it must not keep a closed tunnel in memory. */
     private static final class Departures implements Link.Departure {
+        private final FairShare share = new FairShare();
+
         @Nullable
         Outlet outlet;
 
         @Override
         public void onDeparture() {
             if (outlet != null) outlet.onDeparture();
+        }
+
+        @Override
+        public FairShare share() {
+            return share;
         }
     }
 

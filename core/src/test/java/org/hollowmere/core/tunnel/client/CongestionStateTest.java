@@ -22,6 +22,23 @@ class CongestionStateTest {
     }
 
     @Test
+    void twoReportsCountWhenNoAnswerComesAtAll() {
+        load.onFailure();
+        load.setQueueDelays(5_000, 5_000, 0, 0);
+        assertThat(load.queueDelayMillis()).isEqualTo(5_000);
+    }
+
+    @Test
+    void theTransfersOfACrowdCanAllFitOneNarrowLine() {
+        for (int second = 0; second < 10; second++) {
+            timers.advance(1_000L * second);
+            load.setQueueDelays(800, 800, 800, 800);
+            load.onCongestion(800);
+        }
+        assertThat(70 * load.bulk().bytesPerSecond()).isLessThan(400_000 / 8.0);
+    }
+
+    @Test
     void aSurgeIsHeldToATrickleAndLetGoWhenTheReportsStop() {
         admitted(5, 2, true);
         assertThat(admitted(60, 2, true)).isBetween(5, 20);
