@@ -31,7 +31,7 @@ final class LookupPacer {
         notBefore = lookupsSincePeerHeard == 0 ? Long.MIN_VALUE : answeredAt + gap;
         if (asking || env.now() < notBefore) return;
         // The first lookup does not use the retry budget.
-        if ((newerThan >= 0 || lookupsSincePeerHeard > 0) && !mayRetry(peer)) return;
+        if ((newerThan >= 0 || lookupsSincePeerHeard > 0) && !mayRetry(peer, newerThan)) return;
         askNow(peer, newerThan, answer);
     }
 
@@ -44,11 +44,13 @@ final class LookupPacer {
 
     /**
      * Without retry budget a lookup waits up to 10 s, but one of each peer's streams may go sooner to detect a restart.
+     * One that the cache will answer costs nothing.
      */
-    private boolean mayRetry(Address peer) {
+    private boolean mayRetry(Address peer, long newerThan) {
+        PeerFlow flow = scheduler.flowTo(peer);
+        if (flow.wasFoundAfter(answeredAt, newerThan)) return true;
         long overdueAt = answeredAt + OVER_BUDGET_GAP_MILLIS;
         if (env.now() >= overdueAt || env.load().retries().takeRetry()) return true;
-        PeerFlow flow = scheduler.flowTo(peer);
         if (flow.takeLookupTurn()) return true;
         notBefore = Math.min(overdueAt, flow.lookupTurnAt());
         return false;

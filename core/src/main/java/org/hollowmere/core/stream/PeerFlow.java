@@ -43,6 +43,8 @@ final class PeerFlow {
     private final StreamEnvironment env;
     private long overflowedAt = Long.MIN_VALUE;
     private long lookupTurnAt = Long.MIN_VALUE;
+    private long foundAt = Long.MIN_VALUE;
+    private long foundVersion;
     private long nextReportAt = Long.MIN_VALUE;
 
     PeerFlow(StreamEnvironment env, Consumer<PeerFlow> onSendable) {
@@ -73,6 +75,16 @@ final class PeerFlow {
         if (env.now() < lookupTurnAt) return false;
         lookupTurnAt = env.now() + RestartTimers.MAX_LOOKUP_PAUSE;
         return true;
+    }
+
+    void onFound(long version) {
+        foundVersion = version;
+        foundAt = env.now();
+    }
+
+    /** Whether a lookup has found a version above {@code newerThan} after that time, so that the cache has it. */
+    boolean wasFoundAfter(long time, long newerThan) {
+        return foundAt > time && foundVersion > newerThan;
     }
 
     long lookupTurnAt() {
