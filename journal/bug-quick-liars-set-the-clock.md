@@ -36,4 +36,7 @@ A small network waits for relay lists meanwhile, which hides the delay.
 
 **A test was replaced.** `NetworkClockTest.aMajorityOfTheQuickestAnswersDoesNotOutlastTheRestOfItsRound` required that the liars set the clock. Its successor forbids that.
 `RestartTest.aDestinationWhoseRelaysTurnOutDeadFetchesNewLists` failed on 2 seeds of 12, before and after, and now on its own. It looked for a newcomer among the far ends, but the pool can be whole again before
-the new lists arrive, and then builds nothing. It now looks in the list from which far ends are drawn.
+the new lists arrive, and then builds nothing. It now looks in the list from which far ends are drawn. It passes on seven seeds, and fails on five of six if dead relays hurry nothing.
+
+**Rerun.** The tests, on seven seeds. 250 new seeds of the fault search, which found [a lasting tie](bug-no-majority-for-an-hour.md) and [three relays](bug-three-relays.md), both older than this cure.
+On real processes, the plans `pause-vm` and `clocks` kept every row but R30. No liar was played on real processes.

@@ -22,4 +22,4 @@ The reply to `open` has `unbroken_since`, which changes with every restore and w
 The format gains a table, which older files are given when they are opened. A copy of the whole folder from before that cannot be told from a file that is merely older.
 A power cut can undo the last renames, and a copy from those seconds that is then written over the file goes unnoticed, like a snapshot.
 
-**Rerun.** The tests, `MailboxIT` and `MailboxCrashIT` on real processes.
+**Rerun.** The tests, `MailboxIT` and `MailboxCrashIT` on real processes. In the plan `clocks`, the reader of the one mailbox that was rolled back was told, and no other was, in 21 restarts. `full-disk` kept every row. No power was cut.

@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: SpareLeasesTest
+    Test: SpareLeasesTest, SharedLookupTest
 
 **How it showed.** Row R14, once, in the plan `floodfills`, on seed 7106 at 15a2d0e4. Eight of 16 routers, and all the floodfills, were cut off from 180 s to 245 s.
 A stream's first message was accepted at 194 s, never arrived, and failed at 246 s. New streams between the same two at 196, 197 and 198 s were confirmed in 0.3 s each.
@@ -15,12 +15,16 @@ Once a route has worked the peer sends its own leases, so the spares are dropped
 
 **The test.** Twenty streams each look up a peer with ten leases, of which nine are dead, and then every lookup fails. Most timed out. Now all are delivered, whether the dead gateways are silent or reported.
 
+**A sibling.** The same plan on seed 9232, with neither cure, broke R14 five times. In two, a cut had left a dozen streams waiting for one peer's lease set, and their lookups had spent the retry budget.
+They got through one by one over 6 s, as each one's pause of 10 s ended, although the first had put the lease set in the cache. Two were still waiting when the floodfills died. A lookup that the cache will answer now needs no budget,
+so they all follow within 3 s. [The other three](bug-long-message-lags-new-streams.md) are not explained.
+
 **Cost.** Up to 13 leases in a stream's memory until it is answered, which its weight counts. A stream to a busy address that has gone can send one try to each of its leases, where it repeated three.
 Silent gateways still cost a timeout each, of up to 5 s, so one message has time for about a dozen.
 
 **Wrong guesses.**
 - That the two ends could talk for only 4 s more, and so the rule asked too much. What ended at 199 s was probably the cached lease set, which only new streams need. The rule is unchanged.
-- That the sender's retry budget was spent on unreachable peers. The same cut on whole routers, in virtual time, lost no such message on 114 draws; their receivers were idle, and so had few leases.
+- That the first case came from a retry budget that was spent on unreachable peers. The same cut on whole routers, in virtual time, lost no such message on 114 draws; their receivers were idle, and so had few leases.
 - The first cure put each spare last. Old strikes lapse after 20 s, so a stream went back to dead leases before it had tried the tenth.
 
-**Rerun.** The test, and the other tests of streams.
+**Rerun.** The tests of streams, and 150 seeds of the fault search with the first cure.

@@ -28,6 +28,8 @@ No rule escapes this, since a rule can read nothing else:
 | Only if the operator asks for it | That cannot be forced, but it leaves the promise broken for everyone else, and is a new feature |
 
 So the choice is between this bug and giving up "there is no short tunnel" ([promise 2](../docs/promises.md#2-no-relays-records-hold-both-the-senders-router-and-the-destination)) for every router of every network.
-Whoever controls a source's line would then need two relays and not three to hold a whole path. An outage among three relays, which hide nobody, is the smaller harm, and it is explicit: `status` waits for `relays`, and sends are refused with `not_ready`.
+Whoever controls a source's line would then need two relays and not three to hold a whole path. An outage among three relays, which hide nobody, is the smaller harm, and it is explicit: `status` waits for `relays`, and the relay's own sends are refused with `not_ready`.
+
+A router behind NAT has three relays, and does send. Its messages to such a destination fail with `timeout`. The fault search takes that for a collapse if it lasts over a minute, as in the second redrawn plan of seed 92320108.
 
 **Tried.** No code was written, since the argument does not depend on how two hops are built. It needs a second reader.
