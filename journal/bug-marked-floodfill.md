@@ -43,4 +43,4 @@ The first test had a floodfill as its victim. It now has the router that a desti
 
 ## What was run
 
-The tests, on 13 seeds. `sim --explore`, 60 seeds from 93200000, with the lab changed so that every router behind NAT was unlisted: none failed, and no restart took 20 s. The attack was not run on real processes.
+The tests, on 13 seeds. `sim --explore`, 60 seeds from 93200000, with the lab changed so that every router behind NAT was unlisted: none failed, and no restart took 20 s. Of 100 more from 93201000 only 93201064 failed, by overload, as it does with no unlisted router. The attack was not run on real processes.

@@ -62,7 +62,10 @@ async def experiment():
         r.options.append("--client")
     unlisted = run.ends[args.clients :][: args.unlisted]
     for r in routers:
-        r.options += ["--max-addresses", "4"] if r in unlisted else ["--relay", "--public-location"]
+        if r not in unlisted:
+            r.options += ["--relay", "--public-location"]
+        elif r in run.ends[:3]:  # With a site and two SAM sessions they have five addresses.
+            r.options += ["--max-addresses", "0"]
     if args.hostile:
         corrupt()
     if args.midnight:

@@ -69,7 +69,7 @@ public final class Daemon implements AutoCloseable {
         directory = new DataDirectory(settings.data());
         parts.push(directory.lock());
         Crypto crypto = new SodiumCrypto();
-        Role role = Role.of(settings, directory);
+        Role role = Role.of(settings, directory, Runtime.getRuntime().maxMemory());
         loop = newLoop(settings, role, harness, crypto);
         disk = new Worker("disk", loop);
         upkeep = new Upkeep(loop, directory, disk);

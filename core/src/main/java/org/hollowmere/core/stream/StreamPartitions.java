@@ -30,17 +30,20 @@ public final class StreamPartitions {
     /** @param addresses how many may be published; 0 for any number, which then all share */
     public StreamPartitions(Timers timers, MemoryPlan plan, int addresses) {
         this.timers = timers;
-        long state = plan.bytes(Use.STREAMS) / 2;
-        long handshakes = plan.bytes(Use.HANDSHAKES) / 4;
-        long divided = plan.bytes(Use.TUNNELS)
-                + plan.bytes(Use.RECORDS)
-                + (plan.bytes(Use.STREAMS) - state)
-                + (plan.bytes(Use.HANDSHAKES) - handshakes);
-        parts = (int) Math.min(addresses, Math.max(1, divided / SMALLEST_PART));
-        partBytes = Math.max(divided / Math.max(1, parts) - WINDOW_BYTES, WINDOW_BYTES);
+        parts = Math.min(addresses, mostAddresses(plan));
+        partBytes = Math.max(divided(plan) / Math.max(1, parts) - WINDOW_BYTES, WINDOW_BYTES);
         common = parts == 0
                 ? new StreamMemory(timers, plan)
-                : new StreamMemory(timers, state, plan.bytes(Use.MESSAGES), handshakes, StreamMemory.UNDER_HALF);
+                : new StreamMemory(timers, plan.bytes(Use.STREAMS) / 2, plan.bytes(Use.MESSAGES), plan.bytes(Use.HANDSHAKES) / 4, StreamMemory.UNDER_HALF);
+    }
+
+    public static int mostAddresses(MemoryPlan plan) {
+        return Math.clamp(divided(plan) / SMALLEST_PART, 1, Integer.MAX_VALUE);
+    }
+
+    /** What the parts have together: all that the common pool does not. */
+    private static long divided(MemoryPlan plan) {
+        return plan.bytes(Use.TUNNELS) + plan.bytes(Use.RECORDS) + plan.bytes(Use.STREAMS) / 2 + plan.bytes(Use.HANDSHAKES) / 4 * 3;
     }
 
     public StreamMemory forUnpublished() {

@@ -1,5 +1,7 @@
 package org.hollowmere.daemon.config;
 
+import org.hollowmere.core.stream.StreamPartitions;
+import org.hollowmere.core.env.MemoryPlan;
 import java.nio.file.Files;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterConfig;
@@ -24,11 +26,11 @@ public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses
                     + " Or, if it is no secret where this machine's addresses are, start it with --public-location.";
 
     /** Refuses settings with which the router would give away where its destinations are. */
-    public static Role of(Settings settings, DataDirectory directory) throws Problem {
+    public static Role of(Settings settings, DataDirectory directory, long heapBytes) throws Problem {
         boolean known = directory.hasRouterIdentity();
         boolean listed = isListed(settings, known);
         if (settings.testnet() || settings.publicLocation()) return new Role(listed, true, RouterConfig.SHARED_MEMORY);
-        if (!listed && !known) return new Role(false, true, settings.maxAddresses());
+        if (!listed && !known) return new Role(false, true, maxAddresses(settings, heapBytes));
         if (listed && !settings.apps().needDestinations() && !hasAddresses(directory))
             return new Role(true, false, RouterConfig.SHARED_MEMORY);
         if (!known)
@@ -47,6 +49,15 @@ public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses
     public static boolean hasAddresses(DataDirectory directory) throws Problem {
         return !directory.destinationNames().isEmpty()
                 || Files.exists(directory.root().resolve("newsroom/host.db"));
+    }
+
+    /** The default is lowered to what a small heap holds, but a higher number that the operator gave is not. */
+    private static int maxAddresses(Settings settings, long heapBytes) throws Problem {
+        int most = StreamPartitions.mostAddresses(new MemoryPlan(heapBytes, false));
+        if (settings.maxAddresses() <= Math.max(most, RouterConfig.DEFAULT_MAX_ADDRESSES)) return Math.min(settings.maxAddresses(), most);
+        throw new Problem(
+                "The heap has room to keep only %d addresses apart.".formatted(most),
+                "Allow 100 MB for each, as with HOLLOWMERE_JAVA_OPTS=-Xmx1g. Or set --max-addresses 0, if a stranger may learn that they are on one router.");
     }
 
     private static boolean isListed(Settings settings, boolean known) {

@@ -1,5 +1,8 @@
 package org.hollowmere.daemon.cli;
 
+import org.hollowmere.daemon.config.Settings;
+import org.hollowmere.daemon.config.Role;
+import org.hollowmere.core.env.MemoryPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -118,6 +121,12 @@ class RoleTest {
         start(sites, "--max-addresses=0").close();
     }
 
+    @Test
+    void soIsANumberThatTheHeapCannotHold() {
+        assertThatThrownBy(() -> Role.of(settings("--max-addresses=5"), directory, MemoryPlan.SHIPPED.heapBytes()))
+                .hasMessageContaining("only 4 addresses");
+    }
+
     private void assertRefused(String... options) {
         assertThatThrownBy(() -> start(options).close())
                 .isInstanceOfSatisfying(
@@ -125,6 +134,10 @@ class RoleTest {
     }
 
     private Daemon start(String... options) throws Exception {
+        return Daemon.start(settings(options));
+    }
+
+    private Settings settings(String... options) throws Exception {
         var arguments = new ArrayList<>(
                 List.of("router", "--data=" + directory.root(), "--listen=127.0.0.1:" + FreePorts.next()));
         arguments.addAll(List.of(options));
@@ -132,6 +145,6 @@ class RoleTest {
                 .parseArgs(arguments.toArray(String[]::new))
                 .subcommand()
                 .commandSpec();
-        return Daemon.start(((RouterCommand) command.userObject()).settings());
+        return ((RouterCommand) command.userObject()).settings();
     }
 }
