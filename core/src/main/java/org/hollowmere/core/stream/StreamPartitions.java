@@ -34,7 +34,12 @@ public final class StreamPartitions {
         partBytes = Math.max(divided(plan) / Math.max(1, parts) - WINDOW_BYTES, WINDOW_BYTES);
         common = parts == 0
                 ? new StreamMemory(timers, plan)
-                : new StreamMemory(timers, plan.bytes(Use.STREAMS) / 2, plan.bytes(Use.MESSAGES), plan.bytes(Use.HANDSHAKES) / 4, StreamMemory.UNDER_HALF);
+                : new StreamMemory(
+                        timers,
+                        plan.bytes(Use.STREAMS) / 2,
+                        plan.bytes(Use.MESSAGES),
+                        plan.bytes(Use.HANDSHAKES) / 4,
+                        StreamMemory.UNDER_HALF);
     }
 
     public static int mostAddresses(MemoryPlan plan) {
@@ -43,7 +48,10 @@ public final class StreamPartitions {
 
     /** What the parts have together: all that the common pool does not. */
     private static long divided(MemoryPlan plan) {
-        return plan.bytes(Use.TUNNELS) + plan.bytes(Use.RECORDS) + plan.bytes(Use.STREAMS) / 2 + plan.bytes(Use.HANDSHAKES) / 4 * 3;
+        return plan.bytes(Use.TUNNELS)
+                + plan.bytes(Use.RECORDS)
+                + plan.bytes(Use.STREAMS) / 2
+                + plan.bytes(Use.HANDSHAKES) / 4 * 3;
     }
 
     public StreamMemory forUnpublished() {

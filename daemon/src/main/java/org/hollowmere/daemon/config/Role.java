@@ -1,10 +1,10 @@
 package org.hollowmere.daemon.config;
 
-import org.hollowmere.core.stream.StreamPartitions;
-import org.hollowmere.core.env.MemoryPlan;
 import java.nio.file.Files;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.core.stream.StreamPartitions;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 
@@ -54,7 +54,8 @@ public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses
     /** The default is lowered to what a small heap holds, but a higher number that the operator gave is not. */
     private static int maxAddresses(Settings settings, long heapBytes) throws Problem {
         int most = StreamPartitions.mostAddresses(new MemoryPlan(heapBytes, false));
-        if (settings.maxAddresses() <= Math.max(most, RouterConfig.DEFAULT_MAX_ADDRESSES)) return Math.min(settings.maxAddresses(), most);
+        if (settings.maxAddresses() <= Math.max(most, RouterConfig.DEFAULT_MAX_ADDRESSES))
+            return Math.min(settings.maxAddresses(), most);
         throw new Problem(
                 "The heap has room to keep only %d addresses apart.".formatted(most),
                 "Allow 100 MB for each, as with HOLLOWMERE_JAVA_OPTS=-Xmx1g. Or set --max-addresses 0, if a stranger may learn that they are on one router.");

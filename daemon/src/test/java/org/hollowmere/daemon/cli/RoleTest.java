@@ -1,8 +1,5 @@
 package org.hollowmere.daemon.cli;
 
-import org.hollowmere.daemon.config.Settings;
-import org.hollowmere.daemon.config.Role;
-import org.hollowmere.core.env.MemoryPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Refusal;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.daemon.Daemon;
+import org.hollowmere.daemon.config.Role;
+import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.fixture.FreePorts;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
