@@ -22,3 +22,5 @@
 **Tests.** On seeds 0 to 15 the tunnels are replaced in 13 to 23 s; before, on seeds 0 to 5, in 17 to 48 s. With new outbound tunnels it takes 13 to 18 s, and 22 to 39 s with the shorter backoff alone. Each of the three changes was taken out, and a test failed.
 
 **A wrong guess.** A publication stops suspecting its tunnels once it suspects every replica. Making it go on changed nothing.
+
+**Rerun.** The same plan and seed at `ad0eb235` kept every rule, and its slowest message took 24 s. A seed does not fix the paths, so that says little. 68 fault seeds of the simulator passed.

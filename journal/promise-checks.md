@@ -3,7 +3,7 @@
 Each run of [the two checkers](../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit.
 *Kept* means only that no run broke a row. The checkers had 8 of the machine's 32 cores, and in the last check 8 each. **The rest of it was busy**, so none of this shows what an idle machine does.
 
-**Not covered by the checkers:** hostile routers and hosts (R60, T54), hot keys (R37), and power cuts (R31, T55), which were [checked apart](#power-cuts).
+Power cuts (R31, T55) were [checked apart](#power-cuts). The checks up to 15a2d0e4 lacked hostile routers and hosts (R60, T54) and hot keys (R37), which [now have plans](#hostile-routers-and-hosts-and-a-popular-address).
 R44 is judged only by the routers' own counters, and R57 only by searching relays' memory and disks.
 
 | commit | checker | seed | broken |
@@ -48,6 +48,23 @@ R30, R41 (79 to 82 s) and R42 (up to 73 s) broke as before. **R16** was new: in 
 R48 is [mended](bug-garbage-fills-heap.md): `applications` peaked at 212 MiB. The plans that broke R16 and R41 were run on 344f737d, whose product code is the same, so those rows are broken too.
 
 A row that is kept here can still be broken by [an open bug](bugs.md) that no plan provokes. [Publishing through stale hosts](bug-publish-through-stale-hosts.md) breaks T36 and T38, for example.
+
+## Hostile routers and hosts, and a popular address
+
+The first runs of [these plans](../verify/promises/README.md#hostile-routers-and-hosts-and-a-popular-address), each on four cores of a busy machine. Their author also wrote the cure below. The first four ran before the plans were committed, on 550eb3a8 or soon after.
+
+| plan | seed | result |
+| --- | --- | --- |
+| router, `hostile` | 8101 | Void. The forger crashed its own routers on an empty cell, and the hostile routers' own drops were counted under R44 |
+| router, `hot-key` | 8101 | Void. The checker did not record when its lookups were asked |
+| newsroom, `hostile` | 8102 | **T54 kept**, in 40 claims |
+| router, `hostile` | 8103 | R60's own rules were kept, but **R13 broke**: [one address was silent for 57 s](bug-swallowing-gateways.md), where R60's rule allows 60 |
+| router, `hostile`, at `ad0eb235`, with the cure | 8103 | **Every rule kept.** The slowest message took 24 s |
+| router, `hot-key` | 8104 | **R37 kept.** All 1,440 lookups were answered, and the eight busiest of 50 floodfills served 35% of the requests |
+| its control, with cache nodes taken out | 8104 | R37 broke, as it should: they served 92% |
+
+Nothing was sent to a private address. The bystander got at most 5.7 KB more than the stranger sent, which is within the stated 10 KB. Invented announcements made the floodfill send nothing at all.
+The rules on private addresses and amplification, and T54's claims, have had no control with a faulty product.
 
 ## Power cuts
 

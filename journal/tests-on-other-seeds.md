@@ -101,3 +101,15 @@ These are open, or have not been run again. A seed shows a failure only on the c
 | `LoadTest`, two cases, before [the surge](surge.md) was reworked | seed 6 at `60323357` |
 | `DeadHotKeyTest`: a lookup ended with two replicas not asked. It now waits for all | seed 6 at `60323357` |
 | `FloodfillPromotionTest`, `LyingFloodfillTest` and `InventedRelaysTest` | 2 or 3 of about 50 seeds each, before `b5796cc` or at it; not in the four seeds since |
+
+## The review's list, again
+
+At `ad0eb235`. Every change to the router draws the seeds again, so these are new draws of the seeds that the review named.
+
+| test | seeds | result |
+| --- | --- | --- |
+| `StaleMappingTest`, with nine relays and no strangers again | 1 to 30 | passed |
+| `InventedRelaysTest` | 1 to 30 | passed |
+| `FailoverTest`, with all three hops again | 1 to 30 | Another of its cases failed on seed 9. [It is mended](bug-line-returns-tunnels-replaced.md) |
+| `DeadHotKeyTest.newReaders…` | 203 to 212 | passed |
+| `FloodfillPromotionTest` | 201 to 214 | **Not settled.** On seed 212, 24 of 60 routers were floodfills after 30 s, where 23 are allowed. That is far more than one fair draw gives, and the cause was not traced. The test is unchanged |

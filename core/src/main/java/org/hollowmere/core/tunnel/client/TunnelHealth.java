@@ -25,7 +25,7 @@ final class TunnelHealth {
     private static final long MAX_STALL_MILLIS = 300;
 
     /** Our own line may be Wi-Fi or cellular, so its stalls get longer to end, or to show on all tunnels. */
-    private static final long MAX_OWN_STALL_MILLIS = 1_200;
+    static final long MAX_OWN_STALL_MILLIS = 1_200;
 
     /**
      * How long a congestion report counts. A published destination sends about this often, so a lasting queue is
@@ -158,6 +158,7 @@ final class TunnelHealth {
         echoWasRepeated = false;
         echoTimeout.cancel();
         stallTimeout.cancel();
+        if (stalled) tunnel.pool.onStallEnding();
         setStalled(false);
     }
 

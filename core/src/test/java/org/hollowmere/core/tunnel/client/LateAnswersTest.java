@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.client;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -35,6 +36,19 @@ class LateAnswersTest {
         }
         assertThat(tunnel.isStalled()).isTrue();
         assertThat(tunnel.isInService()).isTrue();
+    }
+
+    @Test
+    void whenAllHadStalledTheFirstToRecoverDoesNotCondemnTheRest() {
+        owner.ignored.addAll(List.of(TunnelFrame.NOTICE, TunnelFrame.CELL));
+        List<OwnedTunnel> all = Stream.<Tunnel>concat(owner.pool.inbound().stream(), owner.pool.outbound().stream())
+                .map(OwnedTunnel.class::cast)
+                .toList();
+        all.forEach(each -> each.health.onStall());
+        network.run(200);
+        tunnel.health.onAlive();
+        network.run(500);
+        assertThat(all).noneMatch(OwnedTunnel::isDue);
     }
 
     /** It has probably met a dead hop, and its timeout is several seconds away. */
