@@ -1,9 +1,9 @@
 package org.hollowmere.core.tunnel.client;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.junit.jupiter.api.Test;
