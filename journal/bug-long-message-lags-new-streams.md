@@ -14,6 +14,6 @@ Two plans, with 28 routers, shared four cores.
 
 **Cause.** Not traced. In the first, early timeouts may have spent the retry budget, which leaves a stream two datagrams every 5 s while a new one needs none. In the second, `PathConflicts` may have forbidden the route that new streams took, which promise 2 would require.
 
-**Tried.** The second case did not show on 45 draws of whole routers in virtual time. So there is no unit test: the plan is the test, and it does not fail every time.
+**Tried.** The second case did not show on 45 draws of whole routers in virtual time. So there is no unit test: the plan is the test, and it does not fail every time. The same seed kept every row when it had the four cores to itself.
 
 **To try next.** Record each stream's routes and timeouts in that plan. If the budget is the cause, let a receipt on any stream to a peer end the waiting of the others.

@@ -27,4 +27,5 @@ Silent gateways still cost a timeout each, of up to 5 s, so one message has time
 - That the first case came from a retry budget that was spent on unreachable peers. The same cut on whole routers, in virtual time, lost no such message on 114 draws; their receivers were idle, and so had few leases.
 - The first cure put each spare last. Old strikes lapse after 20 s, so a stream went back to dead leases before it had tried the tenth.
 
-**Rerun.** The tests of streams, and 150 seeds of the fault search with the first cure.
+**Rerun.** The tests of streams, 150 seeds of the fault search with the first cure, and 70 more and 9 calm ones with both. On real processes, `floodfills` on seed 9232 kept every row with the first cure;
+that shows little, since it had the cores to itself and does not fail every time. Seed 7106 was not rerun, and the second cure was not run on real processes.
