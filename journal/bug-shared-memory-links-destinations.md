@@ -17,7 +17,7 @@ The parts take the memory that a relay needs for tunnels and records, since [a r
 
 With `--max-addresses 0` any number share, as before. So they do with `--public-location` or `--testnet`, where all locations are known, and so the lab and the audit are unchanged.
 
-**Cost.** A fourth site, mailbox or SAM session needs the option, and a fifth a larger heap or 0. An address has about 7 MB for handshakes, where it could have 20, and two thirds of the windows. Unpublished destinations have half of the streams.
+**Cost.** A fourth site, mailbox or SAM session needs the option, and a fifth a larger heap or 0. An address has about 6 MB for handshakes, where it could have 20, and two thirds of the windows. Unpublished destinations have half of the streams.
 
 **Elsewhere.** [Unpublished destinations still share](bug-visitors-share-memory.md). [Restarts, guards and the line](../docs/threat-model.md#two-destinations-on-one-router) link any two, though more slowly, and so do the queues to a disk or an application that is behind.
 

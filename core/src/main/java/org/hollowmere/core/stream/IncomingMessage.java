@@ -12,18 +12,32 @@ final class IncomingMessage {
     private byte[][] fragments;
     private int missingBytes;
     private boolean reserved;
+    private boolean forfeited;
 
-    /** A {@code reserved} message is charged its full size at once, so that it can always be completed. */
-    IncomingMessage(long firstSeen, int size, boolean reserved) {
+    /** The part of its charge that is in the {@link OverflowMemory}. */
+    int overflowed;
+
+    IncomingMessage(long firstSeen, int size) {
         this.firstSeen = firstSeen;
         this.size = size;
-        this.reserved = reserved;
         this.fragments = new byte[Fragment.count(size)][];
         this.missingBytes = size;
     }
 
     boolean isReserved() {
         return reserved;
+    }
+
+    /**
+     * Charges its full size, so that it can always be completed, if that much has arrived and it has not had its
+     * chance.
+     */
+    void reserveIfPaid(int downPayment) {
+        if (!forfeited && size - missingBytes >= downPayment) reserved = true;
+    }
+
+    boolean hasForfeited() {
+        return forfeited;
     }
 
     boolean isWhole() {
@@ -51,6 +65,7 @@ final class IncomingMessage {
     /** From now on it is charged only for the fragments received. Returns the number of bytes freed. */
     int giveUpReservation() {
         int before = charge();
+        forfeited |= reserved;
         reserved = false;
         return before - charge();
     }

@@ -44,6 +44,11 @@ final class MemoryBudget<T> {
         return group.holding(peer, holder);
     }
 
+    /** What its streams' holdings add up to. */
+    long held() {
+        return group.held();
+    }
+
     long heldBy(Address peer) {
         return group.heldBy(peer);
     }

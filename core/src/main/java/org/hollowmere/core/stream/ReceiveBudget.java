@@ -12,26 +12,30 @@ import org.hollowmere.core.flow.RateMeter;
  *
  * <p>A message's whole size is reserved at its first fragment. Otherwise many senders could each hold a part, and none
  * finish. But one fragment can then reserve 1 MiB, as in a Slowloris attack. So streams that fall behind lose their
- * unused reservations, and after too many unused reservations, fragments are charged only as they arrive.
+ * unused reservations, and after too many unused reservations, a message must earn its own with its first eighth.
+ * A sender that keeps pace cannot be made to yield, so messages that have waited long use the {@link OverflowMemory}.
  */
 final class ReceiveBudget {
     private static final int MAX_UNUSED_BYTES = 3 << 20;
-    private static final long NO_RESERVATIONS_MILLIS = 300_000;
+    private static final long DISTRUST_MILLIS = 300_000;
+    private static final int DOWN_PAYMENT_DIVISOR = 8;
     private static final long SWEEP_EVERY_MILLIS = 250;
 
     /** To be evicted merely for another stream's out-of-order message, a stream must have been behind for this long. */
     private static final long FAR_BEHIND_MILLIS = 12_000;
 
     private final MemoryBudget<ReceiveBuffer> memory;
+    private final OverflowMemory overflow;
     private final RateMeter unusedReservations = new RateMeter(10_000);
 
     /** For each limit, so that a sweep which frees little for an attacker does not postpone one that frees more. */
     private final Map<Integer, Long> nextSweep = new HashMap<>(2);
 
-    private long noReservationsUntil = Long.MIN_VALUE;
+    private long distrustUntil = Long.MIN_VALUE;
 
-    ReceiveBudget(FairPool<ReceiveBuffer> pool) {
-        this.memory = new MemoryBudget<>(pool);
+    ReceiveBudget(StreamMemory shared) {
+        this.memory = new MemoryBudget<>(shared.receiving);
+        this.overflow = shared.overflow;
     }
 
     /**
@@ -42,8 +46,18 @@ final class ReceiveBudget {
         return memory.holding(peer, buffer);
     }
 
-    boolean reserves(long now) {
-        return now >= noReservationsUntil;
+    /** How much of a message of this size must have arrived before the rest is reserved. */
+    int downPayment(int size, long now) {
+        return now >= distrustUntil ? 0 : size / DOWN_PAYMENT_DIVISOR;
+    }
+
+    OverflowMemory overflow() {
+        return overflow;
+    }
+
+    /** False while the memory is taken because the application is slow. Waiting is then all that helps. */
+    boolean mayOverflow() {
+        return memory.held() >= memory.used() / 2;
     }
 
     /**
@@ -61,7 +75,7 @@ final class ReceiveBudget {
 
     void onReservationUnused(int bytes, long now) {
         unusedReservations.add(bytes, now);
-        if (unusedReservations.recentTotal(now) >= MAX_UNUSED_BYTES) noReservationsUntil = now + NO_RESERVATIONS_MILLIS;
+        if (unusedReservations.recentTotal(now) >= MAX_UNUSED_BYTES) distrustUntil = now + DISTRUST_MILLIS;
     }
 
     private void sweep(int level, ReceiveBuffer asker, long now) {

@@ -14,6 +14,8 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole routers, and a destination that is flooded with openings. */
 @Tag("slow")
@@ -33,11 +35,7 @@ class CrowdTest {
             for (Lease lease : journalist.leaseSet().leases()) {
                 Link link = requireNonNull(noise.links.dial(lease.gateway()));
                 for (int i = 0; i < 6 && link.queued() < 200; i++) {
-                    link.send(new WireWriter()
-                            .u8(DATAGRAM_FRAME)
-                            .i64(lease.id())
-                            .zeros(900)
-                            .toBytes());
+                    link.send(noiseFor(lease));
                 }
             }
             if (step % 80 == 0) sources.get(step / 80 % 10).connect(journalist).send(new Message(new byte[9]));
@@ -46,6 +44,32 @@ class CrowdTest {
         network.run(5_000);
         assertThat(journalist.published).allMatch(leaseSet -> leaseSet.preKey().share() == PreKey.FULL_SHARE);
         assertThat(sources).allMatch(source -> source.deliveredAt.size() == 2);
+    }
+
+    /** A gateway takes turns by subnet, and each of these is as good as an endpoint of the flooder's tunnels. */
+    @ParameterizedTest
+    @ValueSource(ints = {12, 48})
+    void noiseFromManySubnetsFailsNoMessage(int subnets) throws Refused {
+        var network = new VirtualNetwork(4, 16, 4_000);
+        App journalist = network.relays.getLast().host();
+        List<App> sources =
+                network.relays.subList(0, 10).stream().map(Machine::host).toList();
+        List<Intruder> noise =
+                Stream.generate(() -> new Intruder(network)).limit(subnets).toList();
+        for (int step = 0; step < 200; step++, network.run(100)) {
+            for (Lease lease : journalist.leaseSet().leases()) {
+                for (Intruder intruder : noise) {
+                    Link link = requireNonNull(intruder.links.dial(lease.gateway()));
+                    for (int i = 0; i < 60 / subnets && link.queued() < 200; i++) link.send(noiseFor(lease));
+                }
+            }
+            if (step % 10 == 0 && step < 100) sources.get(step / 10).connect(journalist).send(new Message(new byte[9]));
+        }
+        assertThat(sources).allMatch(source -> source.deliveredAt.size() == 1);
+    }
+
+    private static byte[] noiseFor(Lease lease) {
+        return new WireWriter().u8(DATAGRAM_FRAME).i64(lease.id()).zeros(900).toBytes();
     }
 
     @Test

@@ -74,6 +74,7 @@ class FullGatewaysTest {
         long timedOut = world.ledger.letters.stream()
                 .filter(letter -> letter.reason == Reason.TIMEOUT)
                 .count();
+        System.out.printf("%d accepted, %d delivered, %d timed out%n", world.ledger.letters.size(), world.ledger.delivered(), timedOut);
         assertThat(timedOut).isLessThan(world.ledger.letters.size() / 20);
     }
 

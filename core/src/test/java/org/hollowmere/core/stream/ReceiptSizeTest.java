@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.flow.ReplayWindow;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.hollowmere.core.stream.FakeNetwork.Wire;
@@ -64,7 +64,7 @@ class ReceiptSizeTest {
 
     @Test
     void whileAcksQueueAResendThatCrossedItsAckIsNotAnsweredAgain() {
-        var budget = new ReceiveBudget(new FairPool<>(new Timers(0), 0));
+        var budget = new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.SHIPPED));
         var acks = new PendingAcks(new ReplayWindow(64), new ReceiveBuffer(budget, bob.address, () -> {}));
         var resend = new Cloves(null, Cloves.Ask.AGAIN, List.of(), List.of(), List.of(), null);
         acks.oweBy(0);

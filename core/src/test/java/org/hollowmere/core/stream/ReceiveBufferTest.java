@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class ReceiveBufferTest {
     private final ReceiveBudget receiveBudget =
-            new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.SHIPPED).receiving);
+            new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.SHIPPED));
 
     @Test
     void messagesThatAreBegunAndNeverFinishedDoNotShutOutAShortOne() throws Malformed {

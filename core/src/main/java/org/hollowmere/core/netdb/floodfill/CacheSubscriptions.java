@@ -1,5 +1,7 @@
 package org.hollowmere.core.netdb.floodfill;
 
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.function.Supplier;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Link;
@@ -24,6 +26,9 @@ final class CacheSubscriptions {
     private static final int MAX_SUBSCRIBERS = 512;
     private static final int MAX_QUEUED = 16;
 
+    /** A cache node's watch begins when our word reaches it. */
+    private static final long PROMISE_MILLIS = NegativeCache.WATCH_MILLIS + 5_000;
+
     private static final class Count {
         int fetches;
     }
@@ -32,10 +37,14 @@ final class CacheSubscriptions {
     private final ExpiringMap<BlindedKey, Count> counts;
     private final ExpiringMap<BlindedKey, ExpiringMap<Endpoint, Link>> subscribers;
 
+    /** Those who rely on a push, and meanwhile deny the key. So no later request may push them out. */
+    private final ExpiringMap<BlindedKey, ExpiringMap<Endpoint, Link>> promised;
+
     CacheSubscriptions(Environment env) {
         this.env = env;
         counts = new ExpiringMap<>(env.timers(), COUNT_OVER_MILLIS, 1024);
         subscribers = new ExpiringMap<>(env.timers(), SUBSCRIPTION_MILLIS, MAX_KEYS);
+        promised = new ExpiringMap<>(env.timers(), PROMISE_MILLIS, 2 * MAX_KEYS);
     }
 
     /** Counts a fetch, and returns whether the key is popular. */
@@ -56,8 +65,22 @@ final class CacheSubscriptions {
         if (record != null) push(cacheNode, new NetDbRequest.Store(record, null).toBytes());
     }
 
+    /** QUIET may start a watch. A cache node that is not told goes on forwarding its lookups. */
     void sayQuiet(Link cacheNode, BlindedKey key) {
-        send(cacheNode, NetDbFrame.of(NetDbFrame.QUIET, key.reveal()));
+        if (promise(cacheNode, key)) send(cacheNode, NetDbFrame.of(NetDbFrame.QUIET, key.reveal()));
+    }
+
+    /** Returns whether there was room to promise that floodfill the key's next record. */
+    boolean promise(Link floodfill, BlindedKey key) {
+        ExpiringMap<Endpoint, Link> floodfills = promised.get(key);
+        if (floodfills == null) {
+            if (promised.isFull()) return false;
+            floodfills = new ExpiringMap<>(env.timers(), PROMISE_MILLIS, MAX_SUBSCRIBERS);
+        }
+        if (floodfills.isFull() && !floodfills.has(floodfill.endpoint())) return false;
+        promised.put(key, floodfills);
+        floodfills.put(floodfill.endpoint(), floodfill);
+        return true;
     }
 
     void send(Link floodfill, byte[] frame) {
@@ -71,10 +94,14 @@ final class CacheSubscriptions {
 
     /** {@code change} is the store or renewal that was just accepted. */
     void onChanged(BlindedKey key, Supplier<NetDbRequest> change) {
-        ExpiringMap<Endpoint, Link> cacheNodes = subscribers.get(key);
-        if (cacheNodes == null) return;
+        var cacheNodes = new LinkedHashSet<Link>();
+        for (var table : List.of(subscribers, promised)) {
+            ExpiringMap<Endpoint, Link> ofKey = table.get(key);
+            if (ofKey != null) cacheNodes.addAll(ofKey.values());
+        }
+        if (cacheNodes.isEmpty()) return;
         byte[] bytes = change.get().toBytes();
-        for (Link cacheNode : cacheNodes.values()) push(cacheNode, bytes);
+        for (Link cacheNode : cacheNodes) push(cacheNode, bytes);
     }
 
     private void push(Link cacheNode, byte[] request) {

@@ -20,6 +20,8 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NegativeCacheTest {
     private static final int KEYS = 200;
@@ -47,6 +49,16 @@ class NegativeCacheTest {
 
     @Test
     void aWatchHearsOfARecordThatOnlyAnotherReplicaWasGiven() throws Malformed {
+        assertThatAWatchHearsOfARecord(1, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void laterWatchesDoNotPushItOut(int givenTo) throws Malformed {
+        assertThatAWatchHearsOfARecord(givenTo, 100);
+    }
+
+    private void assertThatAWatchHearsOfARecord(int givenTo, int laterWatches) throws Malformed {
         var formed = new VirtualNetwork(Replication.REPLICAS, 0);
         formed.run(30_000);
         Endpoint floodfill = formed.floodfills.get(2).endpoint;
@@ -65,7 +77,13 @@ class NegativeCacheTest {
         formed.run(1_000);
         assertThat(heard).contains(NetDbFrame.QUIET).doesNotContain(NetDbFrame.PUSH);
 
-        owner.post(formed.floodfills.get(1).contact(), new NetDbRequest.Store(record, null));
+        for (int i = 0; i < laterWatches; i++, formed.run(10)) {
+            for (int replica = 0; replica < 2; replica++) {
+                watcher.dial(formed.floodfills.get(replica))
+                        .send(NetDbFrame.of(NetDbFrame.WATCH, watcher.env.randomKey()));
+            }
+        }
+        owner.post(formed.floodfills.get(givenTo).contact(), new NetDbRequest.Store(record, null));
         formed.run(1_000);
         assertThat(heard).containsOnlyOnce(NetDbFrame.PUSH);
     }
