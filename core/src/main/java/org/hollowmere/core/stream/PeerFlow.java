@@ -27,6 +27,8 @@ final class PeerFlow {
     /** Reduced when the peer's gateways send BUSY to an established stream. */
     final RateController rate;
 
+    final AdmissionWindow window;
+
     /** Fires when the rate allows the next datagram. */
     final Timer paced;
 
@@ -50,6 +52,7 @@ final class PeerFlow {
     PeerFlow(StreamEnvironment env, Consumer<PeerFlow> onSendable) {
         this.env = env;
         this.rate = new RateController(env.timers(), MIN_RATE, FIRST_RATE, DOUBLING_MILLIS);
+        this.window = new AdmissionWindow(env.timers());
         this.paced = env.timers().timer(() -> onSendable.accept(this));
     }
 

@@ -55,6 +55,9 @@ final class StreamSender {
         void rearm();
 
         Address peer();
+
+        /** A gateway of the peer has dropped one of its datagrams. */
+        void onGatewayBusy();
     }
 
     private final StreamEnvironment env;
@@ -270,6 +273,7 @@ final class StreamSender {
         if (route.inFlight == 0) return;
         lossDetector.onCongestion(route);
         if (!busy) return;
+        owner.onGatewayBusy();
         if (session.isEstablished()) {
             // A window cannot help when many streams, each with little in flight, share the gateway. Limit the rate.
             if (lossDetector.awaited() <= 2 * RouteWindow.MIN)

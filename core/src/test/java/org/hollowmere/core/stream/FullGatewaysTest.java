@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hundred senders converse with Bob, whose two gateways cannot carry them. */
 @Tag("slow")
@@ -34,7 +33,6 @@ class FullGatewaysTest {
     }
 
     @Test
-    @ExpectedToFail("Q3: open streams have accepted messages before a gateway reports, and nothing refuses those.")
     void norDoesItWhenTheStreamsAreAlreadyOpen() {
         List<Stream> streams = senders.stream()
                 .map(sender -> sender.app().connect(bob.address))
@@ -45,6 +43,23 @@ class FullGatewaysTest {
         bob.gatewayDatagrams = 5;
         for (int i = 0; i < senders.size(); i++) converse(senders.get(i), streams.get(i), MESSAGES);
         world.run(200_000);
+        assertFewTimedOut();
+    }
+
+    /** Each application has a backlog on five streams, and sends all that they accept. */
+    @Test
+    void norWhenBacklogsWaitForRoom() {
+        bob.gatewayDatagrams = 20;
+        for (int i = 0; i < 5 * senders.size(); i++, world.run(100)) {
+            FakeDestination sender = senders.get(i % senders.size());
+            Stream stream = sender.app().connect(bob.address);
+            sender.app().onRoom = roomy -> {
+                for (int left = MESSAGES; left > 0 && sender.app().trySend(roomy, 1_000); ) left--;
+            };
+            sender.turn(() -> sender.app().trySend(stream, 1_000));
+            world.after(3_000, () -> sender.turn(() -> sender.app().onRoom.accept(stream)));
+        }
+        world.run(120_000);
         assertFewTimedOut();
     }
 
@@ -74,7 +89,6 @@ class FullGatewaysTest {
         long timedOut = world.ledger.letters.stream()
                 .filter(letter -> letter.reason == Reason.TIMEOUT)
                 .count();
-        System.out.printf("%d accepted, %d delivered, %d timed out%n", world.ledger.letters.size(), world.ledger.delivered(), timedOut);
         assertThat(timedOut).isLessThan(world.ledger.letters.size() / 20);
     }
 
