@@ -1,38 +1,40 @@
 # When a peer's gateways were full, messages timed out and were not refused
 
     Findings: Q3
-    Status: open
+    Status: fixed
     Test: FullGatewaysTest, OutgrownTunnelTest
 
-When far more is sent to one address than its tunnels can carry, some messages on streams that are already open fail with `timeout`
-after 52 s, and are not refused at once. None is lost in silence.
+**How it showed.** In a simulated network with no relay wide enough for a large tunnel, 3,880 of 7,675 messages timed out, 52 s after they were accepted.
 
-**How it showed.** In a simulated network with no relay wide enough for a large tunnel, 3,880 of 7,675 messages timed out.
+**Causes.** The destination kept two small tunnels, since it reckoned 120 cells a second for each. A new stream that was told
+"busy" went on accepting messages and repeating its session init for 52 s. And nothing limited what all of a sender's streams to one peer accepted together.
 
-**Causes.** The destination kept two small tunnels, since it reckoned 120 cells a second for each. And a new stream that was told
-"busy" went on accepting messages and repeating its session init for 52 s, which crowded out the open streams.
-
-**What is mended.**
+**The first cure** was enough for the review's case, but not for three times its load.
 
 - A destination whose inbound tunnels report queues, and which can get only the smallest class, builds one for every 15 cells a second.
 - A new stream to a busy peer accepts one message, and fails with `peer_full` if every try for 9 s has met a busy gateway.
 - An open conversation accepts no more while its oldest message is over 2 s old and a gateway reports a queue. Applied to transfers too, that failed `LoadTest`.
 
-| simulated, one run each | confirmed | refused | timed out |
+A trace of the remaining timeouts showed why. A sender had several streams to the peer, and whenever one had room it accepted its application's whole backlog, up to 30 messages.
+They were then sent ten times over, until the senders' own tunnels were full too.
+
+**The second cure** is `AdmissionWindow`: after a "busy", all streams to one peer share a limit on the bytes that have no outcome. It halves while messages are late, and at its least it is closed for a while.
+So the excess waits in front of `send`, where it is refused after 55 s and has certainly not been delivered. [The protocol](../docs/protocol/streams.md#congestion-and-overload) has the rules.
+
+| simulated, three times the load on that address, seed 1 | confirmed, of 22,759 | streams that timed out | periods that `CollapseCheck` flags |
 | --- | --- | --- | --- |
-| the review's case, seed 1, before | 2,602 | 1,183 | 3,880 |
-| only the two rules for streams | 3,023 | 3,542 | 1,100 |
-| all three, seeds 1 and 2 | 7,657; 7,657 | 8; 44 | 0; 0 |
-| three times the load on that address, with the tunnels and the limit of one message | 1,834 | 3,446 | 6,951 |
-| the same with all three | 6,120 | 5,282 | 833 |
+| the first cure | 4,875 | not counted | 4 |
+| each stream stops at "busy", and rests afterwards | 4,451 | 426 | 4 |
+| a window from the first late message, lifted after 20 s | 7,628 | 196 | 3 |
+| a window from the first "busy", lifted after 45 s; late is 2 s | 13,788 | 3 | 0 |
+| **the same; late is 4 s** | 14,593 | 10 | 0 |
 
-All rows but the first ran before transfers were exempted. Nothing was run on real processes.
+The second row passed the unit test, which had one stream for each sender. In the third, all that had waited was accepted at once when the window was lifted. With 2 s, one sender used too little of a narrow gateway in `LoadTest`.
 
-**What is open.** In the last row `CollapseCheck` still flags two periods, with 8 and 12% timed out. A peer's rate never falls below a datagram
-a second, which is too much from a hundred senders, and nothing ends a stream that cannot get its turn. Next, try a lower floor, or let the
-destination lower its share when its gateways are full of *authentic* traffic. Renaming those timeouts `peer_full` would only hide them from the checker.
+**Cost.** A peer that fills a destination's gateways can make it build up to 16 inbound tunnels in a narrow network. A first message that would have arrived after 9 s of "busy" fails.
+After one "busy", a conversation's window must grow again, by half in each round trip. While it is full, a message that the peer's application is slow to acknowledge holds up the other streams to that peer.
+A `send` that has waited for 55 s is answered `timeout`, as any is that finds no room; it was never accepted.
 
-**Cost.** A peer that fills a destination's gateways can make it build up to 16 inbound tunnels in a narrow network. A first message
-that would have arrived after 9 s of "busy" now fails.
+**Attacked.** One lying gateway [could fail first contacts](bug-busy-gateway-fails-first-contacts.md), which is mended.
 
-**Attacked.** One lying gateway [could fail first contacts](bug-busy-gateway-fails-first-contacts.md), which is mended. The table was not measured again after that.
+**Rerun.** The table, and the tests. Nothing was run on real processes.

@@ -25,7 +25,7 @@ honest newcomer needs can be had again with a new stream. So a destination reser
 
 I had expected all 30 of the crowd to get through. The last runs out of its 45 s, and did before.
 
-**What is left.** None of this was run:
+**What was left,** and is [mended since](bug-hoarded-receive-memory.md) but for the second. None of this was run:
 
 - A peer that really sends 6 MiB every 45 s, 140 KB a second, cannot be told from six slow senders. That is some 400 times the old price.
 - Tiny messages behind a gap cost 160 bytes of memory for 16 on the wire. About 20 parcels a second keep 4 MiB taken, and other streams then go one message at a time.

@@ -1,9 +1,12 @@
 package org.hollowmere.core.stream;
 
 import java.util.LinkedHashSet;
+import org.hollowmere.core.flow.FairPool;
 
 /**
- * Memory for incoming messages that have waited too long for their turn. Those who hold the usual memory may be slow
+ * One destination's memory for incoming messages that have waited too long for their turn.
+ *
+ * <p>Those who hold the usual memory may be slow
  * senders or one attacker, and nothing tells which. Here nothing is reserved and the oldest message gives way, so a
  * flood must send as much as this holds in the time that an honest message takes. A crowd would finish nothing that
  * way, which is why it comes last.
@@ -12,22 +15,31 @@ final class OverflowMemory {
     /** Two of the longest messages. */
     static final int BYTES = 2 << 20;
 
+    /** With the fragment that passes the limit, so that one full destination does not show at another. */
+    static final int MOST_BYTES = BYTES + (8 << 10);
+
     /** Those whose next message is here, the oldest first. */
     private final LinkedHashSet<ReceiveBuffer> unfinished = new LinkedHashSet<>(2);
 
-    private long used;
+    private final FairPool<OverflowMemory> pool;
+    private final FairPool<OverflowMemory>.Holding used;
+
+    OverflowMemory(FairPool<OverflowMemory> pool) {
+        this.pool = pool;
+        this.used = pool.group().holding(this, this);
+    }
 
     /** Whether there is room for a fragment, if necessary after ending streams that came here before {@code asker}. */
     boolean makeRoom(ReceiveBuffer asker) {
-        while (used >= BYTES && !unfinished.isEmpty() && !unfinished.getFirst().equals(asker)) {
+        while (isFull() && !unfinished.isEmpty() && !unfinished.getFirst().equals(asker)) {
             unfinished.removeFirst().evict();
         }
-        return used < BYTES;
+        return !isFull();
     }
 
     void charge(ReceiveBuffer holder, int bytes) {
         unfinished.add(holder);
-        used += bytes;
+        used.set(used.amount() + bytes);
     }
 
     /** Its message is the application's now, or its stream has ended. */
@@ -36,7 +48,10 @@ final class OverflowMemory {
     }
 
     void release(int bytes) {
-        used -= bytes;
-        assert used >= 0;
+        used.set(used.amount() - bytes);
+    }
+
+    private boolean isFull() {
+        return used.amount() >= BYTES || pool.held() >= pool.capacity();
     }
 }

@@ -35,7 +35,7 @@ final class ReceiveBudget {
 
     ReceiveBudget(StreamMemory shared) {
         this.memory = new MemoryBudget<>(shared.receiving);
-        this.overflow = shared.overflow;
+        this.overflow = new OverflowMemory(shared.overflow);
     }
 
     /**

@@ -18,7 +18,7 @@ public final class StreamMemory {
     final FairPool<StreamConnection> lingering;
     final FairPool<StreamConnection> sending;
     final FairPool<ReceiveBuffer> receiving;
-    final OverflowMemory overflow = new OverflowMemory();
+    final FairPool<OverflowMemory> overflow;
     final SharedBuffer handshakes;
 
     public StreamMemory(Timers timers, MemoryPlan plan) {
@@ -34,8 +34,9 @@ public final class StreamMemory {
     StreamMemory(Timers timers, long state, long messages, long handshakes, double share) {
         this.open = new FairPool<>(timers::now, state - state / 16, share);
         this.lingering = new FairPool<>(timers::now, state / 16, share);
-        this.sending = new FairPool<>(timers, (messages - OverflowMemory.BYTES) / 2);
-        this.receiving = new FairPool<>(timers, (messages - OverflowMemory.BYTES) / 2);
+        this.overflow = new FairPool<>(timers, (long) (1 / share) * OverflowMemory.MOST_BYTES);
+        this.sending = new FairPool<>(timers, (messages - overflow.capacity()) / 2);
+        this.receiving = new FairPool<>(timers, (messages - overflow.capacity()) / 2);
         this.handshakes = new SharedBuffer(handshakes);
     }
 }

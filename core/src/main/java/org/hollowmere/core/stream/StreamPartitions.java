@@ -62,7 +62,7 @@ public final class StreamPartitions {
     public StreamMemory forPublished(long open) throws Refused {
         if (parts == 0) return common;
         if (open >= parts) throw new Refused(Reason.NO_CAPACITY);
-        long least = 2L * MemoryBudget.HIGHEST_LIMIT + OverflowMemory.BYTES;
+        long least = 2L * MemoryBudget.HIGHEST_LIMIT + OverflowMemory.MOST_BYTES;
         long messages = Math.min(partBytes * 3 / 4, Math.max(partBytes * 2 / 5, least));
         long rest = partBytes - messages;
         return new StreamMemory(timers, rest * 3 / 4, messages, rest / 4, SHARE_OF_ONE_KIND);
