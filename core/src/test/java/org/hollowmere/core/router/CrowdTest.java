@@ -63,7 +63,8 @@ class CrowdTest {
                     for (int i = 0; i < 60 / subnets && link.queued() < 200; i++) link.send(noiseFor(lease));
                 }
             }
-            if (step % 10 == 0 && step < 100) sources.get(step / 10).connect(journalist).send(new Message(new byte[9]));
+            if (step % 10 == 0 && step < 100)
+                sources.get(step / 10).connect(journalist).send(new Message(new byte[9]));
         }
         assertThat(sources).allMatch(source -> source.deliveredAt.size() == 1);
     }

@@ -10,8 +10,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Test;
 
 class ReceiveBufferTest {
-    private final ReceiveBudget receiveBudget =
-            new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.SHIPPED));
+    private final ReceiveBudget receiveBudget = new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.SHIPPED));
 
     @Test
     void messagesThatAreBegunAndNeverFinishedDoNotShutOutAShortOne() throws Malformed {
