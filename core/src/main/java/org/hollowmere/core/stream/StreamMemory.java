@@ -34,7 +34,8 @@ public final class StreamMemory {
     StreamMemory(Timers timers, long state, long messages, long handshakes, double share) {
         this.open = new FairPool<>(timers::now, state - state / 16, share);
         this.lingering = new FairPool<>(timers::now, state / 16, share);
-        this.overflow = new FairPool<>(timers, (long) (1 / share) * OverflowMemory.MOST_BYTES);
+        long destinations = (long) (1 / share);
+        this.overflow = new FairPool<>(timers, destinations * OverflowMemory.MOST_BYTES);
         this.sending = new FairPool<>(timers, (messages - overflow.capacity()) / 2);
         this.receiving = new FairPool<>(timers, (messages - overflow.capacity()) / 2);
         this.handshakes = new SharedBuffer(handshakes);
