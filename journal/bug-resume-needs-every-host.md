@@ -15,4 +15,4 @@ A visit that cannot see its first letter seals a second. Both have the same numb
 
 **Cost.** None beyond the notice. The source's count of stored messages includes both letters. If no answering host has any of the upload, it begins again, since there is nothing to resume. Should the silent host have the letter too, that is a second tip, and the source is warned beforehand that a server did not answer.
 
-**Rerun.** See [the notice](bug-two-programs-share-files.md).
+**Rerun.** See [the notice](bug-two-programs-share-files.md). Resuming with a silent host, and after three days, was not run on real processes.

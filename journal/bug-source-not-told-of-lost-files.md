@@ -16,4 +16,4 @@ as it does one whose files were deleted. One silent or failing host keeps the ol
 
 **Changed test.** `aReplyWhoseFilesAreGone…` had every host deny a file to stand for a passing failure. They now report a failing disk.
 
-**Rerun.** The tests above.
+**Rerun.** `load2` on seed 7107 kept T17, but no file was lost in that run, so the new sentence has not been seen on real processes. The search now checks that it is true whenever it is said. The page's warning has no test.

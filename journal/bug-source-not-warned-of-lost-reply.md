@@ -22,4 +22,4 @@ A desk's checkpoint moves on at each check, and a tip's cannot. So after a host 
 
 **Checkers.** The search's `LOSS` again needs the real warning while an earlier tip is stored, and its `REASON` now checks a source's warning. The stories of `verify/promises/newsroom` need the real warning again. `verify/newsroom` still accepts the standing sentence.
 
-**Rerun.** 900 new seeds under the stricter judge.
+**Rerun.** 900 new seeds under the stricter judge. On real processes the source was warned when every disk went back, and when the dead host was removed beside an old disk, and was not when disks or a host were replaced one at a time.

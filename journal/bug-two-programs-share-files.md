@@ -28,4 +28,5 @@ This replaced the rule that [kept an upload from resuming](bug-resume-needs-ever
 
 **Changed tests.** Four tests stood in for a desk by deleting a letter by hand. They now send the notice with it, as a desk does. Two new ones run a real desk against a paused source, in both orders.
 
-**Rerun.** The tests above.
+**Rerun.** 2,900 new seeds of `lab newsroom`, as the fixes of this area were made. Five failed: [one](bug-expired-tip-comes-back.md) for an older bug, three for a reply's count of copies that one of these fixes had briefly overstated, and 32000477 for an administrator's wrong clock.
+Tips shared files only twice in the first thousand, so the search hardly tests the notice. On real processes the stories of sending again, of a large file with everyone killed, of deleting and of full disks kept their promises, as did the load on two hosts. Two programs at once were not run there.
