@@ -30,4 +30,4 @@ And in a small network it drew ten new holders for its peer backups at each star
 **The test** runs the same attack twice, with the same limits: it finds at least 9 of 10 addresses on relays, and under 2 on unlisted routers. `RoleTest` shows that the second is what no options give.
 
 **Rerun.** On real processes in a network namespace, without `--testnet`: twelve relays, two default routers and two newsroom hosts carried a message and a `tip send`, a relay refused `listen`, and a directory with both kinds of key did not start.
-`record unlisted` kills, wipes and restarts four default routers, with half of the network and every bootstrap peer dead. Its first run kept every promise, and the slowest restart took 10 s. The stranger's attack itself was run only in virtual time.
+`record unlisted` kills, wipes and restarts four default routers, with half of the network and every bootstrap peer dead. Two runs broke only the stated limit on old disks, and the slowest restart took 12 s. One between them [had too few addresses](bug-shared-memory-links-destinations.md). The newsroom's `record --parts hosts` kept every rule. The stranger's attack itself was run only in virtual time.
