@@ -40,6 +40,21 @@ class CongestedTunnelTest {
     }
 
     @Test
+    void aStandbyTunnelTakesOverFromOneWithALongQueueEvenWhenNoneMayBeReplaced() {
+        var pool = (TunnelPool) network.relays.getLast().hostUnpublished().tunnels();
+        for (int move = 0; move < 3; move++) {
+            network.run(2_000);
+            tell(pool.inbound().getFirst(), Notice.congested(2_500));
+        }
+        Tunnel slow = pool.outbound().getFirst();
+
+        tell(slow, Notice.congested(2_500));
+
+        assertThat(slow.isFailing()).isFalse();
+        assertThat(pool.outbound()).hasSize(2).noneMatch(slow::equals);
+    }
+
+    @Test
     void underOverloadLongQueuesCauseOnlyAFewBuilds() {
         all().forEach(tunnel -> tell(tunnel, Notice.congested(700)));
         var seen = new HashSet<Tunnel>();
