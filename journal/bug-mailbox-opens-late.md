@@ -1,16 +1,17 @@
 # A mailbox that was taking mail refused its reader
 
     Findings: new
-    Status: open
-    Test: verify/promises/router/record
+    Status: fixed
+    Test: MailboxBindingTest, RejectionTest
 
-When routers are starved of CPU, `open` can refuse a mailbox's reader with `not_ready`, although the mailbox is taking mail. No mail is lost, and the reader gets it when it tries again.
+**How it showed.** Row R16, in the plan `one-core`, on seed 7105 at 344f737d. A reader waited for 55 s, and was told "The router has no working tunnels yet". Meanwhile the mailbox confirmed nine messages.
 
-**How it showed.** Row R16, in the plan `one-core`, on seed 7105 at 344f737d. It did not show on seed 7103. The mailbox's router had not restarted, but half of the others had.
-A reader waited from 72 s to 127 s, and was told "The router has no working tunnels yet". The mailbox confirmed nine messages at 105 s, and a lookup found it at 122 s. A second `open` succeeded at 131 s.
+**Cause.** `open` waited for a publication that three floodfills had lately acknowledged. A starved router's publications and their replies [waited in its own queue](bug-many-destinations-restart.md),
+while senders who had a lease still got through. A plain destination already took an arriving message as proof that it can be reached. A mailbox did not.
 
-**Cause**, read from the code and not traced. `MailboxBinding` answers `open` only once `HostedDestination.isReady`, which needs a publication that was acknowledged lately.
-In the overload, that router's `status` showed half of its destinations as not ready, though they had tunnels each way. Senders who already had a lease still got through.
+**The fix.** A message that reaches a mailbox answers its waiting reader's `open`. An `open` or `serve` that times out with tunnels each way now says that it is the publication which is missing.
+The general hint for `not_ready` names all of its causes, where it blamed tunnels alone.
 
-**To try next.** Nothing was tried. Reading stored mail needs no network, so a mailbox's `open` could be answered at once. But `open` also promises that the address can be found, so that would need a new event.
-The hint should say when it is the publication that is missing. There is no unit test: the plan is the test, and it does not fail every time.
+**Cost.** `open` can succeed at a moment when a new sender's lookup would fail, as it already could for a plain destination. A reader of a mailbox that is neither published nor reached still waits.
+
+**Rerun.** `one-core` on seeds 7101, 7103 and 7105, and `two-cores` on three seeds, kept R16 in every run. So did three runs before the fix, so the unit test is the evidence: it fails without it.
