@@ -46,7 +46,7 @@ The slowest of eight addresses, in seconds. Other work shared the machine, and t
 | `two-cores` 7106, 7107, 7108 | over 58, not run, not run | 31.5, 34.6, 37.0 | not run |
 | `one-core` 7101 | not run | 49.1 (traced), 53.1 | 49.3 |
 | `one-core` 7103 | over 71 | 50.3 | 47.5 |
-| `one-core` 7105 | 72.8 | 45.1 (traced) | @7105@ |
+| `one-core` 7105 | 72.8 | 45.1 (traced) | 56.1 |
 
 The run of 7106 lacked the use of standby tunnels. Two of three runs before the changes also said `not_found` of addresses that were online (R36), and no later run did.
 
