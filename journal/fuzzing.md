@@ -50,6 +50,8 @@ At `550eb3a8`, each target ran on one core for two minutes or ten million inputs
 `letter-cost` first failed at its sixth input, with 125 MB allocated. Without Jazzer that letter takes 11 MB: the rest was Jazzer's hooks on regular expressions, so the target could never have been fuzzed.
 Those hooks are now off for it, and the limit is the same. Its count is from the second try, of 150 s, on a later commit.
 
+At `b643f8bf`, nine targets ran again for up to 100 s each, with no failure: `link`, `link-sequences`, `frames`, `network`, `records`, `garlic`, `streams`, `newsroom` and `saved-peers`.
+
 ## Would they find anything?
 
 Four checks were taken out of the code, one at a time, and each was found from the first few seeds:

@@ -60,6 +60,7 @@ The first runs of [these plans](../verify/promises/README.md#hostile-routers-and
 | newsroom, `hostile` | 8102 | **T54 kept**, in 40 claims |
 | router, `hostile` | 8103 | R60's own rules were kept, but **R13 broke**: [one address was silent for 57 s](bug-swallowing-gateways.md), where R60's rule allows 60 |
 | router, `hostile`, at `ad0eb235`, with the cure | 8103 | **Every rule kept.** The slowest message took 24 s |
+| newsroom, `hostile`, at `b643f8bf`, on three cores | 8105 | **T54 kept**, in 40 claims |
 | router, `hot-key` | 8104 | **R37 kept.** All 1,440 lookups were answered, and the eight busiest of 50 floodfills served 35% of the requests |
 | its control, with cache nodes taken out | 8104 | R37 broke, as it should: they served 92% |
 
