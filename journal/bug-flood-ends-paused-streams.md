@@ -18,6 +18,8 @@ initiators renew them at the price of a new stream. A newcomer takes only the pl
 | End the streams before their notices run out, and take the places again while they are free | Places stay on sale for 20 s after they were all taken |
 | Make the streams heavy with routes, so that others must go at once | Those that have grown go first, and get a notice at once. A place that is sold includes ordinary growth |
 
+Notices were first counted by the stream. Light streams then freed places no faster than they were sold, so the price stayed low and newcomers timed out on 3 seeds of 6. They are now counted by the room that they free.
+
 **What lost,** on paper. Sparing all streams that were used in the last minute lets the same flood keep every newcomer out. Counting only whole messages costs the attacker nothing,
 and would end slow uploads. Cheaper idle streams only make the flood take longer. Seniority goes to a flood that came first.
 

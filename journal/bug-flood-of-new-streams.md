@@ -34,4 +34,6 @@ That replaces the rules for raising and lowering the effort. To outbid an honest
 
 **What remains by nature.** Whoever has the hashes of some hundreds of honest senders cannot be told from them. [The threat model](../docs/threat-model.md#floods) has the figures; a graphics card is enough.
 
-**Rerun.** The whole siege on real processes, for ten minutes on four cores: 600 of 600 messages and 120 of 120 visits, with no reserved cell dropped, in 266 MiB.
+**Rerun.** Simulated, one run: `strangers.json --routers 1000 --duration 20 --set traffic.messages_per_router_minute=288` fails 959 of 86,657 messages, all with `peer_full`, against [1,280](bug-idle-streams.md). Larger crowds were not run.
+
+The whole siege on real processes, for ten minutes on four cores: 600 of 600 messages and 120 of 120 visits, with no reserved cell dropped, in 266 MiB.

@@ -37,4 +37,4 @@ A `send` that has waited for 55 s is answered `timeout`, as any is that finds no
 
 **Attacked.** One lying gateway [could fail first contacts](bug-busy-gateway-fails-first-contacts.md), which is mended.
 
-**Rerun.** The table, and the tests. Nothing was run on real processes.
+**Rerun.** Seeds 2 and 3 of the table's case have no flagged period either. The review's own case, on seed 1, confirms 7,415 of 7,675 against 7,265 just before, and times none out. Nothing was run on real processes.

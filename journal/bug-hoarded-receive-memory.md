@@ -16,13 +16,15 @@ Ending the oldest message makes a flood pay in proportion, but a crowd then fini
 To fail a message there, a flood must send about 2 MiB while that message is sent, whether or not it finishes its own.
 And after unused reservations a message is still reserved, once an eighth of it has arrived. Those that wait for their turn meanwhile are not counted as behind.
 
+At first the wait was always 20 s. On 2 seeds of 6 the last of an honest crowd then ended each other, just before their turns. So it is 33 s while messages are being finished quickly.
+
 **What lost,** on paper:
 
 - *A queue in order of proof of work.* There are only six turns in 45 s, so a flood would pay six times what an honest sender pays, which one core can.
 - *Count discarded bytes as abuse.* The flood then finishes its messages, at the same rate.
 - *End holders that are older than 10 s when someone waits.* A flood of 600 KB a second wins again, and a crowd behind a slow line finishes nothing.
 
-**Cost.** Beside such a flood a stream's first long message takes 20 s more, and has 25 s left. Members of a crowd who have waited 20 s may end each other, where they might have had a turn later.
+**Cost.** Beside such a flood a stream's first long message takes 20 s more, and has 25 s left. Members of a slow crowd who have waited 20 s may end each other, where they might have had a turn later.
 The 2 MiB, for each of two destinations that share a pool, are taken from the other pools for messages, and from a published address's memory for handshakes.
 
 **What remains by nature.** A flood that sends several times as fast as the honest sender still fails its long messages. About 20 datagrams a second, of tiny messages behind a gap, still make other streams send one message at a time, which fails none.

@@ -126,14 +126,18 @@ final class AcceptedPlaces extends StreamPlaces {
 
     /** Streams that have grown pay at once, and the others only if their places are wanted. */
     private void issueNotices(boolean wanted) {
-        long perSecond = (long) Math.ceil(NOTICES_PER_SALE * soldPerSecond());
-        inOrderOfEviction(ranked()).stream()
-                .limit(perSecond * GRACE_MILLIS / 1000)
-                .filter(stream -> wanted || stream.place().overdraft() > 0)
-                .filter(stream -> !notices.containsKey(stream) && !holdsTooMuch(stream))
-                .limit(perSecond)
-                .toList()
-                .forEach(stream -> notices.put(stream, new Notice(env.random().nextLong(), env.now())));
+        double perSecond = NOTICES_PER_SALE * soldPerSecond();
+        double window = perSecond * GRACE_MILLIS / 1000;
+        for (StreamConnection stream : inOrderOfEviction(ranked())) {
+            if (window <= 0 || perSecond <= 0) return;
+            // A light stream frees only part of a place, and a heavy one is renewed by one sale.
+            double places = Math.min(1, stream.place().weight() / (double) Place.ORDINARY_WEIGHT);
+            window -= places;
+            if (notices.containsKey(stream) || holdsTooMuch(stream)) continue;
+            if (!wanted && stream.place().overdraft() == 0) continue;
+            notices.put(stream, new Notice(env.random().nextLong(), env.now()));
+            perSecond -= places;
+        }
     }
 
     private void makeRoom() {

@@ -45,6 +45,10 @@ final class Place {
         holding.keepUntil(timers.now());
     }
 
+    long weight() {
+        return holding.amount();
+    }
+
     long idleMillis() {
         return timers.now() - usedAt;
     }

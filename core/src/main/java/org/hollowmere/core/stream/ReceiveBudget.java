@@ -19,6 +19,15 @@ final class ReceiveBudget {
     private static final int MAX_UNUSED_BYTES = 3 << 20;
     private static final long DISTRUST_MILLIS = 300_000;
     private static final int DOWN_PAYMENT_DIVISOR = 8;
+
+    /** Streams take turns for this long. What is left of a message's 45 s must be enough to send it. */
+    static final long STARVED_MILLIS = 20_000;
+
+    /** A crowd that is being served does better by waiting. A flood can look like one, so this only delays. */
+    private static final long STARVED_AMONG_QUICK_TURNS_MILLIS = 33_000;
+
+    private static final int QUICK_TURNS_BYTES_PER_SECOND = 400_000;
+
     private static final long SWEEP_EVERY_MILLIS = 250;
 
     /** To be evicted merely for another stream's out-of-order message, a stream must have been behind for this long. */
@@ -26,6 +35,7 @@ final class ReceiveBudget {
 
     private final MemoryBudget<ReceiveBuffer> memory;
     private final OverflowMemory overflow;
+    private final RateMeter finished = new RateMeter(10_000);
     private final RateMeter unusedReservations = new RateMeter(10_000);
 
     /** For each limit, so that a sweep which frees little for an attacker does not postpone one that frees more. */
@@ -55,9 +65,17 @@ final class ReceiveBudget {
         return overflow;
     }
 
-    /** False while the memory is taken because the application is slow. Waiting is then all that helps. */
-    boolean mayOverflow() {
-        return memory.held() >= memory.used() / 2;
+    /** Whether a stream that has been refused for this long may use the overflow memory. */
+    boolean mayOverflow(long waitedMillis, long now) {
+        // If the application is what holds the memory, waiting is all that helps.
+        if (memory.held() < memory.used() / 2) return false;
+        boolean turnsAreQuick = finished.perSecond(now) >= QUICK_TURNS_BYTES_PER_SECOND;
+        return waitedMillis >= (turnsAreQuick ? STARVED_AMONG_QUICK_TURNS_MILLIS : STARVED_MILLIS);
+    }
+
+    /** A message that had so much of the usual memory is whole. */
+    void onFinished(int bytes, long now) {
+        finished.add(bytes, now);
     }
 
     /**
