@@ -4,7 +4,7 @@
     Status: open
     Test: StarvedRestartTest, ShortOfCpuTest, PacingTest, RefusedBuildsTest, CongestedTunnelTest, VerifiedRouterInfosTest
 
-A restart can take a few seconds over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took up to 49 s in the last runs, where it had taken 76 s.
+A restart can take over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took up to 56 s in the last runs, where it had taken 76 s.
 
 **How it showed.** Row R42 of [the check of the promises](promise-checks.md), in the plans `one-core` and `two-cores`. Each restarted router reopens 13 destinations, and on one core gets about 44 ms of CPU a second.
 
@@ -35,7 +35,7 @@ Real processes, with temporary trace lines and async-profiler. Seconds after the
 `BuildPriority` is removed, with its test. It had made no difference (74 s before it, 72 s with it), and cost every destination a round trip.
 
 **Cost.** A router that is short of CPU can put 0.5 s of packets into its modem, and replaces slow tunnels later. A destination with one tunnel asks loaded relays every 3 s, and not every 20 s.
-Each router remembers 64 router infos.
+Each router remembers 64 router infos. In one simulated `unsteady` (200 routers, seed 9101), the p99 was 7.8 s before and 8.1 s after, with 5% more builds tried; with fair queuing too, 7.7 s and 29% more.
 
 ## Results
 

@@ -4,15 +4,32 @@
     Status: open
     Test: verify/audit/small
 
-Several runs on real processes once showed failures, long waits or slowly rising memory that nobody has explained. None has been reproduced, so no test shows them; the script above is the one in which the second was seen.
+Three runs once showed failures or long waits that nobody has explained. None of them has been reproduced, so no test shows them.
 
 | what | now |
 | --- | --- |
-| [4.1% of an `everyday` failed](real-processes-after-15ca741.md) with no fault | Not run again |
-| [Receipts never came](small-network-on-real-processes.md) for over 100 s | Not traced. The stream that was stuck for lack of a route (Z1) looks the same from outside, and is mended |
-| [Memory rose by 1 MB an hour](quiet-links-and-quick-acks.md) after 114 minutes | 56 simulated hours showed no growth in `core`. The daemon and the JVM have not been examined |
-| [A worst minute of 17 s](busy-machine.md), and [21 failures in one `unsteady`](smaller-receipts.md) | Not run again |
-| [`outage` 812 went from 58 failures to 537](scenarios-after-15ca741.md) | Not run again |
+| [4.1% of an `everyday` failed](real-processes-after-15ca741.md) with no fault | **Open.** The same command and seed in the simulator failed none of 13,436. Not run again on its 120 real processes |
+| [A worst minute of 17 s](busy-machine.md) | **Open.** Not run again |
+| [`outage` 812 went from 58 failures to 537](scenarios-after-15ca741.md) | **Open.** Not run again |
+| [Receipts never came](small-network-on-real-processes.md) for over 100 s | Not seen again. `verify/audit/small --quick`, seeds 116 and 119 in both modes, kept every rule and failed none of 2,335. Two mended bugs look the same from outside |
+| [21 failures in one `unsteady`](smaller-receipts.md), all `no_capacity` | Reproduced in kind. That command in the simulator, on three commits, refused 0, 25, 0 and 22 of 52,546 with `no_capacity`, failed none otherwise, and broke no promise. Relays there refuse over half of all builds. Which limit refused was not traced |
+| [Memory rose by 1 MB an hour](quiet-links-and-quick-acks.md) | Explained, below |
 | A disk whose 24 saved guards are all gone | Explained and mended, as F1 |
 
-Nothing has been tried for the rest. Next: repeat those runs on the present code, and run one real router for a day with native memory tracking.
+## The memory is compiled code
+
+Ten real routers at 550eb3a8 ran for 68 minutes with `-XX:NativeMemoryTracking=summary`. They carried 7,415 messages, each on a new stream, from destinations that were replaced every minute. None failed.
+The median of their private memory rose by about 0.7 MB an hour, much as before. Three were sampled every ten minutes, from minute 4 to minute 54:
+
+| kB | a floodfill | another | a router with a mailbox and senders |
+| --- | --- | --- | --- |
+| live heap | 5,010 to 5,012 | 5,025 to 5,028 | 5,836 to 5,811 |
+| compiled code | 7,805 to 8,854 | 8,341 to 8,825 | 11,351 to 14,374 |
+| of that, in the last ten minutes | 30 | 22 | 50 |
+
+The heap's size, the metaspace, direct buffers and the JVM's internal memory stayed level, and so did the number of open files. Methods that seldom run reach the compiler's threshold late, so the
+code cache grows ever more slowly. `-XX:ReservedCodeCacheSize` bounds it at 48 MB. An hour cannot rule out a much slower leak.
+
+## To try next
+
+Repeat the three open runs on a machine with 32 free cores, keep their histories, and run one router for a day.
