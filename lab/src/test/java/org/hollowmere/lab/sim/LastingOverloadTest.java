@@ -1,0 +1,21 @@
+package org.hollowmere.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.hollowmere.lab.scenario.Scenarios;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+@Tag("slow")
+class LastingOverloadTest {
+    /** Each warm-up is another draw, so that no change to the router hides the bug by chance. */
+    @Test
+    @ExpectedToFail("Senders go on admitting streams, and their retries keep the relays jammed.")
+    void aNetworkThatHasLostItsServersRefusesWhatItCannotCarry() throws Exception {
+        for (int warmup = 50; warmup <= 53; warmup++) {
+            Explorer.Result result = new Explorer(true).run(Scenarios.read("open/93201064", "warmup_s=" + warmup));
+            assertThat(result.otherProblems()).noneMatch(problem -> problem.startsWith("admission"));
+        }
+    }
+}
