@@ -28,5 +28,6 @@ An honest crowd of more active streams than fit now keeps its places and bids ag
 
 **What remains by nature.** A stream cannot pay before it is asked, so one that grows is at risk until its stamp arrives, and more so the longer it is idle meanwhile.
 A flood that [outbids it](bug-flood-of-new-streams.md) ends it.
+Where three or more addresses [share one pool](bug-shared-memory-links-destinations.md), a flood at several of them makes the largest give up places without notice, down to an equal share.
 
 **Rerun.** The original test, and the siege, whose flood has only one address. No flood from many addresses was run on real processes.

@@ -36,4 +36,4 @@ That replaces the rules for raising and lowering the effort. To outbid an honest
 
 **Rerun.** Simulated, one run: `strangers.json --routers 1000 --duration 20 --set traffic.messages_per_router_minute=288` fails 959 of 86,657 messages, all with `peer_full`, against [1,280](bug-idle-streams.md). Larger crowds were not run.
 
-The whole siege on real processes, for ten minutes on four cores: 600 of 600 messages and 120 of 120 visits, with no reserved cell dropped, in 266 MiB.
+The whole siege on real processes, twice for ten minutes on four cores, gave each time 600 of 600 messages and 120 of 120 visits, with no reserved cell dropped, in 266 MiB.
