@@ -29,5 +29,6 @@ That is [another bug](bug-lasting-overload.md). A relay that is in two of a dest
 **What failed.** A larger share of the uplink for the router's own tunnels helped while the floor was high, and made no difference afterwards. Expediting only reserved cells on a full line was worse: under pure fair
 queuing the conversation is the heaviest flow, so it gets the queue, and the crowd gets no report. [Earlier tries](surge.md) include seniority at relays.
 
-**Rerun.** `record surge --seed 7106`, on real processes: 43 of 2,726 ordinary messages failed before, and none of 3,039 after. `OverloadTest` and `LoadTest` passed on five seeds, and 60 seeds of the fault search found nothing.
+**Rerun.** `record surge --seed 7106`, on real processes: 43 of 2,726 ordinary messages failed before, and none of 3,039 after. With seed 7101 none of 2,429 did. `verify/audit/run overload --routers 20 --seed 2` passed.
+`OverloadTest` and `LoadTest` passed on five seeds, and 60 seeds of the fault search found nothing.
 Of 8 calm seeds none failed a message. One, 9320006 with `--max-routers 120`, had a p99 of four times the floor; without the cure it had up to 14 times, in two of four draws.
