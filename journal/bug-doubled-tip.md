@@ -26,3 +26,5 @@ No program repeats one. Within a visit the same item is offered again. On a late
 
 Neither end can safely treat equal words as one message. The source's program would need a tag of the text that the phrase alone opens, so whoever took the phrase could test guesses at every short message, and the guide promises that the phrase opens none.
 A desk would drop a confirmed tip whenever a source repeats a question, as they are told to if a reply may have been lost. Files are different, because one upload's key shows that it is the same attempt.
+
+A second reader agrees that this is no fault: each of the two tips was sent by a person, who had been told that the first may have arrived, and neither end can tell that from a question that is asked twice.

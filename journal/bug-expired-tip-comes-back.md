@@ -13,3 +13,5 @@
 **Cost.** While a clock is wrong and a host lists such an item, the desk says that there may be more. A desk whose two clocks both go back can still be shown it.
 
 **Rerun.** That seed. It was not run on real processes.
+
+**Attacked.** By reading. An item is left only while one clock calls it expired, the cursor stays before it, and the desk says that there may be more, so a real tip is not lost. Nothing was found.

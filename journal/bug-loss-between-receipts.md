@@ -19,3 +19,5 @@ A letter and its files need not be together at one moment: each is kept, or its 
 **Cost.** One more round trip for each item that is stored, and 8 bytes in *progress*, a changed format. A host that dies just after signing no longer counts, and the sender waits about 20 s for it.
 
 **Rerun.** The test that showed it, and the seeds and stories in [the file on shared files](bug-two-programs-share-files.md). The race itself was not run on real processes, where a host would have to return within one upload.
+
+**Attacked.** No way was found to count two copies that never existed together. But [one host could spoil the count](bug-one-host-spoils-the-count.md), and the new format [had the old version](bug-new-messages-old-version.md).

@@ -30,3 +30,6 @@ This replaced the rule that [kept an upload from resuming](bug-resume-needs-ever
 
 **Rerun.** 2,900 new seeds of `lab newsroom`, as the fixes of this area were made. Five failed: [one](bug-expired-tip-comes-back.md) for an older bug, three for a reply's count of copies that one of these fixes had briefly overstated, and 32000477 for an administrator's wrong clock.
 Tips shared files only twice in the first thousand, so the search hardly tests the notice. On real processes the stories of sending again, of a large file with everyone killed, of deleting and of full disks kept their promises, as did the load on two hosts. Two programs at once were not run there.
+
+**Attacked.** With three hosts, a confirmed tip still lost its files. It was on two hosts; each lost its disk in turn during the desk's last fetch, and was read while it had copied only from the third. The desk now erases files only if all hosts have caught up,
+or none has restarted since just before the fetch (`aTipThatMovesBetweenHosts…`, which failed). A host that loses the notice with its disk can make a source count one copy, but two need two such hosts.

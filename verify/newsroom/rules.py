@@ -257,7 +257,7 @@ def the_loss_of_every_copy_is_warned_of(history):
         for visit in unwarned(history.kinds["replies"]):
             letters = history.about(visit, "send") + history.about(visit, "reply")
             if any(history.destroyed(letter, visit["began"]) for letter in letters):
-                warned = said(visit, sentences.REPLY_CAN_BE_LOST + sentences.NOTHING_STORED)
+                warned = said(visit, sentences.MAY_HAVE_LOST + sentences.NOTHING_STORED)
                 yield warned, f"{describe(visit)} does not warn of the loss"
 
 

@@ -33,6 +33,16 @@ import org.junit.jupiter.api.io.TempDir;
 class FalseHostTest {
     private final SecureRandom random = new SecureRandom();
 
+    /** Version 2 had no run in its receipts, so its sources would store tips here and never be told of it. */
+    @Test
+    void aHostRefusesVersion2InAWayThatItCanRead(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            byte[] getDirectory = {2, 1, 0, 0, 0, 0, 0};
+            assertThat(newsroom.host(1).answer(newsroom.network.join().address(), getDirectory))
+                    .containsExactly(2, 2, Response.Refusal.NOT_ALLOWED.ordinal());
+        }
+    }
+
     @Test
     void hostsOfAnotherVersionAreNotCalledImpostors(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {

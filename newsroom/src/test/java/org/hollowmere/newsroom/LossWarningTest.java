@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.format.Handover;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
@@ -19,6 +22,7 @@ import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.testing.Disks;
@@ -241,6 +245,114 @@ class LossWarningTest {
                 assertThat(newsroom.visit(source).read().warnings()).isEmpty();
             }
         }
+    }
+
+    @Test
+    void aSourceIsNotWarnedAfterAFortnightOfNightlyRestarts(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            for (int restarts = 0; restarts < 28; restarts++) restart(newsroom, 1 + restarts % 2);
+            assertThat(newsroom.visit(source).read().warnings()).isEmpty();
+        }
+    }
+
+    @Test
+    void aSourceWhoMissedOneHostIsNotWarnedWhenTheOtherRestarts(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            restart(newsroom, 1);
+            Address first = newsroom.key(1).address();
+            newsroom.network.tap = (from, to, _) -> {
+                if (!from.equals(first) && !to.equals(first)) throw new IOException("host 2 is slow");
+            };
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            restart(newsroom, 1);
+            assertThat(newsroom.visit(source).read().warnings()).isEmpty();
+        }
+    }
+
+    @Test
+    void aSourceWhoMissedTwoHostsIsWarnedOnlyOnceBothHaveRestarted(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            newsroom.awaitCaughtUp();
+            Address first = newsroom.key(1).address();
+            newsroom.network.tap = (from, to, _) -> {
+                if (!from.equals(first) && !to.equals(first)) throw new IOException("hosts 2 and 3 are slow");
+            };
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.visit(source).read().warnings()).isEmpty();
+
+            loseDisks(newsroom, 2, 3);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.visit(source).read().warnings()).contains(Text.of("source_may_have_lost"));
+        }
+    }
+
+    @Test
+    void oneHostCannotHideFromASourceWhatARemovedHostAndAnotherHaveLost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.awaitCaughtUp();
+            Lineage before = newsroom.listingAt(1).lineage();
+            newsroom.stop(2);
+            loseDisks(newsroom, 1);
+            newsroom.admin.removeHost(2);
+            newsroom.publish();
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.visit(source).read().warnings()).contains(Text.of("source_may_have_lost"));
+
+            Lineage honest = newsroom.listingAt(3).lineage();
+            Handover own = Handover.sign(newsroom.key(3), newsroom.key(2).address(), List.of(before.run()));
+            claim(newsroom, 3, honest.takingOver(List.of(own)));
+            assertThat(newsroom.visit(source).read().warnings()).contains(Text.of("source_may_have_lost"));
+            var forged = new Handover(newsroom.key(1).address(), own.removed(), own.runs(), own.signature());
+            claim(newsroom, 3, honest.takingOver(List.of(forged)));
+            assertThat(newsroom.visit(source).read().warnings()).contains(Text.of("source_may_have_lost"));
+        }
+    }
+
+    @Test
+    void aHostWhoseRunKeepsChangingDoesNotKeepTwoOthersFromCounting(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            var runs = new AtomicLong();
+            newsroom.tamper(
+                    1,
+                    (_, honest) -> honest instanceof Response.Progress it
+                            ? new Response.Progress(it.chunks(), it.receipt(), runs.incrementAndGet())
+                            : honest);
+            // Host 3 has the tip from the others, and is never among the first two to sign.
+            newsroom.tamper(
+                    3,
+                    (request, honest) -> request instanceof Request.Put
+                            ? new Response.Refused(Response.Refusal.STORAGE_FAILED)
+                            : honest);
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.GetProgress)
+                    LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+            };
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            assertThat(visit.send("tip", List.of(), Upload.ProgressListener.NONE)
+                            .copies())
+                    .isEqualTo(2);
+        }
+    }
+
+    private static void restart(FakeNewsroom newsroom, int host) throws Exception {
+        newsroom.stop(host);
+        newsroom.start(host);
+        newsroom.awaitCaughtUp();
     }
 
     private static void loseDisks(FakeNewsroom newsroom, int... hosts) throws Exception {

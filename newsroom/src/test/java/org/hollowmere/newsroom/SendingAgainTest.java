@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,6 +26,7 @@ import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;
+import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostGroup;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source who does as a failure advises has the tip arrive once, with its files. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -375,6 +378,86 @@ class SendingAgainTest {
         }
     }
 
+    /** The second tip is always on a disk, but never on the one that the desk is reading. */
+    @Test
+    void aTipThatMovesBetweenHostsDuringTheDesksLastFetchKeepsItsFiles(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceSession second = joinUpload(newsroom, ada, source);
+            newsroom.awaitCaughtUp();
+            List<Address> hosts = newsroom.invitation.hosts();
+            RpcTransport desk = newsroom.network.join();
+            var deleting = new CompletableFuture<Void>();
+            var sent = new CompletableFuture<Void>();
+            var listing = new CompletableFuture<Void>();
+            var moved = new CompletableFuture<Void>();
+            var firstMayCopy = new AtomicBoolean();
+            newsroom.network.tap = (from, to, bytes) -> {
+                Request request = newsroom.parse(bytes);
+                if (!from.equals(desk.address())) {
+                    boolean copies = firstMayCopy.get() && from.equals(hosts.getFirst());
+                    if (hosts.contains(from) != to.equals(hosts.get(2)) && !copies) throw new IOException("cut");
+                } else if (request instanceof Request.Delete) {
+                    deleting.complete(null);
+                    sent.join();
+                } else if (request instanceof Request.ListLetters && sent.isDone() && to.equals(hosts.get(1))) {
+                    listing.complete(null);
+                    moved.join();
+                }
+            };
+            var exchange = new HostSync(ada, new HostGroup(desk, newsroom.invitation));
+            var deletion = new FutureTask<>(
+                    () -> exchange.delete(List.of(source.thread().id())));
+            Thread.startVirtualThread(deletion);
+            deleting.get();
+            SourceSession.Sent tip = second.send("again", List.of(FILE), QUIET);
+            assertThat(tip.copies()).isEqualTo(2);
+            loseDiskAndCopyFromTheThird(newsroom, 1);
+            sent.complete(null);
+            // The desk gives up without a listing if this machine is slow.
+            Polling.await("the desk", () -> listing.isDone() || deletion.isDone());
+            firstMayCopy.set(true);
+            newsroom.host(1).answer(hosts.get(1), new Request.Changed().toBytes());
+            Polling.await("host 1", () -> newsroom.listingAt(1).freshness() == Freshness.CAUGHT_UP);
+            loseDiskAndCopyFromTheThird(newsroom, 2);
+            moved.complete(null);
+            deletion.get();
+
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            assertThat(newsroom.dial().missingAmong(tip.items())).hasValue(Set.of());
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A visit that can see nothing of an upload begins another, and a desk shows both")
+    void aTipArrivesOnceThoughAllOfItsUploadIsOnASilentHost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            List<Address> hosts = newsroom.invitation.hosts();
+            for (Address silent : hosts.reversed()) {
+                newsroom.network.tap = (from, to, _) -> {
+                    if (from.equals(silent) || to.equals(silent)) throw new IOException("cut");
+                };
+                sendAndDie(newsroom, source, "tip");
+            }
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    private static void loseDiskAndCopyFromTheThird(FakeNewsroom newsroom, int host) throws Exception {
+        newsroom.stop(host);
+        Disks.wipe(newsroom.disk(host));
+        newsroom.start(host);
+        Polling.await("host " + host, () -> newsroom.listingAt(host).freshness() != Freshness.STALE);
+    }
+
     /** A visit that knows the note and not the letter, as one does that began while another program was sending. */
     private static SourceSession joinUpload(FakeNewsroom newsroom, JournalistStore desk, SourceKeys source)
             throws Exception {
@@ -383,10 +466,11 @@ class SendingAgainTest {
         var letter = new Request.Get(
                 desk.inbox().letters(source.thread().id()).getFirst().id());
         var absent = new Response.Refused(Response.Refusal.NOT_HELD);
-        for (int host = 1; host <= 2; host++)
+        int hosts = newsroom.invitation.hosts().size();
+        for (int host = 1; host <= hosts; host++)
             newsroom.tamper(host, (request, honest) -> request.equals(letter) ? absent : honest);
         SourceSession visit = newsroom.visit(source);
-        for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
+        for (int host = 1; host <= hosts; host++) newsroom.tamper(host, (_, honest) -> honest);
         return visit;
     }
 

@@ -1,16 +1,22 @@
 package org.hollowmere.newsroom;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.SourceKeys;
@@ -22,10 +28,12 @@ import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.source.ConversationSite;
 import org.hollowmere.newsroom.source.ReplyExport;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -389,9 +397,46 @@ class TruthfulnessTest {
             assertThat(lines).anyMatch(line -> line.contains("none of the newsroom’s servers has it"));
             assertThat(folder).isEmptyDirectory();
 
+            // A desk may be sending the file again, and a host may get it back from an older disk.
+            export.run(true);
+            assertThat(newsroom.replies(source)).containsExactly("Ada: reply");
+
             newsroom.stop(2);
             assertThatThrownBy(() -> export.run(true)).hasMessageContaining("cannot be reached");
             assertThat(folder).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void thePageSaysThatNoHostHasAFileUntilItHasBeenFetched(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            newsroom.connect(ada).reply(source.thread().id(), "reply", List.of(FILE), Upload.ProgressListener.NONE);
+            SourceSession visit = newsroom.visit(source);
+            String file = "file?number=0&letter="
+                    + Encoding.hex(visit.read().replies().getFirst().id());
+            try (var site = new LocalSite(0, new ConversationSite(visit))) {
+                var absent = new Response.Refused(Response.Refusal.NOT_HELD);
+                for (int host = 1; host <= 2; host++)
+                    newsroom.tamper(host, (request, honest) -> request instanceof Request.GetChunk ? absent : honest);
+                assertThatThrownBy(() -> get(site, file)).isInstanceOf(IOException.class);
+                assertThat(get(site, "")).asString(UTF_8).contains("none of the newsroom’s servers has it");
+
+                newsroom.tamper(2, (_, honest) -> honest);
+                assertThat(get(site, file)).isEqualTo(FILE.bytes());
+                assertThat(get(site, "")).asString(UTF_8).isEqualTo("[]");
+            }
+        }
+    }
+
+    private static byte[] get(LocalSite site, String path) throws Exception {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            HttpRequest request =
+                    HttpRequest.newBuilder(URI.create(site.revealUrl() + path)).build();
+            return client.send(request, HttpResponse.BodyHandlers.ofByteArray()).body();
         }
     }
 

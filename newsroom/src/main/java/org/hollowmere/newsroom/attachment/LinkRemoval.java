@@ -2,6 +2,7 @@ package org.hollowmere.newsroom.attachment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
-import javax.xml.namespace.QName;
 import javax.xml.stream.XMLEventFactory;
 import javax.xml.stream.XMLEventReader;
 import javax.xml.stream.XMLEventWriter;
@@ -28,14 +28,17 @@ import javax.xml.stream.events.XMLEvent;
  * cell keeps its value and loses its formula.
  */
 final class LinkRemoval {
-    private static final String DEAD_FIELD = "HYPERLINK \"" + LinkSearch.NOWHERE + "\"";
+    private static final String DEAD_FIELD = "HYPERLINK \"" + Addresses.NOWHERE + "\"";
 
     /** Excel makes this list of formulas anew, and calls a file damaged if it names one that has gone. */
     private static final String LIST_OF_FORMULAS = "xl/calcChain.xml";
 
     private final XMLEventFactory events = XMLEventFactory.newDefaultFactory();
+    private final LinkSearch search;
 
-    private LinkRemoval() {}
+    private LinkRemoval(LinkSearch search) {
+        this.search = search;
+    }
 
     static void applyTo(Path file) throws IOException {
         Path rewritten = file.resolveSibling("rewritten");
@@ -47,8 +50,7 @@ final class LinkRemoval {
                 LinkSearch search = Part.isXml(part.getName()) && part.getSize() > 0
                         ? LinkSearch.in(archive.getInputStream(part))
                         : null;
-                if (search != null && search.foundAny())
-                    new LinkRemoval().copy(archive.getInputStream(part), search, out);
+                if (search != null && search.canMend()) new LinkRemoval(search).copy(archive.getInputStream(part), out);
                 else archive.getInputStream(part).transferTo(out);
             }
         } catch (XMLStreamException | IllegalArgumentException e) {
@@ -57,9 +59,10 @@ final class LinkRemoval {
         Files.move(rewritten, file, StandardCopyOption.REPLACE_EXISTING);
     }
 
-    private void copy(InputStream part, LinkSearch search, OutputStream out) throws XMLStreamException {
+    private void copy(InputStream part, OutputStream out) throws XMLStreamException {
         XMLEventReader in = XMLInputFactory.newDefaultFactory().createXMLEventReader(Part.readXml(part));
-        XMLEventWriter writer = XMLOutputFactory.newDefaultFactory().createXMLEventWriter(out, UTF_8.name());
+        XMLEventWriter writer =
+                XMLOutputFactory.newDefaultFactory().createXMLEventWriter(new BufferedOutputStream(out), UTF_8.name());
         for (int number = -1; in.hasNext(); ) {
             XMLEvent event = in.nextEvent();
             if (event.isStartDocument()) {
@@ -67,12 +70,12 @@ final class LinkRemoval {
             } else if (!event.isStartElement()) {
                 writer.add(event);
             } else if (!search.inText.get(++number)) {
-                writer.add(withoutAddresses(event.asStartElement()));
+                writer.add(withoutAddresses(event.asStartElement(), number));
             } else {
                 var _ = in.getElementText();
                 StartElement start = event.asStartElement();
                 if (!LinkSearch.isInstruction(start.getName().getLocalPart())) continue;
-                writer.add(withoutAddresses(start));
+                writer.add(withoutAddresses(start, number));
                 if (search.firstPieces.get(number)) writer.add(events.createCharacters(DEAD_FIELD));
                 writer.add(events.createEndElement(start.getName(), null));
             }
@@ -80,18 +83,23 @@ final class LinkRemoval {
         writer.flush();
     }
 
-    private StartElement withoutAddresses(StartElement start) {
-        Attribute mode = start.getAttributeByName(new QName("TargetMode"));
-        boolean external = mode != null && mode.getValue().equals("External");
+    private StartElement withoutAddresses(StartElement start, int number) {
         var kept = new ArrayList<Attribute>();
         start.getAttributes().forEachRemaining(attribute -> {
             String name = attribute.getName().getLocalPart();
-            if (!LinkSearch.isAddress(name, attribute.getValue(), external)) kept.add(attribute);
-            // Without these two, a cell shows the text that it holds.
-            else if (!name.equals("formula") && !name.equals("string-value"))
+            if (!search.inAttributes.contains(new LinkSearch.Place(number, attribute.getName()))) kept.add(attribute);
+            else if (!isOptional(name))
                 kept.add(events.createAttribute(
-                        attribute.getName(), name.equals("instr") ? DEAD_FIELD : LinkSearch.NOWHERE));
+                        attribute.getName(), name.equals("instr") ? DEAD_FIELD : Addresses.NOWHERE));
         });
         return events.createStartElement(start.getName(), kept.iterator(), start.getNamespaces());
+    }
+
+    /** Without the first two, a cell shows the text that it holds. */
+    private static boolean isOptional(String attribute) {
+        return attribute.equals("formula")
+                || attribute.equals("string-value")
+                || LinkSearch.OPAQUE_ATTRIBUTES.contains(attribute)
+                || LinkSearch.BESIDE_TARGET.contains(attribute);
     }
 }

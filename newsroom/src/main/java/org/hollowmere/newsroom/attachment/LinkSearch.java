@@ -11,43 +11,41 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import javax.xml.namespace.QName;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 
 /**
- * Finds the addresses that a document holds and does not show: the targets of links, and any address in an attribute, a
- * field's instruction, a formula or a picture's description. No pattern can tell which part of one is a person, so all count.
+ * Finds the {@link Addresses} that a document holds and does not show, and the places where one would not be recognised. No
+ * pattern can tell which part of an address is a person, so all count.
  */
 final class LinkSearch {
-    static final String NOWHERE = "about:blank";
-
     private static final int MAX_FINDINGS = 200;
 
-    /** Those that the formats use as their own identifiers are left out. */
-    private static final Pattern ADDRESS = Pattern.compile(
-            "(?i)(?<=\\w)://(?!(schemas\\.(openxmlformats\\.org|microsoft"
-                    + "\\.com)|www\\.w3\\.org|purl\\.(oclc\\.)?org|docs\\.oasis-open\\.org|openoffice\\.org"
-                    + "|customooxmlschemas\\.google\\.com)/)|\\b(mailto|tel|sip|file):[^\\s\\d$.]|\\b(mailto|tel|sip):\\d{3}");
+    /** What may hold an address in a form that cannot be searched, and that no reader needs. */
+    private static final Finding OPAQUE = Finding.of("hidden data", "");
 
-    /** PowerPoint's buttons, such as "next slide". */
-    private static final String OWN_ACTION = "ppaction://";
+    /** Second copies of a field or a shape, mostly in base 64, and what programs for citations note. */
+    private static final Set<String> OPAQUE_ELEMENTS = Set.of("fldData", "tag");
 
-    /** Their targets need not look like addresses. With \l a field leads to a place in the document. */
-    private static final Pattern LINKING_INSTRUCTION = Pattern.compile("(?i)\\b(HYPERLINK|WEBSERVICE)\\s*\\("
-            + "|(^|\\s)(HYPERLINK|INCLUDEPICTURE|INCLUDETEXT|IMPORT|LINK|DDE|DDEAUTO|RD)\\s++(?!\\\\l\\b|\"" + NOWHERE
-            + "\"\\s*$)");
+    static final Set<String> OPAQUE_ATTRIBUTES = Set.of("gfxdata", "equationxml", "invalidUrl", "docLocation");
 
-    private static final Set<String> FORMULAS =
-            Set.of("f", "formula", "formula1", "formula2", "definedName", "calculatedColumnFormula");
-    private static final Set<String> DESCRIPTIONS = Set.of("title", "desc");
+    private static final Set<String> LINKS = Set.of("hyperlink", "hlinkClick", "hlinkHover", "hlinkMouseOver");
+
+    /** What a link keeps apart from its target: what followed the #, and copies of the address. */
+    static final Set<String> BESIDE_TARGET = Set.of("anchor", "location", "display", "tooltip");
+
+    private static final Set<String> CELLS = Set.of("c", "table-cell");
 
     /** These are not parsed, and so cannot be mended. */
     private static final Pattern OTHER_MARKUP = Pattern.compile("(?is).*\\.([sx]?html?|svg|css|vml|ncx|opf|torrent)");
 
-    private static final Pattern IN_OTHER_MARKUP = Pattern.compile(
-            ADDRESS.pattern() + "|\\b(href|src)\\s*=\\s*+[\"']?+(?!#|data:)|\\burl\\([\"']?+(?!#|data:)");
+    /** Elements are numbered in the order of their start tags. */
+    record Place(int element, QName attribute) {}
 
-    /** The elements that hold an address, or a piece of one, numbered in the order of their start tags. */
+    final Set<Place> inAttributes = new HashSet<>();
+
+    /** The elements that hold an address, or a piece of one. */
     final BitSet inText = new BitSet();
 
     /** The first of each field's pieces. */
@@ -62,17 +60,26 @@ final class LinkSearch {
     /** How many fields are open, not counting one whose result has begun. */
     private int fieldDepth;
 
+    /** Whether the formula of this cell must go, and no value has yet been seen that would be shown in its place. */
+    private boolean awaitsValue;
+
+    private boolean emptiesCell;
+
     private LinkSearch() {}
 
     /** It fails if a part cannot be read. */
     static List<Finding> findings(Path file) throws IOException {
         var all = new LinkSearch();
         Part.walk(file, part -> {
-            if (part.isXml()) in(part.content()).found.forEach(finding -> all.add(finding.value()));
-            else if (OTHER_MARKUP.matcher(part.name()).matches() && ByteSearch.finds(IN_OTHER_MARKUP, part.content()))
-                all.add("");
+            if (part.isXml()) in(part.content()).found.forEach(all::add);
+            else if (OTHER_MARKUP.matcher(part.name()).matches()
+                    && ByteSearch.finds(Addresses.IN_MARKUP, part.content())) all.add("");
         });
         return List.copyOf(all.found);
+    }
+
+    static boolean finds(Finding finding) {
+        return finding.kind() == Finding.Kind.LINK || finding.equals(OPAQUE);
     }
 
     static LinkSearch in(InputStream part) throws XMLStreamException {
@@ -81,27 +88,13 @@ final class LinkSearch {
         return search;
     }
 
-    boolean foundAny() {
-        return !found.isEmpty();
-    }
-
-    static boolean isAddress(String attribute, String value, boolean external) {
-        if (value.equals(NOWHERE)) return false;
-        return switch (attribute) {
-            case "Target" -> external || ADDRESS.matcher(value).find();
-            case "href" -> OfficeFiles.leavesPackage(value);
-            case "instr", "formula" -> links(value);
-            default -> !value.startsWith(OWN_ACTION) && ADDRESS.matcher(value).find();
-        };
+    /** Whether there is something to remove, and the part would show the same without it. */
+    boolean canMend() {
+        return !found.isEmpty() && !emptiesCell;
     }
 
     static boolean isInstruction(String element) {
         return element.equals("instrText") || element.equals("delInstrText");
-    }
-
-    private static boolean links(String instruction) {
-        return ADDRESS.matcher(instruction).find()
-                || LINKING_INSTRUCTION.matcher(instruction).find();
     }
 
     private void read(XMLStreamReader xml) throws XMLStreamException {
@@ -111,8 +104,10 @@ final class LinkSearch {
             if (xml.isStartElement()) {
                 element = xml.getLocalName();
                 startTag(xml, ++number);
+                attributes(xml, number);
             } else if (xml.isEndElement()) {
                 element = "";
+                emptiesCell |= awaitsValue && CELLS.contains(xml.getLocalName());
             } else if (xml.isCharacters()) {
                 text(element, number, xml.getText());
             }
@@ -121,25 +116,40 @@ final class LinkSearch {
     }
 
     private void startTag(XMLStreamReader xml, int number) {
-        boolean external = "External".equals(xml.getAttributeValue(null, "TargetMode"));
-        for (int i = 0; i < xml.getAttributeCount(); i++) {
-            if (isAddress(xml.getAttributeLocalName(i), xml.getAttributeValue(i), external))
-                add(xml.getAttributeValue(i));
-        }
-        if (xml.getLocalName().equals("f")) {
+        String element = xml.getLocalName();
+        if (CELLS.contains(element)) {
+            awaitsValue = false;
+        } else if (OPAQUE_ELEMENTS.contains(element)) {
+            add(OPAQUE);
+            inText.set(number);
+        } else if (element.equals("f")) {
             // The later cells of a shared formula only refer to the first, and must go with it.
             formulaGroup = Objects.requireNonNullElse(xml.getAttributeValue(null, "si"), "");
-            if (sharedFormulas.contains(formulaGroup)) inText.set(number);
-        } else if (xml.getLocalName().equals("fldChar")) {
+            awaitsValue = sharedFormulas.contains(formulaGroup);
+            inText.set(number, awaitsValue);
+        } else if (element.equals("fldChar")) {
             fieldMark(String.valueOf(xml.getAttributeValue(null, "fldCharType")));
+        }
+    }
+
+    private void attributes(XMLStreamReader xml, int number) {
+        boolean external = "External".equals(xml.getAttributeValue(null, "TargetMode"));
+        boolean hasTarget = LINKS.contains(xml.getLocalName()) && xml.getAttributeValue(null, "id") != null;
+        for (int i = 0; i < xml.getAttributeCount(); i++) {
+            String name = xml.getAttributeLocalName(i);
+            String value = xml.getAttributeValue(i);
+            if (OPAQUE_ATTRIBUTES.contains(name) || (hasTarget && BESIDE_TARGET.contains(name))) add(OPAQUE);
+            else if (Addresses.inAttribute(xml.getLocalName(), xml.getAttributeName(i), value, external)) add(value);
+            else continue;
+            inAttributes.add(new Place(number, xml.getAttributeName(i)));
+            awaitsValue |= name.equals("formula");
         }
     }
 
     /** A field within an instruction supplies a piece of it, so they are judged together. */
     private void fieldMark(String type) {
         if (type.equals("begin")) {
-            field.append(' ');
-            fieldDepth++;
+            field.append(fieldDepth++ == 0 && pieces.isEmpty() ? "" : "{");
         } else if (fieldDepth <= 1) {
             endField();
             fieldDepth = 0;
@@ -152,17 +162,19 @@ final class LinkSearch {
         if (isInstruction(element)) {
             field.append(text);
             pieces.add(number);
-        } else if (FORMULAS.contains(element)
-                ? links(text)
-                : DESCRIPTIONS.contains(element) && ADDRESS.matcher(text).find()) {
+        } else if (Addresses.inText(element, text)) {
             add(text);
             inText.set(number);
+            awaitsValue |= element.equals("f");
             if (element.equals("f") && !formulaGroup.isEmpty()) sharedFormulas.add(formulaGroup);
+        } else if (!text.isBlank() && !text.equals("0")) {
+            // Programs that export a spreadsheet compute nothing, and write no value or 0.
+            awaitsValue = false;
         }
     }
 
     private void endField() {
-        if (links(field.toString())) {
+        if (Addresses.inField(field.toString())) {
             add(field.toString());
             pieces.forEach(inText::set);
             firstPieces.set(pieces.getFirst());
@@ -172,6 +184,10 @@ final class LinkSearch {
     }
 
     private void add(String address) {
-        if (found.size() < MAX_FINDINGS) found.add(Finding.of("hidden link", address.strip()));
+        add(Finding.of("hidden link", address.strip()));
+    }
+
+    private void add(Finding finding) {
+        if (found.size() < MAX_FINDINGS) found.add(finding);
     }
 }

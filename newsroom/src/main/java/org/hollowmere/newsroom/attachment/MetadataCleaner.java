@@ -83,7 +83,7 @@ public final class MetadataCleaner implements AutoCloseable {
 
     private static Verdict tryToClean(Path copy, boolean risky, List<Finding> found) {
         try {
-            boolean links = found.stream().anyMatch(finding -> finding.kind() == Finding.Kind.LINK);
+            boolean links = found.stream().anyMatch(LinkSearch::finds);
             if (links && OfficeRepair.appliesTo(copy)) LinkRemoval.applyTo(copy);
             Contents before = Contents.of(copy);
             Path original = Files.copy(copy, copy.resolveSibling("original"));

@@ -46,7 +46,7 @@ public final class Encoding {
         version(in, VERSION, VERSION);
     }
 
-    static int version(WireReader in, int oldest, int newest) throws Malformed {
+    public static int version(WireReader in, int oldest, int newest) throws Malformed {
         int version = in.u8();
         if (version < oldest || version > newest) throw new Malformed(OTHER_VERSION);
         return version;

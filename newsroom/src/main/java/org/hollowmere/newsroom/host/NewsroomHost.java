@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Changes;
@@ -55,7 +54,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     /** Drawn at each start. A cursor from another run reads the log from its beginning, since the disk may be older. */
     private final long runId = Platform.current().random().nextLong();
 
-    private volatile Lineage lineage;
+    private final LineageKeeper lineages;
     private final Map<Address, Replicator> peers = new ConcurrentHashMap<>();
     private final SequencedMap<Address, JournalistId> desks = new LinkedHashMap<>();
     private final OperatorWarnings warnings;
@@ -75,8 +74,9 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         this.store = store;
         address = key.address();
         newsroom = key.roster().newsroom();
-        lineage = new Lineage(runId, key.roster().terms().hosts(), Map.of());
         storage = new StoragePolicy(store, key, quotaBytes, runId, this::onChange);
+        lineages =
+                new LineageKeeper(key, runId, () -> storage.directory().roster().terms());
         warnings = new OperatorWarnings(address, storage);
     }
 
@@ -110,6 +110,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     @Override
     public byte[] answer(Address caller, byte[] request) {
+        // Programs of version 2 take any answer that they cannot read for an impostor's.
+        if (request.length > 0 && request[0] == 2) return new byte[] {2, 2, (byte) Response.Refusal.NOT_ALLOWED.ordinal()};
         RpcTransport started = network;
         if (started == null) return refused(Response.Refusal.CATCHING_UP).toBytes();
         try {
@@ -134,7 +136,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         Today today = network.today();
         // Before anything is read, so that the answer is at least as fresh as it says.
         Freshness freshness = freshness();
-        Lineage lineage = this.lineage;
+        Lineage lineage = lineages.current();
         Replicator peer = peers.get(caller);
         boolean reads = request instanceof Request.GetDirectory
                 || request instanceof Request.GetTombstones
@@ -313,17 +315,18 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             List<Address> hosts = roster.hosts();
             for (Address peer : hosts) {
                 boolean isNew = noLongerStale && !peer.equals(address) && !peers.containsKey(peer);
-                if (isNew && wasAddedDuringThisRun(peer, roster, network)) inherit(peer, List.of(Lineage.BEGINNING));
+                if (isNew && wasAddedDuringThisRun(peer, roster, network)) lineages.onAddedDuringThisRun(peer);
             }
             // What a removed host had may now have a single copy, so catching up with the others starts again.
             if (!hosts.containsAll(peers.keySet())) {
                 peers.values().forEach(Replicator::close);
+                peers.keySet().stream().filter(peer -> !hosts.contains(peer)).forEach(lineages::onRemoved);
                 peers.clear();
             }
             for (Address peer : hosts) {
                 if (peer.equals(address) || peers.containsKey(peer)) continue;
                 var replicator = new Replicator(
-                        network, storage, peer, this::onProgress, theirs -> onCopiedRun(peer, theirs, hosts));
+                        network, storage, peer, this::onProgress, lineages.new Peer(peer, hosts)::onListing);
                 peers.put(peer, replicator);
                 replicator.start();
             }
@@ -341,17 +344,6 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         } catch (IOException _) {
             return false;
         }
-    }
-
-    /** A replicator is replaced whenever a host leaves, so it has copied all this since those were the {@code hosts}. */
-    private synchronized void onCopiedRun(Address peer, Lineage theirs, List<Address> hosts) {
-        List<Address> known = Stream.concat(hosts.stream(), storage.directory().roster().terms().hosts().stream())
-                .toList();
-        lineage = lineage.inheriting(peer, theirs.runsWith(address)).takingOver(peer, theirs, known);
-    }
-
-    private synchronized void inherit(Address peer, List<Long> runs) {
-        lineage = lineage.inheriting(peer, runs);
     }
 
     private void runUpkeep(RpcTransport network) {

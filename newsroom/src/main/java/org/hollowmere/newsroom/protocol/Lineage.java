@@ -1,16 +1,17 @@
 package org.hollowmere.newsroom.protocol;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.Encoding;
+import org.hollowmere.newsroom.format.Handover;
 import org.hollowmere.newsroom.format.Roster;
 
 /**
@@ -22,19 +23,26 @@ import org.hollowmere.newsroom.format.Roster;
  * @param firstHosts those of the roster that added this host
  * @param inherited for each peer, earlier runs of either of the two, newest first. This run has all the mail that both
  *     have signed for since any of those began.
- * @param takenOver says the same of pairs of which one host has been removed, and so can no longer be asked. It passes from
- *     any host to any other, so only sources rely on it.
+ * @param takenOver newest first. This run has all the mail that they speak of. A host can show one without having copied
+ *     that mail, so only sources rely on them.
  */
-public record Lineage(long run, List<Address> firstHosts, Map<Address, List<Long>> inherited, List<Long> takenOver) {
+public record Lineage(
+        long run, List<Address> firstHosts, Map<Address, List<Long>> inherited, List<Handover> takenOver) {
     /** Stands for a run that began before one of the two was added, and so before they had signed for anything. */
     public static final long BEGINNING = -1;
 
-    /** Beyond these the oldest are forgotten, which can cause a warning but cannot hide one. */
-    private static final int MAX_RUNS = 16;
+    /**
+     * Beyond these the oldest are forgotten, which can cause a warning but cannot hide one. A tip's checkpoint must outlast a
+     * restart of both hosts on each day of the longest retention.
+     */
+    private static final int MAX_RUNS = 256;
 
     private static final int MAX_PEERS = 2 * Roster.MAX_HOSTS;
 
-    private static final int MAX_TAKEN_OVER = 256;
+    private static final int MAX_TAKEN_OVER = 32;
+
+    /** So that one hostile host cannot crowd out the others'. */
+    private static final int MAX_OF_ONE_HOST = 8;
 
     public Lineage(long run, List<Address> firstHosts, Map<Address, List<Long>> inherited) {
         this(run, firstHosts, inherited, List.of());
@@ -42,19 +50,25 @@ public record Lineage(long run, List<Address> firstHosts, Map<Address, List<Long
 
     /** Whether this run has all that the two have signed for since the run {@code since} began. */
     public boolean hasTakenOver(Address host, Address removed, long since) {
-        return takenOver.contains(token(host, removed, since));
+        return takenOver.stream()
+                .anyMatch(it -> it.host().equals(host)
+                        && it.removed().equals(removed)
+                        && it.runs().contains(since));
     }
 
-    /** After this run has copied all that the peer had, at a time when the roster had only those {@code hosts}. */
-    public Lineage takingOver(Address peer, Lineage theirs, List<Address> hosts) {
-        Stream<Long> fresh = theirs.inherited.keySet().stream()
-                .filter(other -> !hosts.contains(other))
-                .flatMap(removed -> theirs.runsWith(removed).stream().map(since -> token(peer, removed, since)));
-        List<Long> all = Stream.concat(fresh, Stream.concat(takenOver.stream(), theirs.takenOver.stream()))
-                .distinct()
-                .limit(MAX_TAKEN_OVER)
-                .toList();
-        return new Lineage(run, firstHosts, inherited, all);
+    /** After this run has come to have all the mail that they speak of. */
+    public Lineage takingOver(List<Handover> handovers) {
+        Stream<Handover> fresh =
+                handovers.stream().filter(it -> takenOver.stream().noneMatch(it::saysSameAs));
+        var all = new ArrayList<Handover>();
+        for (Handover next : Stream.concat(fresh, takenOver.stream()).toList()) {
+            long ofThatHost =
+                    all.stream().filter(it -> it.host().equals(next.host())).count();
+            if (all.size() < MAX_TAKEN_OVER
+                    && ofThatHost < MAX_OF_ONE_HOST
+                    && all.stream().noneMatch(next::saysSameAs)) all.add(next);
+        }
+        return new Lineage(run, firstHosts, inherited, List.copyOf(all));
     }
 
     /** This run, and those that it has inherited from the peer. */
@@ -82,7 +96,8 @@ public record Lineage(long run, List<Address> firstHosts, Map<Address, List<Long
         var inherited = new LinkedHashMap<Address, List<Long>>();
         Encoding.list(in, MAX_PEERS, _ -> Map.entry(readAddress(in), Encoding.list(in, MAX_RUNS, WireReader::i64)))
                 .forEach(peer -> inherited.put(peer.getKey(), peer.getValue()));
-        return new Lineage(run, firstHosts, inherited, Encoding.list(in, MAX_TAKEN_OVER, WireReader::i64));
+        return new Lineage(
+                run, firstHosts, inherited, Encoding.list(in, MAX_TAKEN_OVER, _ -> Handover.read(in, MAX_RUNS + 1)));
     }
 
     WireWriter write(WireWriter out) {
@@ -92,13 +107,8 @@ public record Lineage(long run, List<Address> firstHosts, Map<Address, List<Long
                 inherited.entrySet(),
                 (peer, _) -> Encoding.writeList(
                         out.bytes(peer.getKey().reveal()), peer.getValue(), (each, _) -> out.i64(each)));
-        Encoding.writeList(out, takenOver, (token, _) -> out.i64(token));
+        Encoding.writeList(out, takenOver, Handover::write);
         return out;
-    }
-
-    /** Runs and addresses are random, so this needs no hash. */
-    private static long token(Address host, Address removed, long since) {
-        return since ^ Bytes.i64(host.reveal(), 0) ^ Bytes.i64(removed.reveal(), Long.BYTES);
     }
 
     private static Address readAddress(WireReader in) throws Malformed {

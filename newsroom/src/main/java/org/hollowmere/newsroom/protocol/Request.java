@@ -17,6 +17,9 @@ import org.hollowmere.newsroom.format.Roster;
 
 /** What a host is asked. Each is one message on a stream, and gets one {@link Response}, in order. */
 public sealed interface Request {
+    /** Of requests and responses alike. Stored formats have their own. */
+    int VERSION = 3;
+
     int MAX_BOXES = 2 * (Roster.MAX_RETENTION_DAYS + 3);
 
     record GetDirectory(int firstWeek, int weeks) implements Request {}
@@ -57,7 +60,7 @@ public sealed interface Request {
 
     static Request parse(byte[] bytes, NewsroomId newsroom) throws Malformed {
         var in = new WireReader(bytes);
-        Encoding.version(in);
+        Encoding.version(in, VERSION, VERSION);
         return in.end(
                 switch (in.u8()) {
                     case 1 -> new GetDirectory(Encoding.number(in), in.u8());
@@ -85,7 +88,7 @@ public sealed interface Request {
     }
 
     default byte[] toBytes() {
-        var out = new WireWriter().u8(Encoding.VERSION);
+        var out = new WireWriter().u8(VERSION);
         switch (this) {
             case GetDirectory(int firstWeek, int weeks) ->
                 out.u8(1).u32(firstWeek).u8(weeks);

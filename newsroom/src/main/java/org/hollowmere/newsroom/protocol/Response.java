@@ -80,7 +80,7 @@ public sealed interface Response {
 
     static Response parse(byte[] bytes, NewsroomId newsroom) throws Malformed {
         var in = new WireReader(bytes);
-        Encoding.version(in);
+        Encoding.version(in, Request.VERSION, Request.VERSION);
         return in.end(
                 switch (in.u8()) {
                     case 1 -> new Done();
@@ -112,7 +112,7 @@ public sealed interface Response {
     }
 
     default byte[] toBytes() {
-        var out = new WireWriter().u8(Encoding.VERSION);
+        var out = new WireWriter().u8(Request.VERSION);
         switch (this) {
             case Done() -> out.u8(1);
             case Refused(Refusal why) -> out.u8(2).u8(why.ordinal());

@@ -15,7 +15,11 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Lineage;
+import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.node.problem.Problem;
 
 /**
  * The hosts at one moment, from which a reader can later notice that every copy of some mail may have been lost. For each
@@ -23,7 +27,7 @@ import org.hollowmere.newsroom.protocol.Lineage;
  * neither raise the warning by itself, nor hide what two others have lost.
  *
  * @param roster its number
- * @param runs of those hosts that answered
+ * @param runs for each host that it is known of, one that had begun by then
  */
 public record Checkpoint(int roster, List<Address> hosts, Map<Address, Long> runs) {
     public static Checkpoint of(DirectoryView view) {
@@ -31,6 +35,29 @@ public record Checkpoint(int roster, List<Address> hosts, Map<Address, Long> run
         view.answers().forEach((host, answer) -> runs.put(host, answer.run()));
         return new Checkpoint(
                 view.rosterNumber(), view.directory().roster().terms().hosts(), runs);
+    }
+
+    /**
+     * A pair of hosts that were both silent needs a run too, so the others are asked which they saw last. A liar can name a
+     * run that does not exist, but none that has yet to begin.
+     */
+    public static Checkpoint of(DirectoryView view, HostGroup group) {
+        Checkpoint heard = of(view);
+        if (heard.hosts.size() - heard.runs.size() < 2) return heard;
+        var runs = new LinkedHashMap<>(heard.runs);
+        var request = new Request.ListBoxes(Cursor.START, List.of());
+        try {
+            Map<Address, Response.Listing> pages =
+                    group.ask(List.copyOf(heard.runs.keySet()), host -> host.ask(request, Response.Listing.class));
+            for (Response.Listing page : pages.values()) {
+                page.lineage().inherited().forEach((peer, seen) -> {
+                    if (heard.hosts.contains(peer) && !seen.isEmpty()) runs.putIfAbsent(peer, seen.getFirst());
+                });
+            }
+        } catch (Problem _) {
+            // At worst the source is warned once too often.
+        }
+        return new Checkpoint(heard.roster, heard.hosts, runs);
     }
 
     public static Checkpoint read(WireReader in) throws Malformed {

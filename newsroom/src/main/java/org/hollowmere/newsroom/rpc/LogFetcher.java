@@ -73,6 +73,17 @@ public final class LogFetcher {
         public boolean isComplete() {
             return readAll && caughtUp;
         }
+
+        /**
+         * Logs are read at different moments, so a letter can escape them all while hosts lose their disks and copy it back.
+         * A full host never catches up, so it also does if none has restarted since that view.
+         */
+        public boolean hasAllStoredAt(DirectoryView before) {
+            Map<Address, Long> runs = Checkpoint.of(before).runs();
+            boolean sameRuns = lineages.entrySet().stream()
+                    .allMatch(host -> Long.valueOf(host.getValue().run()).equals(runs.get(host.getKey())));
+            return readAll && (caughtUp || sameRuns);
+        }
     }
 
     private record Batch(Set<ItemId> items, Set<ItemId> deleted, Response.Listing lastPage) {}

@@ -139,8 +139,12 @@ public final class Upload {
         int copies = receipts.confirm(signed);
         if (copies >= Math.min(signed.size(), hosts.copiesWanted())) return copies;
         // A host has gone, or has lost the item, since it signed.
-        return Math.max(
-                copies, receipts.confirm(run(hosts, item, chunks, listener).signers()));
+        Map<Address, Long> again = run(hosts, item, chunks, listener).signers();
+        copies = Math.max(copies, receipts.confirm(again));
+        // An upload ends with its first two signers, and a hostile host may be one of them every time.
+        boolean othersMayCount =
+                copies < again.size() && again.size() < hosts.addresses().size();
+        return othersMayCount ? Math.max(copies, receipts.count()) : copies;
     }
 
     private static Upload run(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener) throws Problem {

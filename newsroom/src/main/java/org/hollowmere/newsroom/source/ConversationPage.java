@@ -41,6 +41,7 @@ final class ConversationPage implements AutoCloseable {
 
     private void read() throws Problem {
         thread = session.read();
+        lostFile = "";
         readSinceSending = true;
     }
 
@@ -108,6 +109,7 @@ final class ConversationPage implements AutoCloseable {
                     || index >= letter.attachments().size()) continue;
             long length = letter.attachments().get((int) index).length();
             String name = FileNames.forSaving(letter, (int) index);
+            lostFile = "";
             try {
                 if (session.copyFile(reply, (int) index, request.download(name, length))) return;
                 lostFile = Text.of("source_file_lost", name);

@@ -62,13 +62,15 @@ public record ReplyExport(SourceSession session, @Nullable Path folder, Display 
             return false;
         }
         String prefix = Encoding.hex(reply.id()).substring(0, 6) + "-";
+        boolean all = true;
         for (int index = 0; index < count; index++) {
-            save(reply, index, folder.resolve(prefix + FileNames.forSaving(reply.letter(), index)));
+            all &= save(reply, index, folder.resolve(prefix + FileNames.forSaving(reply.letter(), index)));
         }
-        return true;
+        return all;
     }
 
-    private void save(SourceThread.Reply reply, int index, Path file) throws Problem {
+    /** False if no host has the file. A desk may yet send it again, or an older disk bring it back. */
+    private boolean save(SourceThread.Reply reply, int index, Path file) throws Problem {
         boolean found;
         try {
             Path draft = PrivateFiles.newDraft(file);
@@ -84,6 +86,9 @@ public record ReplyExport(SourceSession session, @Nullable Path folder, Display 
             throw Problem.cannot("write " + file, e, "Choose another folder with --to.");
         }
         if (found) display.remark(Text.of("desk_saved_file", file));
-        else display.warning(Text.of("source_file_lost", FileNames.forSaving(reply.letter(), index)));
+        else
+            display.warning(Text.of("source_file_lost", FileNames.forSaving(reply.letter(), index)) + " "
+                    + Text.of("source_file_lost_hint"));
+        return found;
     }
 }

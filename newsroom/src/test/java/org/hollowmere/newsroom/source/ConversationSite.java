@@ -1,0 +1,35 @@
+package org.hollowmere.newsroom.source;
+
+import java.io.IOException;
+import org.hollowmere.newsroom.web.LocalSite;
+import org.hollowmere.newsroom.web.WebRequest;
+import org.hollowmere.node.problem.Problem;
+
+/** A {@link ConversationPage} without the router that {@link SourcePages} would start. It shows only its warnings. */
+public final class ConversationSite implements LocalSite.Pages {
+    private final ConversationPage page;
+
+    public ConversationSite(SourceSession session) throws Problem {
+        page = new ConversationPage(session);
+        page.resume();
+    }
+
+    @Override
+    public void serve(WebRequest request) throws IOException {
+        try {
+            if (request.route().equals("GET"))
+                request.send(
+                        200,
+                        "text/plain; charset=utf-8",
+                        String.valueOf(page.describe().get("warnings")));
+            else page.serve(request);
+        } catch (Problem e) {
+            throw new IOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        page.close();
+    }
+}
