@@ -48,7 +48,7 @@ final class Addresses {
             case "Target" -> external || ANYWHERE.matcher(value).find();
             // OpenDocument also names its own parts in this way.
             case "href" ->
-                attribute.getNamespaceURI().equals(XLINK) && !element.equals("a")
+                (attribute.getNamespaceURI().equals(XLINK) && !element.equals("a"))
                         ? OfficeFiles.leavesPackage(value)
                         : !value.startsWith("#");
             case "instr" -> inField(value);

@@ -111,7 +111,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     @Override
     public byte[] answer(Address caller, byte[] request) {
         // Programs of version 2 take any answer that they cannot read for an impostor's.
-        if (request.length > 0 && request[0] == 2) return new byte[] {2, 2, (byte) Response.Refusal.NOT_ALLOWED.ordinal()};
+        if (request.length > 0 && request[0] == 2)
+            return new byte[] {2, 2, (byte) Response.Refusal.NOT_ALLOWED.ordinal()};
         RpcTransport started = network;
         if (started == null) return refused(Response.Refusal.CATCHING_UP).toBytes();
         try {
