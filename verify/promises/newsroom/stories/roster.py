@@ -36,7 +36,7 @@ async def the_spare_stick(room):
     )
     steps = [
         await room.admin(*words, stick=spare)
-        for words in (["adopt", spare / "roster-of-hosts"], ["remove-journalist", "Cy"], ["publish", *joining()])
+        for words in (["adopt", spare / "roster-of-hosts"], ["publish", *joining()])
     ]  # As publish advises.
     room.claim(
         "T36",
@@ -296,6 +296,104 @@ async def the_spare_stick_is_forced_on_an_old_disk(room):
     await room.settled(one, two)
     tip = await room.sent("s")
     room.claim("T36", tip.rows[-1]["readers"] == ["Ada"], "both sticks' removals hold", forced, tip)
+
+
+@story("roster")
+async def the_spare_stick_meets_a_disk_that_is_older_still(room):
+    one, two = await room.open(desks=("Ada", "Ben", "Cy"))
+    old = one.snapshot()
+    await room.sign("remove-journalist", "Cy")
+    spare = shutil.copytree(room.stick, room.dir / "spare")
+    await room.sign("remove-journalist", "Ben")
+    await room.publish()
+    two.pause()
+    one.come_back(old)
+    for _ in range(2):
+        await room.admin("renew", stick=spare)
+    await sleep(10)
+    refused = await room.admin("publish", *joining(), stick=spare)
+    two.resume()
+    await room.settled(one, two)
+    tip = await room.sent("s")
+    room.claim("T36", refused.code and tip.rows[-1]["readers"] == ["Ada"], "a refusal changes nothing", refused, tip)
+
+
+@story("roster")
+async def two_silent_hosts_are_removed_one_at_a_time(room):
+    old = list(await room.open())
+    tip = await room.sent("s", file_of(700_000))
+    for host in old:
+        host.pause()
+        await room.sign("add-host")
+    new = room.host(3), room.host(4)
+    await sleep(10)
+    for number in 1, 2:
+        await room.sign("remove-host", number)
+        refused = await room.admin("publish", *joining())
+        room.claim("T38", refused.code and refused.says("--abandon"), "neither is taken for dead", refused)
+    await room.sign("invite")
+    for host in old:
+        host.resume()
+    published = await room.publish(6)
+    for host in old:
+        host.kill()
+    await room.settled(*new)
+    visit = await room.replies("s", invitation=room.stick / "invitation")
+    kept = published and visit.says("Still stored there, with any files: 1.")
+    room.claim("T38", kept, "once they are back, their mail is moved", tip, visit)
+
+
+@story("roster")
+async def a_silent_host_is_forgotten_and_then_removed(room):
+    one, two = await room.open()
+    old = one.snapshot()
+    two.kill()
+    await room.sign("add-host")
+    three = room.host(3)
+    await until(lambda: "host is online" in three.log.read_text(), 60)
+    await room.admin("publish", *joining())
+    tip = await room.sent("s")
+    three.kill()
+    one.come_back(old)
+    two.start()
+    await room.settled(one, two)
+    await room.sign("remove-host", 3)
+    refused = await room.admin("publish", *joining())
+    room.claim("T38", refused.code and refused.says("--abandon"), "it is not dropped with the last copy", refused)
+    three.start()
+    await room.settled(three)
+    published = await room.publish()
+    three.kill()
+    inbox = await room.inbox("Ada")
+    room.claim("T38", published and whole(inbox, tip), "once it is back, it is removed and nothing is lost", inbox)
+
+
+@story("roster")
+async def the_only_host_that_signed_is_removed(room):
+    one, two = await room.open(options=("--up-kbit", 2000))
+    one.pause()
+    tip = await room.send("s", file_of(6_000_000))
+    await room.sign("remove-host", 2)
+    one.resume()
+    published = await room.publish()
+    two.kill()
+    inbox = await room.inbox("Ada")
+    room.claim("T38", published and whole(inbox, tip), "its files are copied first", tip, inbox)
+
+
+@story("roster")
+async def a_full_host_heeds_a_removal(room):
+    one, two = await room.open(desks=("Ada", "Ben"), disk="250m")
+    tip = await room.sent("s")
+    fill(one.dir)
+    await room.sign("remove-journalist", "Ben")
+    await room.admin("publish", *joining())
+    one.restart()
+    await room.settled(one)
+    two.kill()
+    ada, ben = await asyncio.gather(room.inbox("Ada"), room.desk("list", "Ben"))
+    room.claim("T21", whole(ada, tip), "it can be read after a restart", ada)
+    room.claim("T13", ben.code and ben.says("not in the newsroom’s roster"), "but not by one who has left", ben)
 
 
 @story("roster")

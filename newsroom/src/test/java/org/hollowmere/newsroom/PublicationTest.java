@@ -19,6 +19,7 @@ import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
@@ -56,7 +57,6 @@ class PublicationTest {
                 spare.renew(35, 30);
             }
             spare.adopt(theirs.getLast());
-            spare.removeJournalist("Cy");
             assertThat(spare.hosts()).containsOnlyKeys(1, 2, 3);
             assertThat(publish(newsroom, spare)).hasSize(3);
             assertThat(newsroom.dial().directory(0).roster().terms().journalists())
@@ -463,6 +463,85 @@ class PublicationTest {
             newsroom.network.networkErrorDays = 0;
             assertThat(publish(newsroom, newsroom.admin)).hasSize(3);
         }
+    }
+
+    @Test
+    void norCanThatBeForcedButTheHostCanBeLeftOut(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            for (String name : List.of("Ada", "Ben")) newsroom.hire(name);
+            newsroom.network.networkErrorDays = -1;
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.admin.removeJournalist("Ben");
+            assertThatThrownBy(() -> abandon(newsroom, newsroom.admin)).hasMessageContaining("is ahead");
+
+            newsroom.admin.removeHost(3);
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(2);
+            assertThat(journalists(newsroom)).containsExactly("Ada");
+        }
+    }
+
+    @Test
+    void aSilentHostThatTheOthersHaveForgottenIsNotDropped(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = forgetAThirdHostThatHasATip(newsroom);
+            newsroom.admin.removeHost(3);
+            assertThatThrownBy(() -> publish(newsroom, newsroom.admin)).hasMessageContaining("was not published");
+
+            newsroom.start(3);
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(2);
+            newsroom.stop(3);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    void norByStartingItsSuccessor(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            forgetAThirdHostThatHasATip(newsroom);
+            int before = newsroom.dial().viewDirectory(0).rosterNumber();
+            newsroom.admin.removeHost(3);
+            startAndAwaitIntroduction(newsroom, newsroom.admin.addHost());
+            assertThat(newsroom.dial().viewDirectory(0).rosterNumber()).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void aHostThatAnswersIsNotDroppedWithATipThatOnlyItSignedFor(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            InMemory file = InMemory.random("a", 600_000);
+            cutOff(newsroom, 1);
+            assertThat(newsroom.send(source, "tip", file)).isOne();
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.GetChunk) throw new IOException("the line is slow");
+            };
+            newsroom.admin.removeHost(2);
+            assertThatThrownBy(() -> publish(newsroom, newsroom.admin)).hasMessageContaining("was not published");
+
+            newsroom.network.tap = (_, _, _) -> {};
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(1);
+            newsroom.stop(2);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(file.bytes());
+        }
+    }
+
+    /** Host 2 never heard of host 3, and host 1 has lost its disk. Host 3 is down. */
+    private static JournalistStore forgetAThirdHostThatHasATip(FakeNewsroom newsroom) throws Exception {
+        JournalistStore ada = newsroom.hire("Ada");
+        cutOff(newsroom, 2);
+        newsroom.start(newsroom.admin.addHost());
+        assertThat(publish(newsroom, newsroom.admin)).hasSize(2);
+        assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
+        newsroom.stop(3);
+        newsroom.stop(1);
+        Disks.wipe(newsroom.disk(1));
+        newsroom.network.tap = (_, _, _) -> {};
+        newsroom.start(1);
+        Polling.await("host 1", () -> newsroom.listingAt(1).freshness() == Freshness.CAUGHT_UP);
+        return ada;
     }
 
     private static void cutOff(FakeNewsroom newsroom, int host) throws Exception {

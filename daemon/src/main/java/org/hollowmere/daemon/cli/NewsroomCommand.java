@@ -206,9 +206,13 @@ final class NewsroomCommand {
     void adopt(@Parameters(paramLabel = "ROSTER", description = "The file that `publish` saved.") Path file)
             throws Problem {
         Administration admin = open();
-        admin.adopt(RosterHistory.read(file).newest());
+        List<Journalist> leftOut = admin.adopt(RosterHistory.read(file).newest());
         signed(admin);
-        System.out.println("Check that list, and first make again any change of this folder's that you still want.");
+        for (Journalist each : leftOut) {
+            System.out.println("Only one copy of the folder had added " + each.name()
+                    + ", who is left out. Until they are added again, sources do not see their replies.");
+        }
+        System.out.println("Check that list first, and make again any change that is missing.");
     }
 
     private static String offerToAdopt(Roster theirs, Path own) throws Problem {
@@ -222,7 +226,7 @@ final class NewsroomCommand {
                     "Publish the newest copy of the roster, or this one from a folder that can be written to.");
         }
         return "Use the newest copy of the newsroom's folder. If that is lost, run `hollowmere newsroom adopt " + file
-                + "`, and make your changes again.";
+                + "`, and check the result.";
     }
 
     private Administration open() throws Problem {

@@ -13,11 +13,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterHistory;
+import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
@@ -128,17 +130,18 @@ final class SimAdministrator extends Person {
     }
 
     void remove(SimHost host) {
-        change("removes host " + host.number, folder -> {
-            folder.removeHost(host.number);
-            host.removedBy = folder.roster().terms().number();
-            world.truth.onDiskLoss(host, () -> host.removed = true);
-            diskLossesAtRemoval = world.truth.diskLosses();
-            // An invitation whose only remaining host is hostile leads nowhere, whatever the programs do.
-            if (world.honestHosts().stream()
-                    .anyMatch(other -> invitation().hosts().contains(other.key.address()))) return;
-            world.log.count("invitations replaced");
-            invitation = folder.invite(List.of());
-        });
+        change("removes host " + host.number, folder -> remove(folder, host));
+    }
+
+    private void remove(Administration folder, SimHost host) throws Problem, IOException {
+        folder.removeHost(host.number);
+        host.removedBy = folder.roster().terms().number();
+        world.truth.onDiskLoss(host, () -> host.removed = true);
+        diskLossesAtRemoval = world.truth.diskLosses();
+        // An invitation whose only remaining host is hostile leads nowhere, whatever the programs do.
+        if (world.honestHosts().stream().anyMatch(other -> invitation().hosts().contains(other.key.address()))) return;
+        world.log.count("invitations replaced");
+        invitation = folder.invite(List.of());
     }
 
     void publishAgain(boolean abandon) {
@@ -179,20 +182,26 @@ final class SimAdministrator extends Person {
         start(what, process -> {
             Administration folder = open();
             // Otherwise this change would be refused, and would have to be made again.
-            if (spareIsAhead) adopt(folder, requireNonNull(spare).newest().merge(folder.roster()));
+            if (spareIsAhead) adopt(folder, requireNonNull(spare).newest());
             spareIsAhead = false;
             change.make(folder);
-            Roster.Terms terms = folder.roster().terms();
-            if (!terms.hosts().equals(roster().terms().hosts())) {
-                lastChangeOfHosts = terms.number();
-                world.calm.onInterruption();
-            }
-            boolean dismisses =
-                    !terms.journalists().containsAll(roster().terms().journalists());
+            boolean dismisses = !folder.roster()
+                    .terms()
+                    .journalists()
+                    .containsAll(roster().terms().journalists());
             if (!dismisses) spare = folder.history();
-            roster = folder.roster();
+            onSigned(folder);
             publish(folder, process, false);
         });
+    }
+
+    private void onSigned(Administration folder) {
+        Roster.Terms terms = folder.roster().terms();
+        if (!terms.hosts().equals(roster().terms().hosts())) {
+            lastChangeOfHosts = terms.number();
+            world.calm.onInterruption();
+        }
+        roster = folder.roster();
     }
 
     private void publish(Administration folder, SimProcess process, boolean insists) throws Problem, IOException {
@@ -213,23 +222,41 @@ final class SimAdministrator extends Person {
         }
     }
 
-    private Set<Address> followAdvice(Administration folder, RpcTransport network, boolean abandon) throws Problem {
+    private Set<Address> followAdvice(Administration folder, RpcTransport network, boolean abandon)
+            throws Problem, IOException {
         if (abandon) diskLossesAtRemoval = -1;
         foreign = null;
         try {
             return new Publication(folder.history(), network, abandon, this::onForeign).run();
         } catch (Problem e) {
+            if (e.what().contains("is ahead")) {
+                told(e.what());
+                removeHostsAddedAfter(network.now(), folder);
+                return followAdvice(folder, network, abandon);
+            }
             Roster theirs = foreign;
-            boolean insists = !abandon
-                    && e.hint().contains("--abandon")
-                    && (allWaitForAHostThatIsGone() || e.what().contains("is ahead"));
+            boolean insists = !abandon && e.hint().contains("--abandon") && allWaitForAHostThatIsGone();
             if (theirs == null && !insists) throw e;
             told(e.what());
-            world.log.count(insists ? "publications forced past a lost host or a wrong clock" : "rosters adopted");
-            // A change that the spare folder does not know is kept, as if it were made again.
-            if (theirs != null) adopt(folder, lacksOnlyDismissals(theirs) ? theirs : theirs.merge(folder.roster()));
+            world.log.count(insists ? "publications forced past a lost host" : "rosters adopted");
+            if (theirs != null) adopt(folder, theirs);
             return followAdvice(folder, network, abandon || insists);
         }
+    }
+
+    private void removeHostsAddedAfter(long time, Administration folder) throws Problem, IOException {
+        List<Id> early = folder.roster()
+                .terms()
+                .changes()
+                .of(Changes.Kind.HOST_ADDED)
+                .filter(added -> added.at() > time)
+                .map(Changes.Change::subject)
+                .toList();
+        for (SimHost host : world.hosts) {
+            if (!host.removed && early.contains(host.key.address())) remove(folder, host);
+        }
+        world.log.count("hosts left out for a wrong clock");
+        onSigned(folder);
     }
 
     /** They have lost its removal with their disks, after it was switched off. */
@@ -242,10 +269,6 @@ final class SimAdministrator extends Person {
                         .allMatch(waits.or(host -> host.contents().directory() == null));
     }
 
-    private boolean lacksOnlyDismissals(Roster theirs) {
-        return spareIsAhead && theirs.terms().hosts().equals(roster().terms().hosts());
-    }
-
     private String onForeign(Roster theirs) {
         if (!spareWasUsed) throw new AssertionError("the only folder is told that another has signed");
         foreign = theirs;
@@ -253,10 +276,7 @@ final class SimAdministrator extends Person {
     }
 
     private void adopt(Administration folder, Roster theirs) throws Problem {
-        folder.adopt(theirs);
-        for (Journalist each : theirs.terms().journalists()) {
-            if (hasDismissed(each.name())) folder.removeJournalist(each.name());
-        }
+        for (Journalist leftOut : folder.adopt(theirs)) folder.addJournalist(leftOut);
         roster = folder.roster();
     }
 

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
@@ -202,6 +203,13 @@ public final class Administration {
 
     public void renew(int days, int retentionDays) throws Problem {
         Roster.Terms old = roster().terms();
+        List<Change> changes = retentionDays == old.retentionDays()
+                ? List.of()
+                : List.of(new Change(
+                        Kind.RETENTION_CHANGED,
+                        roster().newsroom(),
+                        old.number() + 1,
+                        Platform.current().wallClock()));
         save(sign(
                 root,
                 new Roster.Terms(
@@ -212,7 +220,7 @@ public final class Administration {
                         old.name(),
                         old.hosts(),
                         old.journalists(),
-                        old.changes())));
+                        old.changes().and(changes))));
     }
 
     /** Writes the invitation for the present hosts, as a link and as a QR code. */
@@ -231,8 +239,12 @@ public final class Administration {
         return invitation;
     }
 
-    /** Takes over the hosts' roster, when another copy of the folder signed it. This one's own changes are dropped. */
-    public void adopt(Roster theirs) throws Problem {
+    /**
+     * Takes over the hosts' roster, when another copy of the folder signed it, and makes this one's changes again on top of
+     * it, as in a rebase. They cannot be dropped: whoever has one of its rosters could bring them into effect at any time.
+     * Returns the journalists whom one copy had added, and who are left out.
+     */
+    public List<Journalist> adopt(Roster theirs) throws Problem {
         if (!theirs.newsroom().equals(roster().newsroom())) {
             throw new Problem("That is another newsroom's roster.", "Nothing was changed.");
         }
@@ -246,10 +258,35 @@ public final class Administration {
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
-        int number = Math.max(terms.number(), roster().terms().number()) + 1;
-        Roster adopted = next(terms, number, terms.hosts(), terms.journalists());
-        history = RosterHistory.of(theirs);
-        save(adopted);
+        Roster own = roster();
+        int number = Math.max(terms.number(), own.terms().number()) + 1;
+        RosterHistory adopted = RosterHistory.of(theirs);
+        // One roster for each, so that `publish` can remove hosts one at a time.
+        for (Roster step : history.newestFirst().reversed()) {
+            if (terms.follows(step.terms())) continue;
+            terms = terms.withChangesOf(step.terms());
+            adopted = adopted.then(next(terms, number++, terms.hosts(), terms.journalists()));
+        }
+        Roster last = next(terms, number, terms.hosts(), terms.journalists());
+        history = adopted;
+        save(last);
+        return Stream.concat(Stream.of(own), theirs.forks().stream())
+                .flatMap(fork -> hiresLeftOut(fork.terms()))
+                .distinct()
+                .toList();
+    }
+
+    /** Not those whom another copy has removed. */
+    private Stream<Journalist> hiresLeftOut(Roster.Terms fork) {
+        Roster.Terms now = roster().terms();
+        List<Id> hired =
+                fork.changes().of(Kind.JOURNALIST_ADDED).map(Change::subject).toList();
+        List<Id> removed = fork.changes().missedOf(now.changes()).stream()
+                .filter(change -> change.kind() == Kind.JOURNALIST_REMOVED)
+                .map(Change::subject)
+                .toList();
+        return fork.journalists().stream()
+                .filter(each -> hired.contains(each.id()) && !removed.contains(each.id()) && !now.names(each.id()));
     }
 
     /** Any change also renews the roster, but never shortens it. */
@@ -266,6 +303,8 @@ public final class Administration {
         for (Address host : without(old.hosts(), hosts)) changes.add(new Change(Kind.HOST_REMOVED, host, number, now));
         for (Journalist each : without(old.journalists(), journalists))
             changes.add(new Change(Kind.JOURNALIST_REMOVED, each.id(), number, now));
+        for (Journalist each : without(journalists, old.journalists()))
+            changes.add(new Change(Kind.JOURNALIST_ADDED, each.id(), number, now));
         return sign(
                 root,
                 old.with(number, expires, hosts, journalists, old.changes().and(changes)));

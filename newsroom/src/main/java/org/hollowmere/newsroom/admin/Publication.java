@@ -44,8 +44,8 @@ public final class Publication {
         String onForeign(Roster theirs) throws Problem;
     }
 
-    private static final String RISKS = " If a host is gone for good, or a removal cannot wait, --abandon publishes it"
-            + " now. That loses any mail which only a removed host has. And if another copy of this folder was used since,"
+    private static final String RISKS = " If a host is gone for good or was never started, or a removal cannot wait,"
+            + " --abandon publishes it now. That loses any mail which only a removed host has. And if another copy of this folder was used since,"
             + " someone whom it removed can read new tips until a host that knows of it is back.";
 
     private final RosterHistory history;
@@ -54,6 +54,7 @@ public final class Publication {
     private final boolean abandon;
     private final Conflict conflict;
     private final Set<Address> asked;
+    private final List<Address> catchingUp = new ArrayList<>();
 
     /** The number of the last roster that any host may have been given. */
     private int offered;
@@ -85,15 +86,27 @@ public final class Publication {
         for (long movedAt = Platform.current().nanoTime(); ; pause()) {
             Survey survey = survey();
             checkOwn(survey);
-            if (abandon || survey.allows(newest.terms())) return offer(newest);
-            Optional<Roster> step = nextStep(survey);
-            if (step.isPresent()) {
-                offer(step.get());
-                movedAt = Platform.current().nanoTime();
-            } else if (Futures.hasPassed(hosts.network().timeouts().response(), movedAt)) {
-                throw refusal(survey);
+            if (abandon && newest.terms().hostsAddedAt() <= survey.time()) return offer(newest);
+            Optional<Roster> next = survey.allows(newest.terms()) ? Optional.of(newest) : nextStep(survey);
+            if (next.isEmpty()) {
+                if (Futures.hasPassed(hosts.network().timeouts().response(), movedAt)) throw refusal(survey);
+                continue;
             }
+            if (!askToCatchUp(survey, next.get())) {
+                Set<Address> informed = offer(next.get());
+                if (next.get().isSameAs(newest)) return informed;
+            }
+            movedAt = Platform.current().nanoTime();
         }
+    }
+
+    /** A host that caught up long ago may lack what only the leaving one has signed for. False if all have been asked. */
+    private boolean askToCatchUp(Survey survey, Roster next) throws Problem {
+        List<Address> due = without(survey.successors(next.terms()), catchingUp);
+        if (due.isEmpty()) return false;
+        var request = new Request.CatchUp(next);
+        return catchingUp.addAll(
+                hosts.ask(due, host -> host.ask(request, Response.Done.class)).keySet());
     }
 
     private Set<Address> offer(Roster roster) throws Problem {
@@ -203,19 +216,19 @@ public final class Publication {
 
     private Problem refusal(Survey survey) {
         String refused = "Roster " + newest.terms().number() + " was not published";
-        Roster.Terms theirs = survey.inUse().map(Roster::terms).orElse(null);
-        if (theirs == null) {
-            return new Problem(
-                    Text.of("problem_catching_up") + " " + refused + ".",
-                    "Start the other hosts, and publish again." + RISKS);
-        }
-        long addedAt = newest.terms().hostsAddedAt(theirs);
+        long addedAt = newest.terms().hostsAddedAt();
         if (addedAt > survey.time()) {
             return new Problem(
                     refused + ": it adds a host at "
                             + Instant.ofEpochMilli(addedAt).truncatedTo(ChronoUnit.SECONDS)
                             + ", so the clock of the computer that signs is ahead.",
-                    "Publish after that time. Or set the clock, remove that host and add another. If a removal cannot wait, --abandon publishes it now, but until that time a desk may miss a loss of mail.");
+                    "Publish after that time. If that cannot wait, set the clock, remove that host and add another.");
+        }
+        Roster.Terms theirs = survey.inUse().map(Roster::terms).orElse(null);
+        if (theirs == null) {
+            return new Problem(
+                    Text.of("problem_catching_up") + " " + refused + ".",
+                    "Start the other hosts, and publish again." + RISKS);
         }
         long heard =
                 theirs.hosts().stream().filter(survey.answers()::containsKey).count();

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Response;
@@ -32,22 +33,33 @@ record Survey(Map<Address, Response.Published> answers, long time) {
     /** Confirmed mail is on two hosts. So one may leave, if all answer and the others have caught up among them all. */
     boolean allows(Roster.Terms next) {
         Roster.Terms now = inUse().map(Roster::terms).orElse(null);
-        if (now == null || next.hostsAddedAt(now) > time) return false;
+        if (now == null || next.hostsAddedAt() > time) return false;
         var leaving = new HashSet<>(now.hosts());
         // A host that has just restarted may be the only one here with a later roster.
         rosters().stream()
                 .map(Roster::terms)
                 .filter(shown -> shown.number() > now.number() && shown.number() < next.number())
                 .forEach(shown -> leaving.addAll(shown.hosts()));
+        // One that was added since may have been in use, though those that answer have forgotten it or never heard.
+        now.changes().missedOf(next.changes()).stream()
+                .filter(change -> change.kind() == Changes.Kind.HOST_ADDED && change.at() <= time)
+                .forEach(added -> leaving.add((Address) added.subject()));
         next.hosts().forEach(leaving::remove);
         if (leaving.isEmpty()) return true;
-        List<Address> staying =
-                now.hosts().stream().filter(next.hosts()::contains).toList();
+        List<Address> staying = successors(next);
         return leaving.size() == 1
                 && now.hosts().containsAll(leaving)
                 && answers.keySet().containsAll(leaving)
                 && !staying.isEmpty()
                 && staying.stream().allMatch(host -> hasCaughtUp(host, now.hosts()));
+    }
+
+    /** The hosts in use that stay, if any leaves. */
+    List<Address> successors(Roster.Terms next) {
+        List<Address> now = inUse().map(roster -> roster.terms().hosts()).orElse(List.of());
+        return next.hosts().containsAll(now)
+                ? List.of()
+                : now.stream().filter(next.hosts()::contains).toList();
     }
 
     /** Under a roster with one more host, it may have caught up before mail was stored on that one. */

@@ -22,7 +22,10 @@ public record Changes(int since, List<Change> oldestFirst) {
     public enum Kind {
         HOST_ADDED,
         HOST_REMOVED,
-        JOURNALIST_REMOVED
+        JOURNALIST_REMOVED,
+        JOURNALIST_ADDED,
+        /** Its subject is the newsroom. */
+        RETENTION_CHANGED
     }
 
     /** The {@code roster} that made it was signed {@code at} these Unix milliseconds, by the signer's clock. */
@@ -30,11 +33,12 @@ public record Changes(int since, List<Change> oldestFirst) {
         static Change read(WireReader in) throws Malformed {
             Kind kind = in.oneOf(Kind.values());
             byte[] id = in.bytes(Id.SIZE);
-            return new Change(
-                    kind,
-                    kind == Kind.JOURNALIST_REMOVED ? new JournalistId(id) : new Address(id),
-                    Encoding.number(in),
-                    in.i64());
+            Id subject = switch (kind) {
+                case HOST_ADDED, HOST_REMOVED -> new Address(id);
+                case JOURNALIST_REMOVED, JOURNALIST_ADDED -> new JournalistId(id);
+                case RETENTION_CHANGED -> new NewsroomId(id);
+            };
+            return new Change(kind, subject, Encoding.number(in), in.i64());
         }
 
         void write(WireWriter out) {

@@ -43,23 +43,25 @@ final class Forks {
         return new Roster(winner.newsroom(), winner.signed(), winner.signature(), List.copyOf(forks));
     }
 
-    /** The winner's terms, with the changes that it has missed. */
-    static Roster.Terms apply(Roster.Terms winner, List<Roster> forks) {
+    /**
+     * The winner's terms, with the changes of the fork that it has missed. A hiring is listed but does not hold: whoever
+     * signed the winner saw no such journalist, and so could not have removed them.
+     */
+    static Roster.Terms apply(Roster.Terms winner, Roster.Terms fork) {
         var hosts = new ArrayList<>(winner.hosts());
         var journalists = new ArrayList<>(winner.journalists());
-        Changes changes = winner.changes();
-        for (Roster fork : forks) {
-            List<Change> missed = changes.missedOf(fork.signed().changes());
-            changes = changes.and(missed);
-            for (Change change : missed) {
-                if (change.kind() == Kind.HOST_ADDED) hosts.add((Address) change.subject());
-                // The fork may have added the journalist again.
-                journalists.removeIf(each -> each.id().equals(change.subject())
-                        && fork.journalist(each.id()).isEmpty());
-            }
+        List<Change> missed = winner.changes().missedOf(fork.changes());
+        Changes changes = winner.changes().and(missed);
+        Roster.Terms terms = winner;
+        for (Change change : missed) {
+            if (change.kind() == Kind.HOST_ADDED) hosts.add((Address) change.subject());
+            if (change.kind() == Kind.RETENTION_CHANGED) terms = withShorterRetention(winner, fork);
+            // The fork may have added the journalist again.
+            if (change.kind() == Kind.JOURNALIST_REMOVED && !fork.names(change.subject()))
+                journalists.removeIf(each -> each.id().equals(change.subject()));
         }
         changes.of(Kind.HOST_REMOVED).forEach(change -> hosts.removeIf(change.subject()::equals));
-        return winner.with(
+        return terms.with(
                 winner.number(),
                 winner.expires(),
                 hosts.isEmpty()
@@ -67,5 +69,21 @@ final class Forks {
                         : hosts.stream().distinct().limit(Roster.MAX_HOSTS).toList(),
                 List.copyOf(journalists),
                 changes);
+    }
+
+    /** Mail that was sealed under the longer one is still looked for, and its keys are kept. */
+    private static Roster.Terms withShorterRetention(Roster.Terms winner, Roster.Terms fork) {
+        int days = Math.min(winner.retentionDays(), fork.retentionDays());
+        Roster.FormerRetention one = winner.formerFor(days, 0);
+        Roster.FormerRetention other = fork.formerFor(days, 0);
+        return new Roster.Terms(
+                winner.number(),
+                winner.expires(),
+                days,
+                new Roster.FormerRetention(Math.max(one.days(), other.days()), Math.max(one.until(), other.until())),
+                winner.name(),
+                winner.hosts(),
+                winner.journalists(),
+                winner.changes());
     }
 }

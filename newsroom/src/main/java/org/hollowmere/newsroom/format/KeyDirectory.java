@@ -19,8 +19,7 @@ public record KeyDirectory(Roster roster, List<WeeklyPrekey> prekeys) {
     private record Place(JournalistId journalist, int week) {}
 
     public static KeyDirectory read(WireReader in, NewsroomId newsroom) throws Malformed {
-        Roster roster = Roster.read(in);
-        if (!roster.newsroom().equals(newsroom)) throw new Malformed("the roster is another newsroom's");
+        Roster roster = Roster.read(in, newsroom);
         return new KeyDirectory(roster, Encoding.list(in, MAX_PREKEYS, _ -> WeeklyPrekey.read(in, newsroom)));
     }
 
@@ -32,10 +31,11 @@ public record KeyDirectory(Roster roster, List<WeeklyPrekey> prekeys) {
     /** The merged roster, and the highest generation of each of its journalists' prekeys. */
     public KeyDirectory merge(KeyDirectory other) {
         Roster newest = roster.merge(other.roster);
+        Roster.Terms terms = newest.terms();
         var best = new LinkedHashMap<Place, WeeklyPrekey>();
         for (List<WeeklyPrekey> side : List.of(prekeys, other.prekeys)) {
             for (WeeklyPrekey prekey : side) {
-                if (newest.journalist(prekey.journalist()).isEmpty()) continue;
+                if (!terms.names(prekey.journalist())) continue;
                 best.merge(
                         new Place(prekey.journalist(), prekey.week()),
                         prekey,

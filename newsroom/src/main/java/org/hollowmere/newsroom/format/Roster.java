@@ -75,13 +75,22 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
             return changes.missedOf(other.changes).isEmpty();
         }
 
+        /** These, with the changes of the other's that they have missed. */
+        public Terms withChangesOf(Terms other) {
+            return Forks.apply(this, other);
+        }
+
+        public boolean names(Id journalist) {
+            return journalists.stream().anyMatch(each -> each.id().equals(journalist));
+        }
+
         /**
-         * When the last of the hosts that the other lacks was added, by the signer's clock, or 0. It must not come into use
-         * earlier, since a peer that started before that time takes it that they have lost nothing.
+         * When the last of the hosts was added, by the signer's clock, or 0. It must not come into use earlier, since a
+         * peer that started before that time takes it that they have lost nothing.
          */
-        public long hostsAddedAt(Terms other) {
+        public long hostsAddedAt() {
             return changes.of(Changes.Kind.HOST_ADDED)
-                    .filter(added -> hosts.contains(added.subject()) && !other.hosts.contains(added.subject()))
+                    .filter(added -> hosts.contains(added.subject()))
                     .mapToLong(Changes.Change::at)
                     .max()
                     .orElse(0);
@@ -130,6 +139,12 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
         return Forks.merge(all);
     }
 
+    public static Roster read(WireReader in, NewsroomId newsroom) throws Malformed {
+        Roster roster = read(in);
+        if (!roster.newsroom.equals(newsroom)) throw new Malformed("the roster is another newsroom's");
+        return roster;
+    }
+
     public void write(WireWriter out) {
         boolean plain = signed.isPlain() && forks.isEmpty();
         writeSigned(out.u8(plain ? PLAIN_VERSION : VERSION).bytes(newsroom.reveal()));
@@ -138,7 +153,9 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
 
     /** Those that hold: the signed ones, with the changes of the forks. */
     public Terms terms() {
-        return forks.isEmpty() ? signed : Forks.apply(signed, forks);
+        Terms terms = signed;
+        for (Roster fork : forks) terms = terms.withChangesOf(fork.signed);
+        return terms;
     }
 
     /** The higher of the two, which undoes none of the other's {@link Changes}. */
@@ -153,17 +170,19 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
 
     /** An item made late on {@code day} is still kept for the whole retention. */
     public int expiryOfItem(int day) {
-        return day + signed.retentionDays + 1;
+        return day + terms().retentionDays + 1;
     }
 
     /** The latest expiry that an item of that day can have, since it may have been sealed under an earlier roster. */
     public int latestExpiryOfItem(int day) {
-        return Math.max(expiryOfItem(day), Math.min(day + signed.former.days + 1, signed.former.until));
+        FormerRetention former = terms().former;
+        return Math.max(expiryOfItem(day), Math.min(day + former.days + 1, former.until));
     }
 
     /** The day of the oldest item that a host can still have. */
     public int oldestStoredDay(int today) {
-        return today - Math.max(signed.retentionDays, signed.former.until > today ? signed.former.days : 0);
+        Terms terms = terms();
+        return today - Math.max(terms.retentionDays, terms.former.until > today ? terms.former.days : 0);
     }
 
     public Optional<Journalist> journalist(JournalistId id) {

@@ -199,6 +199,13 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 peer == null
                         ? refused(Response.Refusal.NOT_ALLOWED)
                         : listing(after, freshness, lineage, store.allChanges(positionOf(after, freshness)), true);
+            case Request.CatchUp(Roster next) -> {
+                if (next.terms().number()
+                        <= storage.directory().roster().terms().number()) yield refused(Response.Refusal.NOT_ALLOWED);
+                peers.values().forEach(Replicator::catchUpAgain);
+                onProgress();
+                yield new Response.Done();
+            }
             case Request.Changed() -> {
                 if (peer == null) yield refused(Response.Refusal.NOT_ALLOWED);
                 peer.onPeerChanged();

@@ -58,6 +58,9 @@ public sealed interface Request {
     /** From one host to another: there is something new to copy. */
     record Changed() implements Request {}
 
+    /** Before a host is removed: catch up with the others afresh. A roster that is yet to be published shows who asks. */
+    record CatchUp(Roster next) implements Request {}
+
     static Request parse(byte[] bytes, NewsroomId newsroom) throws Malformed {
         var in = new WireReader(bytes);
         Encoding.version(in, VERSION, VERSION);
@@ -83,6 +86,7 @@ public sealed interface Request {
                                 Cursor.read(in),
                                 Credential.read(in),
                                 Encoding.list(in, Response.Listing.PAGE, ItemId::read));
+                    case 15 -> new CatchUp(Roster.read(in, newsroom));
                     default -> throw new Malformed("unknown request");
                 });
     }
@@ -105,6 +109,7 @@ public sealed interface Request {
             case ListLetters(Cursor after, Credential credential) -> credential.write(after.write(out.u8(10)));
             case ListAll(Cursor after) -> after.write(out.u8(11));
             case Changed() -> out.u8(12);
+            case CatchUp(Roster next) -> next.write(out.u8(15));
             case GetTombstones(List<ItemId> items) -> Encoding.writeIds(out.u8(13), items);
             case Acknowledge(Cursor upTo, Credential credential, List<ItemId> except) -> {
                 credential.write(upTo.write(out.u8(14)));

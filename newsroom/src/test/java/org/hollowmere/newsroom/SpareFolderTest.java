@@ -1,0 +1,136 @@
+package org.hollowmere.newsroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.format.Days;
+import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.testing.Disks;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** When two copies of the folder have signed rosters, nothing that either did is dropped unnoticed. */
+@Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
+class SpareFolderTest {
+    @Test
+    void aRosterFromBeforeAnAdoptionChangesNothingLater(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Administration spare = spare(newsroom, root);
+            newsroom.hire("Ada");
+            spare.removeHost(2);
+            spare.addHost();
+            Roster inItsKey = spare.roster();
+            adopt(newsroom, spare);
+            Publication.give(spare.roster(), newsroom.dial());
+
+            // Whoever has the added host's key can do this, years later.
+            newsroom.dial()
+                    .connect(newsroom.key(1).address())
+                    .ask(new Request.PutDirectory(new KeyDirectory(inItsKey, List.of())));
+            assertThat(newsroom.dial().viewDirectory(0).directory().roster().terms())
+                    .isEqualTo(spare.roster().terms());
+        }
+    }
+
+    @Test
+    void anAdoptionKeepsRemovalsAndDropsHostsOneAtATime(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            for (String name : List.of("Ada", "Ben", "Cy")) newsroom.hire(name);
+            Administration spare = spare(newsroom, root);
+            newsroom.admin.removeJournalist("Ben");
+            newsroom.publish();
+            spare.removeJournalist("Cy");
+            for (int host = 2; host <= 3; host++) spare.removeHost(host);
+            adopt(newsroom, spare);
+
+            assertThat(new Publication(spare.history(), newsroom.network.join(), false, _ -> "").run())
+                    .hasSize(1);
+            assertThat(newsroom.dial().directory(0).roster().terms().journalists())
+                    .extracting(Journalist::name)
+                    .containsExactly("Ada");
+        }
+    }
+
+    @Test
+    void aHiringThatAForcedSpareDropsIsNoticed(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            Administration spare = spare(newsroom, root);
+            newsroom.hire("Dee");
+            force(newsroom, spare);
+
+            assertThat(newsroom.dial().directory(0).roster().forks()).isNotEmpty();
+            assertThat(adopt(newsroom, spare)).extracting(Journalist::name).containsExactly("Dee");
+        }
+    }
+
+    @Test
+    void aForcedSpareHidesNoReplyThatIsKeptForLonger(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            Administration spare = spare(newsroom, root);
+            newsroom.admin.renew(90, 90);
+            newsroom.publish();
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply"))
+                    .isEqualTo(2);
+            force(newsroom, spare);
+
+            newsroom.network.daysAhead = 40;
+            assertThat(newsroom.replies(source)).containsExactly("Ada: reply");
+        }
+    }
+
+    @Test
+    void norDoesItKeepMailForLongerThanTheOtherCopyAllows(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Administration spare = spare(newsroom, root);
+            newsroom.admin.renew(35, 7);
+            newsroom.publish();
+            force(newsroom, spare);
+            assertThat(newsroom.dial().directory(0).roster().terms().retentionDays())
+                    .isEqualTo(7);
+        }
+    }
+
+    private static Administration spare(FakeNewsroom newsroom, Path root) throws Exception {
+        Disks.copy(root.resolve("admin"), root.resolve("spare"));
+        return Administration.open(root.resolve("spare"), Days.of(newsroom.network.now()));
+    }
+
+    /** While the only host that answers has lost its disk. */
+    private static void force(FakeNewsroom newsroom, Administration spare) throws Exception {
+        for (int host = 1; host <= 2; host++) newsroom.stop(host);
+        Disks.wipe(newsroom.disk(1));
+        newsroom.start(1);
+        for (int renewals = 0; renewals < 2; renewals++) spare.renew(90, 30);
+        new Publication(spare.history(), newsroom.network.join(), true, _ -> "").run();
+        newsroom.start(2);
+        newsroom.awaitCaughtUp();
+    }
+
+    /** As `publish` advises. Returns those who are left out. */
+    private static List<Journalist> adopt(FakeNewsroom newsroom, Administration folder) throws Problem {
+        var theirs = new ArrayList<Roster>();
+        var publication = new Publication(folder.history(), newsroom.network.join(), false, it -> "" + theirs.add(it));
+        assertThatThrownBy(publication::run).hasMessageContaining("does not follow");
+        return folder.adopt(theirs.getLast());
+    }
+}
