@@ -17,6 +17,8 @@ Nothing but the time tells the two stories apart.
 
 **A sibling.** A desk took any two unexplained roster numbers for a host that had come and gone, so four renewals warned it. It now reads those hosts from the roster, and the search's judge has lost that excuse.
 
-**Cost.** If the signer's clock is ahead, adding a host waits for that long. `--abandon` overrides it, at [a risk](../docs/threat-model.md#sources-and-newsrooms). A desk still cannot confirm that nothing was lost, and says so, if between two checks two hosts were added, or two removed, or a dead one was replaced.
+**Cost.** If the signer's clock is ahead, adding a host waits for that long. A desk still cannot confirm that nothing was lost, and says so, if between two checks two hosts were added, or two removed, or a dead one was replaced.
 
 **Rerun.** The story, and on real processes `a_host_is_added_after_restarts`.
+
+**Attacked.** `--abandon` could pass the rule on the time, and so [hide a loss](bug-forced-host-hides-loss.md); it no longer can. By reading, a host whose own clock is wrong, or that was suspended, can only warn too often, and so can a signer's clock that is behind.

@@ -19,3 +19,5 @@ beside the host's key, outside its backups, as a floor.
 
 **Attacked.** A second reader agrees. The one rule that tells the two cases apart is to hold the tip until a roster has been signed after it. But a roster lasts 35 days and a tip 30, so that loses confirmed mail. And a source
 who writes after the removed host has answered sends an ordinary tip, which nothing holds back. A floor beside the key goes back with the rest of a restored machine.
+
+**Attacked.** A third reader asked whether [a roster's list of changes](bug-spare-removal-undoes-another.md) helps. It does not: only later rosters list the two removals, and none of the three parties has one.

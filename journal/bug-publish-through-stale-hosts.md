@@ -28,7 +28,7 @@ It now does neither, and does not store it, so a restart cannot make it seem pub
 **Cost.** While only stale hosts answer, even a journalist's removal needs `--abandon`, and the refusal takes 60 s. An added host whose disk is empty takes no provisional tip until it has heard from another.
 
 **Checkers.** The search now draws a spare folder, and a host's removal, while one host is silent and another has lost its disk. It has two more checks: no host takes a removed journalist back, and none is removed
-unforced with the last copy of a letter. With the cures taken out, 9 of 400 seeds fail those. Its administrator passes `--abandon` if all hosts wait for one that was switched off or a wrong clock holds up a new one, and publishes again if hosts report a fork.
+unforced with the last copy of a letter. With the cures taken out, 9 of 400 seeds fail those. Its administrator passes `--abandon` if all hosts wait for one that was switched off, and publishes again if hosts report a fork.
 Seed 20301233 showed an error of the judge: it took a tip for destroyed that a late request had stored again, and that was deleted while its source counted it. A tip that a host had when the visit began may now be counted.
 
 **Rerun.** Both cases in `PublicationTest`. On real processes all the `roster` stories, with two new ones for a silent host and a spare stick, but not these two cases exactly; and three hosts under load, with hosts replaced. After the changes above, 2,200 new seeds of the search, from 20400000, showed nothing.

@@ -13,6 +13,8 @@ Host 2 then returned with the tip, and the desk did not get it. That broke T38 o
 They must have caught up under a roster of the same hosts, since each removal starts that again; and a host no longer gives its old freshness with its new roster.
 
 **Cost.** Removing a dead host always needs `--abandon`. The guide says so. The flag was added to `aHostThatIsDownCanBeRemovedThoughTheOtherCannotCatchUp`, which now also requires the refusal,
-to the story `the_dead_host_is_removed…`, and to the replacement of a destroyed host in the two checks under load. A letter with one receipt is still as unsafe as its author was told: a host that answers `publish` may be cut off from its peers.
+to the story `the_dead_host_is_removed…`, and to the replacement of a destroyed host in the two checks under load.
 
 **Rerun.** The case in `PublicationTest`, and on real processes as `a_silent_host_has_the_last_copy`.
+
+**Attacked.** A second reader got mail dropped without `--abandon` in two more ways: [a silent host that the others had forgotten](bug-forgotten-host-dropped.md), and [a running one whose mail was still being copied](bug-leaving-host-not-copied.md). Both are mended.

@@ -18,6 +18,9 @@ Hosts warn their operators, `publish` refuses, and `adopt` ends the fork. Two ro
 A key that is removed for ever is simpler, but then a mistaken removal costs a desk.
 
 **Cost.** Rosters have version 3, and grow by 45 bytes for each change, up to 128. They show when each was signed. Version 2 is read as it is, and protects no removal that it made. Older programs cannot read version 3, whether from a host or on a disk that this one has used.
-Until a host or desk that remembers is back, a forced spare does name Ben; the refusal says so. A journalist whom only the losing fork has added must be added again, as after any `adopt`.
+Until a host or desk that remembers is back, a forced spare does name Ben; the refusal says so. A journalist whom only the losing fork has added must be added again.
 
 **Rerun.** The case in `PublicationTest`, with and without the flag, and on real processes as `the_spare_stick_is_forced_on_an_old_disk`.
+
+**Attacked.** By reading, merging gives the same in any order, a replayed removal does not undo a later hiring, and a fork's removal is forgotten only once the winner has made 128 changes since.
+But forks brought [a new bug](bug-dropped-roster-returns.md), and [did not notice hirings or retention](bug-fork-drops-retention.md). Both are mended.

@@ -40,3 +40,15 @@ The old rule was not restored, since the sentence that it looked for went with [
 
 None of 20,000 new seeds of `lab newsroom` failed (simulated): 4,000 from 9600000 at `fae93fc7`, 2,000 from 9610000 with all but the last of the cures for hosts and sources, and 14,000 from 9612000 at `aa36bc78`, which has them all.
 The desk and the resuming of files have changed since.
+
+## `publish` and rosters, since `550eb3a8`
+
+| test or rule | the change | verdict |
+| --- | --- | --- |
+| `aHostThatIsDownCanBeRemoved…` | Needs `--abandon` | Stricter: the plain command must refuse and change nothing, and the forced one must do what the old one did |
+| `the_dead_host_is_removed…`, `replace` in both checks under load | Pass `--abandon` | As strict: the same mail must survive, and the guide says to pass it. A plain removal is now tried only in the stories and the search, and not under real load |
+| `onTipsCounted`, after seed 20301233 | A tip may be counted if a host had it when the visit began | Sound. That is read from an honest host's disk as the visit begins, and forgotten when the disk is lost |
+| `Truth`'s removals | The roster must also omit the name | As strict. It differs only for a spare's roster, and a host that takes a name back now fails at once |
+| `HostRuns` | Two roster numbers no longer excuse a warning | Stricter |
+| The search's administrator | Forces past a host that was switched off; refusals whose advice it follows are not judged | Sound: it forces only where the old judge excused the failure, and a last refusal is judged. It no longer forces past a clock, nor merges rosters for `adopt` |
+| `aSpareFolderDoesNotBringBack…`, `the_spare_stick` | The removal is not made again after `adopt` | Stricter, by [its author](bug-dropped-roster-returns.md), and not checked by another |
