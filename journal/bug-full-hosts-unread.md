@@ -17,3 +17,5 @@ It was not run on a real network, and nor was the review's case.
 **Attacked.** The cure holds for hosts that keep running, but two siblings did not, in the lab. A full host that restarted in a later week could not store its directory, so it stayed stale, and nothing could be read once the other was down.
 And a full host that had seen a journalist's removal went on naming them, and listing letters to them. A host now goes by a merged directory at once, and stores it when it can; it still confirms only what is stored.
 Both stories are in `UnjudgedStoriesTest`, and failed before. A restarted host whose disk fails while it copies the log still stays stale, since it may lack a tombstone.
+
+**Attacked.** On real processes (`a_full_host_heeds_a_removal`), a full host saw a removal, restarted and was left alone. One desk read its tip there, and the removed one was refused. The change of week was not run.

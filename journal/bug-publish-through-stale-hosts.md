@@ -32,3 +32,5 @@ unforced with the last copy of a letter. With the cures taken out, 9 of 400 seed
 Seed 20301233 showed an error of the judge: it took a tip for destroyed that a late request had stored again, and that was deleted while its source counted it. A tip that a host had when the visit began may now be counted.
 
 **Rerun.** Both cases in `PublicationTest`. On real processes all the `roster` stories, with two new ones for a silent host and a spare stick, but not these two cases exactly; and three hosts under load, with hosts replaced. After the changes above, 2,200 new seeds of the search, from 20400000, showed nothing.
+
+**Attacked.** A second reader ran both cases on real processes, and they hold (`the_spare_stick_meets_a_disk…`, `two_silent_hosts_are_removed…`). So did `verify/newsroom/run` with three hosts. But the rule missed [a host that the roster in use does not name](bug-forgotten-host-dropped.md), which is mended.

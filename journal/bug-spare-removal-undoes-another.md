@@ -24,3 +24,4 @@ Until a host or desk that remembers is back, a forced spare does name Ben; the r
 
 **Attacked.** By reading, merging gives the same in any order, a replayed removal does not undo a later hiring, and a fork's removal is forgotten only once the winner has made 128 changes since.
 But forks brought [a new bug](bug-dropped-roster-returns.md), and [did not notice hirings or retention](bug-fork-drops-retention.md). Both are mended.
+On real processes, a newsroom that `550eb3a8` had made, with an added host, a removal and mail, was upgraded: all was read, its old spare was refused and adopted, and a journalist and a host were removed.
