@@ -18,8 +18,11 @@ The reply to `open` has `unbroken_since`, which changes with every restore and w
 - The database file's own inode misses `cp` over the file. A count in a second file's contents goes back with the first.
 - Times of last change are moved by `chown` and by backups that make hard links, and cannot be recorded in the commit that moves them.
 
-**Cost.** One more page in each commit, and one rename, which is not synced. A mailbox that is moved to another disk is reported too, since its copy cannot be known to be the last; so is one on a file system whose inodes change at every mount.
+**Cost.** One more page in each commit, a rename, and one sync of the folder beside SQLite's own. A mailbox that is moved to another disk is reported too, since its copy cannot be known to be the last; so is one on a file system whose inodes change at every mount.
 The format gains a table, which older files are given when they are opened. A copy of the whole folder from before that cannot be told from a file that is merely older.
-A power cut can undo the last renames, and a copy from those seconds that is then written over the file goes unnoticed, like a snapshot.
 
-**Rerun.** The tests, `MailboxIT` and `MailboxCrashIT` on real processes. In the plan `clocks`, the reader of the one mailbox that was rolled back was told, and no other was, in 21 restarts. `full-disk` kept every row. No power was cut.
+**Rerun.** The tests, `MailboxIT` and `MailboxCrashIT` on real processes. In the plan `clocks`, the reader of the one mailbox that was rolled back was told, and no other was, in 21 restarts. `full-disk` kept every row.
+
+**Attacked.** A second reader found two ways past it. A crash between a commit and its rename left the witness behind until the next change, and that message could then be confirmed by its key, with no change.
+A copy from before it then went unnoticed. The witness now catches up at the opening, and `RollbackTest` has the case. And a power cut could undo a rename after its receipt, so the rename is now synced; no unit test can show that.
+With both, `verify/powercut/run` met 23 cuts of an ext4 image under load: of 17,341 confirmed messages none was lost or doubled, and there was no false alarm. Its control was not run.

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * <p>The database counts its changes, and after each one an empty file beside it, the <i>witness</i>, is renamed to that
  * count. The database also holds the witness's inode and time of creation, which a rename keeps and a copy cannot. So a
  * restore either leaves a witness that is ahead, or brings one that is not the original. A crash can only leave the
- * witness behind, which is no alarm. A snapshot of the whole file system takes both back, and is not noticed.
+ * witness behind by a change that was not yet confirmed, which is no alarm. A snapshot of the whole file system takes both back, and is not noticed.
  */
 final class RollbackDetector {
     private static final Logger LOG = LoggerFactory.getLogger("mail");
@@ -46,6 +46,7 @@ final class RollbackDetector {
         if (row != null && !counts.isEmpty() && isOriginal(row, counts.last())) {
             continuity = row.continuity;
             witnessed = counts.last();
+            onCommitted(row.changes); // What a crash left unwitnessed can now be confirmed by its key.
             return;
         }
         // A file from before there were witnesses has no row, and at most the witness of an attempt to give it one.
@@ -75,12 +76,13 @@ final class RollbackDetector {
         return Long.parseLong(MailFile.ask(database, "SELECT changes FROM continuity"));
     }
 
-    /** The rename is not synced, and may fail: the change is on the disk, and must be confirmed. */
+    /** The rename may fail: the change is on the disk, and must be confirmed. */
     void onCommitted(long count) {
         if (witnessed == null || count <= witnessed) return;
         try {
             Files.move(witness(file, witnessed), witness(file, count), StandardCopyOption.ATOMIC_MOVE);
             witnessed = count;
+            PrivateFiles.syncName(file);
         } catch (IOException e) {
             LOG.debug("Cannot rename a mailbox's witness: {}", e.getMessage());
         }

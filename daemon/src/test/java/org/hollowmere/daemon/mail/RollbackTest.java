@@ -62,6 +62,18 @@ class RollbackTest {
         assertThat(store(1).restored()).isTrue();
     }
 
+    /** The message of the interrupted commit can be confirmed later, by its key, with no further change. */
+    @Test
+    void aCrashBetweenACommitAndItsRenameHidesNoLaterRestore() throws Exception {
+        store(1);
+        shell("mv mail/*-change-* mail/$(basename old/*-change-*)");
+        try (var store = new MailStore(file, QUOTA)) {
+            assertThat(store.continuity().restored()).isFalse();
+        }
+        shell("cp old/box.db mail/");
+        assertThat(store(2).restored()).isTrue();
+    }
+
     @Test
     void aCopyFromBeforeThereWereWitnessesIsNoticed() throws Exception {
         dropTheCount(root.resolve("old/box.db"));
@@ -79,7 +91,7 @@ class RollbackTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "mv mail/*-change-* mail/box.db-change-0", // A power cut took the last renames.
+                "mv mail/*-change-* mail/box.db-change-0", // The last renames failed.
                 "mv mail elsewhere && mv elsewhere mail",
                 "chmod -R u+rw mail && cp -al mail linked"
             })

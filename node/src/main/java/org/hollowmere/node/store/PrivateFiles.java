@@ -89,6 +89,11 @@ public final class PrivateFiles {
     /** Syncs an existing file. What a killed process wrote is readable at once, but may not be on the disk yet. */
     public static void settle(Path file) throws IOException {
         sync(file);
+        syncName(file);
+    }
+
+    /** Syncs the file's folder, and so any renaming in it. */
+    public static void syncName(Path file) throws IOException {
         sync(parentOf(file));
     }
 
