@@ -18,3 +18,5 @@ which are a round a minute, and at most one check and one follow-up in 5 s. It e
 **Cost.** None that was seen.
 
 **Rerun.** The test, in virtual time, and [the runs for the other two](bug-quick-liars-set-the-clock.md). The case was not played on real processes.
+
+**Attacked.** A second reader saw the test fail without the cure, and read for another loop. A follow-up has four pings, and its honest answers clear the warnings, so late liars need three of those four. Nothing was found.

@@ -36,7 +36,10 @@ A small network waits for relay lists meanwhile, which hides the delay.
 
 **A test was replaced.** `NetworkClockTest.aMajorityOfTheQuickestAnswersDoesNotOutlastTheRestOfItsRound` required that the liars set the clock. Its successor forbids that.
 `RestartTest.aDestinationWhoseRelaysTurnOutDeadFetchesNewLists` failed on 2 seeds of 12, before and after, and now on its own. It looked for a newcomer among the far ends, but the pool can be whole again before
-the new lists arrive, and then builds nothing. It now looks in the list from which far ends are drawn. It passes on seven seeds, and fails on five of six if dead relays hurry nothing.
+the new lists arrive, and then builds nothing. [Its successor](changed-tests-time.md) looks in that list first.
 
 **Rerun.** The tests, on seven seeds. 250 new seeds of the fault search, which found [a lasting tie](bug-no-majority-for-an-hour.md) and [three relays](bug-three-relays.md), both older than this cure.
 On real processes, the plans `pause-vm` and `clocks` kept every row but R30. No liar was played on real processes.
+
+**Attacked.** A second reader saw two tests fail when awaited subnets do not count, and read for a wait without end: round trips over 2 s put off a verdict only until the last open ping is 2 s old.
+Delayed honest answers did break it for an unlisted router, where [one card could do the delaying](bug-card-chooses-the-clocks.md).

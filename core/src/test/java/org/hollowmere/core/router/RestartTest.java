@@ -63,15 +63,32 @@ class RestartTest {
         var network = new VirtualNetwork(6, 20);
         App app = network.relays.getFirst().host();
         network.run(200_000);
-        List<RouterId> newcomers = Stream.generate(
-                        () -> network.join(network.bootstrap()).contact().id())
-                .limit(20)
-                .toList();
+        // Lists come every minute or two in any case. So the relays die just after one has come.
+        List<RouterId> forerunners = join(network, 8);
+        while (!isAnyListed(app, forerunners)) network.run(500);
+        List<RouterId> newcomers = join(network, 20);
         network.run(3_000);
+        app.paths.clear();
         network.relays.subList(1, 13).forEach(relay -> network.cutOff.add(relay.endpoint));
         network.run(25_000);
-        // Not its paths: the pool may be whole again before the lists arrive, and then builds no more.
-        assertThat(((HostedDestination) app.destination()).relaySample().candidates())
-                .anyMatch(relay -> newcomers.contains(relay.contact().id()));
+        assertThat(isAnyListed(app, newcomers)).isTrue();
+
+        // The pool may have been whole again before the lists arrived, so it is made to build once more.
+        app.paths.forEach(hops -> network.cutOff.add(hops.getLast().endpoint()));
+        app.paths.clear();
+        network.run(25_000);
+        assertThat(app.paths).anyMatch(hops -> newcomers.contains(hops.getLast().id()));
+    }
+
+    private static List<RouterId> join(VirtualNetwork network, int count) {
+        return Stream.generate(() -> network.join(network.bootstrap()).contact().id())
+                .limit(count)
+                .toList();
+    }
+
+    private static boolean isAnyListed(App app, List<RouterId> relays) {
+        return ((HostedDestination) app.destination())
+                .relaySample().candidates().stream()
+                        .anyMatch(relay -> relays.contains(relay.contact().id()));
     }
 }

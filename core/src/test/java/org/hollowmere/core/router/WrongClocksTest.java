@@ -100,6 +100,28 @@ class WrongClocksTest {
         assertThat(hasTheTime(victim)).isTrue();
     }
 
+    /** On a slow line, a ping that is repeated through the other card only after a while is too late to be a sample. */
+    @Test
+    void aCardThatPassesOnOnlyLiarsAnswersDoesNotMakeThemAMajority() {
+        var network = new VirtualNetwork(15, 0);
+        List<Machine> liars = network.floodfills.subList(0, 6);
+        List<Machine> honest = network.floodfills.subList(6, 15);
+        Machine card = liars.getFirst();
+        Machine victim = network.join(List.of(card.introduction(), honest.getFirst().introduction()));
+        victim.becomeClient();
+        network.runUntil(() -> hasTheTime(victim));
+        liars.forEach(liar -> liar.stepWallClock(60_000));
+        delay(network, honest, card, YEAR);
+        delay(network, network.floodfills, victim, 500);
+
+        for (int step = 0; step < 6; step++) {
+            victim.stepWallClock(step % 2 == 0 ? 1_000 : -1_000);
+            network.run(6_000);
+            assertThat(hasTheTime(victim)).isTrue();
+            assertThat(victim.router().status().wallClockErrorMillis()).isBetween(-3_000L, 3_000L);
+        }
+    }
+
     @Test
     void peersThatAreDeadDelayTheTimeOnlyUntilTheirAnswersWouldBeTooLate() {
         var network = new VirtualNetwork(4, 56);

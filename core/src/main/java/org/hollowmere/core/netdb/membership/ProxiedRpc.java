@@ -103,7 +103,8 @@ public final class ProxiedRpc extends PeerRpc {
             tried.add(proxies.subnet(proxy));
             awaited++;
             if (sound) soundTries++;
-            hedge.after(sound ? HEDGE_MILLIS : HEDGE_UNTRIED_MILLIS);
+            // A late answer says nothing of the time, so one proxy could otherwise choose whose clocks count.
+            hedge.after(type == NetDbFrame.PING ? 0 : sound ? HEDGE_MILLIS : HEDGE_UNTRIED_MILLIS);
             var call = new SignedCall(env.random().nextLong(), type, question);
             byte[] request = call.requestFor(to);
             call(dial.apply(proxy), NetDbFrame.FORWARD, call.id(), request, noting(proxy, new Caller() {
