@@ -1,19 +1,26 @@
 # A stream with much to send timed out while new ones got through
 
     Findings: new
-    Status: open
-    Test: verify/promises/router/record
+    Status: fixed
+    Test: TransferPacingTest, SpareLeasesTest
 
-When half of the network stops, a stream that has a long message waiting can time out although a few new streams between the same two ends get through. Its sender is told in time.
+**How it showed.** Row R14, three times, in the plan `floodfills` on seed 9232, before [the cures for two other causes](bug-stream-misses-last-route.md). Two plans, with 28 routers, shared four cores.
+The record holds no routes, so each cause below is the mechanism that fits it, and that a test then showed in virtual time.
 
-**How it showed.** Row R14, three times, in the plan `floodfills` on seed 9232, before [the cures for two other causes](bug-stream-misses-last-route.md). Neither cure applies: the peers had two leases, and had been found.
-Two plans, with 28 routers, shared four cores.
+**A message of 20 kB had not arrived after 14 s,** twice, when the floodfills were paused. Every long message of that sender was slow, to all of its peers, and no short one. About 70 kB left in those 14 s, which is
+what the rate for bulk allows after one early report of congestion. That is meant. But three messages to one peer got through, one of them accepted 6 s later, while the only one to another peer did not.
 
-- Twice, a message of 20 kB was accepted in the first 2 s of the load, when the routers were short of CPU and another such message took 12 s. It had not arrived when the floodfills were paused at 15 s. Short messages on new streams took under 1 s from 6 s on.
-- Once, an open stream was given 200 bytes and then 150 kB just as the floodfills were killed. Nothing more of it arrived. Four new streams got through in the next 15 s.
+While that rate holds transfers back, `SendScheduler` passes each stream over and queues it again. Each peer then came back as a new flow, in the same order, so the first got every datagram that the rate allowed.
+Now the peer that has waited longest for such a turn goes first. In the test, a message of 20 kB beside a transfer to another peer never arrived, and now does.
+The second of the two messages was behind 45 kB of its own peer's. It was slow by design, and then cut off.
 
-**Cause.** Not traced. In the first, early timeouts may have spent the retry budget, which leaves a stream two datagrams every 5 s while a new one needs none. In the second, `PathConflicts` may have forbidden the route that new streams took, which promise 2 would require.
+**An open stream sent nothing more that arrived,** once, from the moment when the floodfills were killed. The length of its messages had no part in that. The receiver had replaced a lease 3 s before, and told the stream, which dropped the old one.
+The cache still had the older lease set, and a retired tunnel works for 100 s, so new streams got through by it for as long as that was fresh. The open stream had already seen that version, so it asked only floodfills.
+Now a stream whose lookup gets no answer takes as spares the leases that any stream has found for that incarnation in the last minute.
 
-**Tried.** The second case did not show on 45 draws of whole routers in virtual time. So there is no unit test: the plan is the test, and it does not fail every time. The same seed kept every row when it had the four cores to itself.
+**Cost.** A destination keeps the leases of its last 256 lookups for a minute, where it kept only their incarnations. The fallback starts when the lookup gives up, after 9 s.
+It is for a session that exists, and never answers a lookup or opens a stream, so promise 3 is not concerned.
 
-**To try next.** Record each stream's routes and timeouts in that plan. If the budget is the cause, let a receipt on any stream to a peer end the waiting of the others.
+**Wrong guesses.** The retry budget, for the first, and `PathConflicts`, for the second. Forty-five draws of whole routers did not show the second, since it needs a lease to be replaced just before.
+
+**Rerun.** Both tests fail without their cures, and pass on eleven seeds. RERUN

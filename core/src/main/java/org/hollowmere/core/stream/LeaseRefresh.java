@@ -7,6 +7,7 @@ final class LeaseRefresh {
     private static final long STUCK_MILLIS = 5_000;
 
     private boolean wanted;
+    private boolean unanswered;
     private long lookedUpAt = Long.MIN_VALUE;
     private long version = Long.MIN_VALUE;
 
@@ -21,6 +22,15 @@ final class LeaseRefresh {
         return isNew;
     }
 
+    /** Whether floodfills have been silent since the stream last got leases. */
+    boolean isUnanswered() {
+        return unanswered;
+    }
+
+    void onUnanswered() {
+        unanswered = true;
+    }
+
     /** While all leases are backed off nothing is sent, so no timeout would trigger a lookup. One is due at this time. */
     long dueWhileStuckAt(long waitingSince) {
         return Math.max(waitingSince, lookedUpAt) + STUCK_MILLIS;
@@ -29,6 +39,7 @@ final class LeaseRefresh {
     /** Returns whether the version is newer than any seen before. */
     boolean onLookedUp(LeaseSet found, long now) {
         wanted = false;
+        unanswered = false;
         lookedUpAt = now;
         boolean newer = found.version() > version;
         version = Math.max(version, found.version());
@@ -37,5 +48,6 @@ final class LeaseRefresh {
 
     void onPushed() {
         wanted = false;
+        unanswered = false;
     }
 }

@@ -38,6 +38,9 @@ final class PeerFlow {
     /** When {@link #ready} was last empty. */
     long queuingSince;
 
+    /** When it last had a turn at a rate that the transfers to all peers share. */
+    long lastTransferAt = Long.MIN_VALUE;
+
     /** Where the last fragments went. */
     @Nullable
     Lease lastLease;

@@ -99,6 +99,14 @@ final class RouteSelector {
         return news;
     }
 
+    /** If it has no spares, those of these leases that are not in use become its spares. */
+    void fallBackOn(List<Lease> found) {
+        if (!spares.isEmpty()) return;
+        spares = permitted(inOrderOfUse(found)).stream()
+                .filter(lease -> lease.isLive(env.time()) && find(leases, lease) == null)
+                .toList();
+    }
+
     /** Adds the next spare lease to those in use, in place of one that was tried if they are many. False if there is none. */
     boolean takeSpare() {
         if (spares.isEmpty()) return false;

@@ -198,6 +198,12 @@ final class StreamSender {
             writer.repeatHandshakeIf(lossDetector.giveUpOn(_ -> true));
     }
 
+    /** The peer's word replaces the leases that were looked up. But those may be the only ones that still work. */
+    void onLookupUnanswered(List<Lease> lastFound) {
+        if (!refresh.isUnanswered()) routes.fallBackOn(lastFound);
+        refresh.onUnanswered();
+    }
+
     /**
      * Processes a datagram, except its fragments and receipts. {@code fate} says whether the fragments were accepted.
      */
@@ -370,7 +376,10 @@ final class StreamSender {
         Ack ack = pendingAcks.current(env.now());
         int room = GarlicSession.ROOM - Cloves.ASK_SIZE - (ack == null ? 0 : ack.size());
         int bytes = send(route, ack, sendBuffer.take(room), Need.ROOM);
-        if (pace != null) pace.onSent(bytes);
+        if (pace != null) {
+            pace.onSent(bytes);
+            flow().lastTransferAt = env.now();
+        }
         if (hasData()) scheduler.request(this, flow());
         else if (flow().rate.isLimiting()) owner.wake(); // It may have room again.
         owner.rearm();
@@ -440,18 +449,23 @@ final class StreamSender {
                 long lookupAt = refresh.dueWhileStuckAt(sendBuffer.oldestAcceptedAt());
                 retryAt = env.sooner(routes.backoffEndsAt(), lookupAt);
                 if (env.now() >= lookupAt && refresh.request()) owner.wake();
-                if (routes.takeSpare()) owner.wake();
+                takeSpareUnlessLookupsWork();
             }
             case NO_LEASE -> {
                 // A new peer's reply leases may arrive just after its first fragment.
                 boolean expectsLeases = replyLeasesCounter < 0 && session.counter() == 0 && session.isEstablished();
                 if (!expectsLeases && refresh.request()) owner.wake();
                 retryAt = Math.min(retryAt, env.now() + NO_ROUTE_RETRY_MILLIS);
-                if (routes.takeSpare()) owner.wake();
+                takeSpareUnlessLookupsWork();
             }
         }
         owner.rearm();
         return Progress.IDLE;
+    }
+
+    /** NACKs come quickly and cost no retry budget, so a crowd would otherwise try every lease of a dead address. */
+    private void takeSpareUnlessLookupsWork() {
+        if (refresh.isUnanswered() && routes.takeSpare()) owner.wake();
     }
 
     /** Returns the bytes sent on the first route. */

@@ -6,15 +6,18 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.tunnel.cell.Lease;
 
 /** A destination's streams: the open ones, and ended ones that linger to repeat END. */
 final class StreamTable {
     /** Among more streams than this, abandoned ones time out quickly. */
     private static final int MANY = 1_024;
 
+    private record Found(long incarnation, List<Lease> leases) {}
+
     private final LinkedHashSet<StreamConnection> open = new LinkedHashSet<>(2);
     private final LinkedHashSet<StreamConnection> lingering = new LinkedHashSet<>(2);
-    private final ExpiringMap<Address, Long> incarnations;
+    private final ExpiringMap<Address, Found> lastFound;
 
     /** Apart from the application's own, which strangers therefore cannot push out. */
     final AcceptedPlaces acceptedPlaces;
@@ -26,7 +29,7 @@ final class StreamTable {
 
     StreamTable(StreamEnvironment env, StreamMemory memory) {
         Timers timers = env.timers();
-        this.incarnations = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
+        this.lastFound = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
         this.acceptedPlaces = new AcceptedPlaces(env, memory.open);
         this.connectedPlaces = new StreamPlaces(timers, memory.open, stream -> stream.abort(Reason.PEER_FULL));
         this.lingeringPlaces = new StreamPlaces(timers, memory.lingering, StreamConnection::forget);
@@ -52,11 +55,17 @@ final class StreamTable {
      * When one stream's lookup shows a restart, tells the other streams to that peer, so that they need not time out.
      */
     void onFound(Address peer, LeaseSet found) {
-        Long before = incarnations.get(peer);
-        incarnations.put(peer, found.incarnation());
-        if (before == null || before == found.incarnation()) return;
+        Found before = lastFound.get(peer);
+        lastFound.put(peer, new Found(found.incarnation(), found.leases()));
+        if (before == null || before.incarnation == found.incarnation()) return;
         for (StreamConnection stream : open())
             if (stream.peer().equals(peer) && stream.hasSession()) stream.learn(found);
+    }
+
+    /** The leases that any stream's lookup has lately found for this incarnation of the peer. */
+    List<Lease> leasesFound(Address peer, long incarnation) {
+        Found found = lastFound.get(peer);
+        return found != null && found.incarnation == incarnation ? found.leases : List.of();
     }
 
     void onEnded(StreamConnection stream) {

@@ -28,6 +28,18 @@ class TransferPacingTest {
     }
 
     @Test
+    void aBacklogForOnePeerDoesNotStarveALongMessageToAnother() {
+        alice.app().send(alice.app().connect(bob.address), 1_000_000);
+        world.run(600);
+        Letter letter = alice.app().send(alice.app().connect(world.destination().address), 20_000);
+        for (int second = 0; second < 45; second++) {
+            world.run(1_000);
+            if (second % 2 == 0) report();
+        }
+        assertThat(letter.delivered).isTrue();
+    }
+
+    @Test
     void aBacklogOfThemYieldsAtOnceButABurstOfShortMessagesDoesNot() {
         for (int i = 0; i < 4; i++) alice.app().send(alice.app().connect(bob.address), 32_768);
         Stream chat = alice.app().connect(world.destination().address);
