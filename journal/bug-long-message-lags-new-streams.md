@@ -23,4 +23,4 @@ It is for a session that exists, and never answers a lookup or opens a stream, s
 
 **Wrong guesses.** The retry budget, for the first, and `PathConflicts`, for the second. Forty-five draws of whole routers did not show the second, since it needs a lease to be replaced just before.
 
-**Rerun.** Both tests fail without their cures, and pass on eleven seeds. RERUN
+**Rerun.** Both tests fail without their cures, and pass on eleven seeds.

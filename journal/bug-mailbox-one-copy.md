@@ -11,7 +11,7 @@ A mailbox has one copy, so on an old or empty disk it has lost the mail that it 
 **What was done.** Every loss that leaves evidence on the machine is reported. Confirmed mail is [never only in a log](bug-mail-in-the-log.md), damage to the file takes the mailbox offline,
 a mark beside the keys shows that the file is gone, and [a restored copy is noticed](bug-rollback-unnoticed.md).
 
-**Why the rest has no fix, in any design that keeps promise 4.** Let the mailbox be on router R. Split the other routers into two groups, A and B, each of which makes half of the network with R.
+**Why it cannot always know, in any design that keeps promise 4.** Let the mailbox be on router R. Split the other routers into two groups, A and B, each of which makes half of the network with R.
 
 1. Only R and A are up. R is stopped, a snapshot of its disk is taken, and it starts again. By promise 4 a message from A is confirmed. Whatever R has told other routers about it, it has told only A.
 2. A goes down, and B comes up. R starts from the snapshot.
@@ -19,7 +19,7 @@ a mark beside the keys shows that the file is gone, and [a restored copy is noti
 Now take the run in which nobody sent that message. R's disk and all of B are the same in both, so R does the same in both. In the second, promise 4 makes it reachable within 45 s, and nothing has been lost.
 So in the first it is reachable too, without the message or its key, and with no sign of either. It could only warn at every start, which says nothing. An empty disk is the snapshot from before the mailbox was first opened.
 
-So copies on other routers would make the loss rarer, but not end it. "Catch up before answering" would mean staying offline while the holders are down, which promise 4 forbids. Only a counter in hardware that no snapshot covers, such as a TPM's, escapes the argument, and it would show the loss without undoing it.
+So even with copies on other routers, it would for a while lack mail, or repeat it, without knowing. "Catch up before answering" would mean staying offline while the holders are down, which promise 4 forbids. Only a counter in hardware that no snapshot covers, such as a TPM's, escapes the argument, and it would show the loss without undoing it.
 
 **What was considered,** to make it rarer with what exists:
 
@@ -34,4 +34,6 @@ Keep `mail/` on mirrored disks, and after going back to a snapshot, tell the sen
 
 **The test** `aMailboxOnAnOldDiskHasItsConfirmedMailOrStaysOffline` shows the loss, and is marked as expected to fail.
 
-**Attacked.** A second reader agreed that one router cannot do it, but thought that a second machine would mend it. The argument above is the answer to that, and has had no second reader.
+**Attacked.** A second reader agreed that one router cannot do it, but thought that a second machine would mend it. A third agrees with the argument, but it shows less than that no fix is possible.
+In its first run the message is lost only because A holds no copy. If A did, the mailbox would catch up when A returned, and the fault would have cost time and order, but no mail.
+So the loss has a fix: keep each sealed message at several other destinations before confirming it, through tunnels, as a newsroom's hosts do. That is a new protocol, with holders to choose and quotas to defend, and was not built.

@@ -15,3 +15,6 @@ Checked by a reader who did not change them.
 | The audit's `send_is_answered` | Counts from waking | [Right](bug-audit-counts-frozen-time.md). Its self-test fails without it |
 | `./check` after a suspend | Lists what is excused | Stricter, after [two holes](bug-void-run-hides-failures.md) were mended. A run that passed is no longer repeated, which hides no failure |
 | `NetworkClockTest.twoPeersConfirm…` | Replaced by two tests | It required [a bug](bug-two-peers-confirm-a-wrong-time.md). Right, and both fail without the cure. But they no longer showed that one peer is too few, which `onePeerNeverConfirmsIt` now does |
+| `NetworkClockTest.aMajorityOfTheQuickest…` | Replaced | Stricter. It required that the liars set the clock for a moment; it now forbids that, and still requires the true time at the end |
+| `RestartTest.aDestinationWhoseRelaysTurnOutDead…` | Looked in the list, and no longer at paths | Weaker: a list that came in its usual turn passed it, and nothing showed that the list was used. The relays now die just after a list has come, and paths are judged again. It passes on 12 seeds, and fails on all 12 if dead relays hurry nothing |
+| `CollapseCheck`, and `HandmadeRun` | Not judged while the plan has under three relays up; the handmade run has five relays, where it had none | Looser only where [no design has a route](bug-no-route-at-all.md). `CheckerTest` has both sides of the line. Made by the reader of this table, so it needs another |

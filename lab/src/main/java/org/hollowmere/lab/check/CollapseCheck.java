@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.lab.history.Events;
 import org.hollowmere.lab.history.Kind;
@@ -29,6 +30,9 @@ final class CollapseCheck {
     /** A newcomer needs a bootstrap peer for this long. */
     private static final long JOINING_MS = 10_000;
 
+    /** With fewer, some messages have no route that keeps promise 2, in any design. */
+    private static final int MIN_RELAYS = 3;
+
     private record Period(int target, long from) {}
 
     private record Span(long from, long until) {}
@@ -48,6 +52,7 @@ final class CollapseCheck {
 
     private final Timeline timeline;
     private final Table ready;
+    private final Table routers;
     private final int[] founders;
     private final List<Span> faults = new ArrayList<>();
     private final Map<Period, Tally> tallies = new ConcurrentHashMap<>();
@@ -55,6 +60,7 @@ final class CollapseCheck {
     /** Every event of the scenario but a surge is a fault. One that has no length lasts, unless it is a kill. */
     CollapseCheck(Events network, Timeline timeline, JsonNode scenario) {
         this.ready = network.of(Kind.READY);
+        this.routers = network.of(Kind.ROUTER);
         this.timeline = timeline;
         this.founders = founders(network, timeline);
         for (JsonNode event : scenario.path("events")) {
@@ -90,11 +96,19 @@ final class CollapseCheck {
         tallies.forEach((period, tally) -> {
             if (tally.conversations.size() < MIN_CONVERSATIONS) return;
             if (tally.timedOut <= MAX_SHARE_TIMED_OUT * tally.accepted) return;
+            if (Math.max(relaysAt(period.from), relaysAt(period.from + PERIOD_MS)) < MIN_RELAYS) return;
             String story =
                     "In the 30 s from %s, %d of the %d messages accepted for destination %d timed out, with no fault."
                             .formatted(at(period.from), tally.timedOut, tally.accepted, period.target);
             findings.violate(Promise.ADMISSION, period.from, story);
         });
+    }
+
+    /** The routers that the plan has up and outside NAT, whatever they made of it. */
+    private long relaysAt(long t) {
+        return IntStream.range(0, routers.size())
+                .filter(row -> routers.is(row, Kind.ROUTER.column("reachable")) && timeline.isUp(routers.who(row), t))
+                .count();
     }
 
     /**

@@ -186,6 +186,14 @@ class CheckerTest {
         assertThat(run.report().get("stories")).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 0", "3, 1"})
+    void acceptsTimeoutsOnlyWhileUnderThreeRelaysAreUp(int relays, int stories) throws IOException {
+        for (int router = relays; router < 5; router++) history.killed(-100_000, router);
+        endConversations(5, TIMEOUT, 0);
+        assertThat(run.report().get("stories")).hasSize(stories);
+    }
+
     @Test
     void catchesTimeoutsToANewcomerThatNeverBecameReady() throws IOException {
         timeOutToANewcomer();

@@ -16,7 +16,7 @@ public final class HandmadeRun {
     private final Path out;
 
     public HandmadeRun(Path out) throws IOException {
-        this(out, 0);
+        this(out, 5);
     }
 
     /** The first {@code reachable} routers can be dialled, each in a subnet of its own. */
