@@ -107,7 +107,8 @@ class WrongClocksTest {
         List<Machine> liars = network.floodfills.subList(0, 6);
         List<Machine> honest = network.floodfills.subList(6, 15);
         Machine card = liars.getFirst();
-        Machine victim = network.join(List.of(card.introduction(), honest.getFirst().introduction()));
+        Machine victim =
+                network.join(List.of(card.introduction(), honest.getFirst().introduction()));
         victim.becomeClient();
         network.runUntil(() -> hasTheTime(victim));
         liars.forEach(liar -> liar.stepWallClock(60_000));

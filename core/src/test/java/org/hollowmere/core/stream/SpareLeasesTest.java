@@ -73,6 +73,7 @@ class SpareLeasesTest {
         alice.app().send(alice.app().connect(bob.address), 100);
         world.run(2 * world.lookupMillis - 1);
 
-        assertThat(world.wire.stream().map(FakeNetwork.Wire::gateway).distinct()).hasSize(Cloves.MAX_LEASES);
+        assertThat(world.wire.stream().map(FakeNetwork.Wire::gateway).distinct())
+                .hasSize(Cloves.MAX_LEASES);
     }
 }
