@@ -39,6 +39,9 @@ final class BackupDepositor {
 
     private record Deposit(long renewAt, boolean namesHolder, RouterId signer) {}
 
+    /** @param dialledWhileConnected whether its not answering would be its own fault */
+    private record Holder(Contact contact, boolean dialledWhileConnected) {}
+
     private final Environment env;
     private final Links links;
     private final BackupSource source;
@@ -46,9 +49,9 @@ final class BackupDepositor {
     private final PeerLists lists;
     private final Timer review;
     private final Map<Link, Deposit> deposits = new LinkedHashMap<>();
-    private final Map<Link, Contact> extraHolders = new LinkedHashMap<>();
+    private final Map<Link, Holder> extraHolders = new LinkedHashMap<>();
 
-    /** Those of the last run, until they are dialled again. A holder sees us stop and start, so few should ever be one. */
+    /** Those of the last run, or whose links have failed, until they are dialled again. A holder sees us stop and start, so few should ever be one. */
     private final List<Contact> formerHolders = new ArrayList<>();
 
     /** Whether the router has had guards, or been a relay. It stays true when all guards have just died. */
@@ -76,7 +79,7 @@ final class BackupDepositor {
     }
 
     List<Contact> holdersToSave() {
-        return Stream.concat(formerHolders.stream(), extraHolders.values().stream())
+        return Stream.concat(formerHolders.stream(), extraHolders.values().stream().map(Holder::contact))
                 .distinct()
                 .limit(HOLDERS_IF_SMALL)
                 .toList();
@@ -99,8 +102,11 @@ final class BackupDepositor {
         boolean wantsExtra = !established || source.isNetworkSmall();
         for (Link extra : List.copyOf(extraHolders.keySet())) {
             if (wantsExtra && extra.isAlive()) continue;
-            extraHolders.remove(extra);
+            Holder holder = requireNonNull(extraHolders.remove(extra));
             extra.release();
+            // Or each failure of our own line would show this router to ten more relays.
+            boolean isGone = holder.dialledWhileConnected && !extra.isProven();
+            if (source.isUnlisted() && established && !isGone) restoreHolder(holder.contact);
         }
         if (!lists.isEmpty()) {
             if (established && wantsExtra) {
@@ -138,7 +144,8 @@ final class BackupDepositor {
 
     private boolean addExtraHolder(Contact relay) {
         Link link = links.dial(relay);
-        if (link != null && extraHolders.putIfAbsent(link, relay) == null) link.hold();
+        boolean connected = holders().stream().anyMatch(other -> other.isAlive() && other.isProven());
+        if (link != null && extraHolders.putIfAbsent(link, new Holder(relay, connected)) == null) link.hold();
         return link != null;
     }
 

@@ -23,6 +23,9 @@ public interface BackupSource {
     /** Whether floodfills list this router, so that its address is public and it needs no more dial-backs. */
     boolean isRelay();
 
+    /** Whether it will never be one, and so hides its address from as many as it can. */
+    boolean isUnlisted();
+
     /** Adds to the peers from which the router fetches the membership tables. */
     void introduce(List<Contact> peers);
 }

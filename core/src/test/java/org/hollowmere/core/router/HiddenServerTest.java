@@ -7,7 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.tunnel.relay.Relay;
 import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,42 @@ class HiddenServerTest {
     }
 
     @Test
+    void itKeepsItsHoldersWhenItsOwnLineFails() {
+        var network = new VirtualNetwork(8, 40);
+        Machine server = hiddenServer(network, network.relays.subList(0, 3));
+        server.host();
+        network.run(120_000);
+        // While it has no guards it makes up the ten with others, once.
+        cutOff(server, network, 60_000);
+        Set<Endpoint> before = holdersOf(server, network);
+
+        cutOff(server, network, 20_000);
+        cutOff(server, network, 100_000);
+
+        Set<Endpoint> added = holdersOf(server, network);
+        assertThat(added).hasSizeGreaterThanOrEqualTo(10);
+        added.removeAll(before);
+        server.guards().forEach(guard -> added.remove(guard.endpoint()));
+        assertThat(added).isEmpty();
+    }
+
+    @Test
+    void butReplacesThoseThatDie() {
+        var network = new VirtualNetwork(8, 40);
+        Machine server = hiddenServer(network, network.floodfills.subList(0, 3));
+        server.host();
+        network.run(120_000);
+
+        Set<Endpoint> dead = holdersOf(server, network);
+        dead.forEach(network::evict);
+        network.run(180_000);
+
+        Set<Endpoint> holders = holdersOf(server, network);
+        holders.removeAll(dead);
+        assertThat(holders).hasSizeGreaterThanOrEqualTo(10);
+    }
+
+    @Test
     void itComesBackInTimeWithAnEmptyDiskWhenItsCardsAndHalfOfAllRoutersAreDead() {
         var network = new VirtualNetwork(8, 16);
         List<Machine> cards = network.relays.subList(0, 3);
@@ -62,6 +100,23 @@ class HiddenServerTest {
         server.wipe().host(keys);
 
         assertThat(network.now() - startedAt).isLessThan(35_000);
+    }
+
+    private static void cutOff(Machine server, VirtualNetwork network, long millis) {
+        network.cutOff.add(server.endpoint);
+        network.run(millis);
+        network.cutOff.clear();
+        network.run(90_000);
+    }
+
+    private static Set<Endpoint> holdersOf(Machine server, VirtualNetwork network) {
+        String address = Relay.describe(server.endpoint);
+        return Stream.concat(network.floodfills.stream(), network.relays.stream())
+                .filter(relay -> relay.router().relayRecords().stream()
+                        .anyMatch(record ->
+                                "peer_backup".equals(record.get("kind")) && address.equals(record.get("address"))))
+                .map(relay -> relay.endpoint)
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private static Machine hiddenServer(VirtualNetwork network, List<Machine> cards) {

@@ -29,7 +29,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
 
 /** A floodfill that answers pings, stores nothing, and tells each asker what it is told to. */
-public final class LyingFloodfill extends AnsweringIntruder {
+public class LyingFloodfill extends AnsweringIntruder {
     public static final FloodfillTable PLACES = new FloodfillTable(Internet.PUBLIC);
 
     public final RouterInfo routerInfo;

@@ -52,16 +52,20 @@ public final class ProxiedRpc extends PeerRpc {
         return new Caller() {
             @Override
             public void onAnswer(WireReader answer) throws Malformed {
-                proxies.onOutcome(proxy, true);
+                note(proxy, true);
                 caller.onAnswer(answer);
             }
 
             @Override
             public void onFailure() {
-                proxies.onOutcome(proxy, false);
+                note(proxy, false);
                 caller.onFailure();
             }
         };
+    }
+
+    private void note(Contact proxy, boolean answered) {
+        for (Contact other : proxies.onOutcome(proxy, answered)) Pong.ask(this, other, _ -> {});
     }
 
     /** One call. It fails only when proxies in two subnets have had no answer, or no other can be asked. */

@@ -1,6 +1,7 @@
 package org.hollowmere.core.netdb.membership;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,7 +32,14 @@ public final class Proxies {
     private final Map<Contact, Boolean> answers = new LinkedHashMap<>();
 
     private final Set<Contact> standIns = new LinkedHashSet<>();
+    /** Those that have been pinged since they last answered. */
+    private final Set<Contact> pinged = new HashSet<>();
+
     private long shortSince;
+    /** Whether enough have answered at some time since the start. */
+    private boolean hasHadEnough;
+    /** From then on, the only saved peer that may be dialled. */
+    private @Nullable Contact onTrial;
 
     public Proxies(
             Environment env,
@@ -56,14 +64,13 @@ public final class Proxies {
 
     /** Whether a call to this router goes directly. */
     boolean mayDial(Contact router) {
-        return all().anyMatch(router.withoutZeroRttKey()::equals)
-                || (needsStandIns() && savedPeers.contains(router.withoutZeroRttKey()));
+        return Stream.concat(all(), possibleStandIns()).anyMatch(router.withoutZeroRttKey()::equals);
     }
 
     /** One in none of these subnets, and if possible one that answers. */
     @Nullable
     Contact choose(Set<Long> apartFrom) {
-        List<Contact> candidates = Stream.concat(all(), needsStandIns() ? savedPeers.stream() : Stream.empty())
+        List<Contact> candidates = Stream.concat(all(), possibleStandIns())
                 .filter(proxy -> !apartFrom.contains(subnet(proxy)))
                 .toList();
         return env.sample(candidates, candidates.size()).stream()
@@ -75,12 +82,23 @@ public final class Proxies {
         return answers.getOrDefault(proxy, false);
     }
 
-    void onOutcome(Contact router, boolean answered) {
+    /**
+     * Returns the proxies to ping, so that no saved peer is dialled while enough are up. That a forwarded call timed out
+     * proves nothing of its proxy, since the target can bring that about.
+     */
+    List<Contact> onOutcome(Contact router, boolean answered) {
         Contact proxy = router.withoutZeroRttKey();
-        if (!isShort()) shortSince = env.now();
-        else if (answered && savedPeers.contains(proxy)) standIns.add(proxy);
+        boolean lineIsBack = answered && hasHadEnough && !answers.containsValue(true);
+        if (isShort() && answered && savedPeers.contains(proxy)) standIns.add(proxy);
+        if (!isShort() || lineIsBack) shortSince = env.now();
         answers.put(proxy, answered);
-        answers.keySet().retainAll(all().toList());
+        List<Contact> all = all().toList();
+        answers.keySet().retainAll(all);
+        pinged.removeIf(other -> lineIsBack || isAnswering(other) || !all.contains(other));
+        if (proxy.equals(onTrial)) onTrial = null;
+        hasHadEnough |= !isShort();
+        if (savedPeers.isEmpty() || !isShort() || (answered && !lineIsBack)) return List.of();
+        return all.stream().filter(other -> !isAnswering(other) && pinged.add(other)).toList();
     }
 
     long subnet(Contact router) {
@@ -93,8 +111,20 @@ public final class Proxies {
                 .distinct();
     }
 
-    private boolean needsStandIns() {
-        return isShort() && env.now() - shortSince >= RestartTimers.FIRST_PEERS_TIMEOUT;
+    /**
+     * A start must be quick. Later on, silence most likely means that our own line is down, and whoever is being dialled
+     * when it comes back sees that. So they are then tried one at a time.
+     */
+    private Stream<Contact> possibleStandIns() {
+        if (!isShort() || env.now() - shortSince < RestartTimers.FIRST_PEERS_TIMEOUT) return Stream.empty();
+        if (!hasHadEnough) return savedPeers.stream();
+        if (onTrial == null) {
+            List<Contact> tried = all().toList();
+            List<Contact> others =
+                    savedPeers.stream().filter(peer -> !tried.contains(peer)).toList();
+            onTrial = env.sample(others, 1).stream().findFirst().orElse(null);
+        }
+        return Stream.ofNullable(onTrial);
     }
 
     private boolean isShort() {

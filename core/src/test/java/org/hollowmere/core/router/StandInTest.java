@@ -1,0 +1,112 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.hollowmere.core.link.Link;
+import org.hollowmere.core.netdb.LyingFloodfill;
+import org.hollowmere.core.netdb.record.NetDbFrame;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A saved peer that is dialled learns where an unlisted router is, so none may be while its cards and guards are up. */
+@Tag("slow")
+class StandInTest {
+    private static final int CARDS = 3;
+
+    private final VirtualNetwork network = new VirtualNetwork(8, 24);
+
+    @Test
+    void aFloodfillCannotMakeTheProxiesSeemDead() {
+        var spy = new Spy(network);
+        network.floodfills.forEach(spy::announceTo);
+        network.run(30_000);
+        Machine desk = desk();
+        spy.spoils = true;
+
+        List<VirtualNetwork.Packet> packets = network.capture();
+        for (int start = 0; start < 5; start++) {
+            desk.restart();
+            desk.hostUnpublished();
+            network.run(60_000);
+        }
+
+        assertThat(spy.spoilt).isPositive();
+        assertThat(strangersDialled(desk, packets)).isEmpty();
+    }
+
+    /** Whoever is dialled as the line comes back can match that with the return of a known address. */
+    @Test
+    void fewSeeItsLineComeBack() {
+        Machine desk = desk();
+        for (int outage = 0; outage < 5; outage++) {
+            network.cutOff.add(desk.endpoint);
+            network.run(60_000);
+            network.cutOff.clear();
+            List<VirtualNetwork.Packet> packets = network.capture();
+            network.run(30_000);
+
+            assertThat(strangersDialled(desk, packets)).hasSizeLessThanOrEqualTo(2);
+        }
+    }
+
+    @Test
+    void itStillFindsStandInsWhenAllRelaysButTheFloodfillsDie() {
+        Machine desk = desk();
+        desk.restart();
+        network.run(30_000);
+        network.relays.forEach(relay -> network.evict(relay.endpoint));
+        network.addFloodfill();
+
+        network.run(120_000);
+        network.runUntil(() -> desk.router().status().knownFloodfills() == 9);
+    }
+
+    private Machine desk() {
+        Machine desk = network.join(network.relays.subList(0, CARDS).stream().map(Machine::introduction).toList());
+        desk.becomeClient();
+        desk.hostUnpublished();
+        network.run(30_000);
+        desk.restart();
+        desk.hostUnpublished();
+        return desk;
+    }
+
+    private Set<Endpoint> strangersDialled(Machine desk, List<VirtualNetwork.Packet> packets) {
+        var dialled = new HashSet<Endpoint>();
+        for (VirtualNetwork.Packet packet : packets) {
+            if (packet.from().equals(desk.endpoint)) dialled.add(packet.to());
+        }
+        network.relays.subList(0, CARDS).forEach(card -> dialled.remove(card.endpoint));
+        desk.guards().forEach(guard -> dialled.remove(guard.endpoint()));
+        return dialled;
+    }
+
+    /** It answers a forwarded call with the first of two parts, twice. The proxy is content, and the caller waits. */
+    private static final class Spy extends LyingFloodfill {
+        boolean spoils;
+        int spoilt;
+
+        Spy(VirtualNetwork network) {
+            super(network, network.newSubnet());
+        }
+
+        @Override
+        protected void onFrame(Link link, int type, WireReader body) throws Malformed {
+            if (!spoils || type != NetDbFrame.SIGNED_CALL) {
+                super.onFrame(link, type, body);
+                return;
+            }
+            spoilt++;
+            byte[] part = new WireWriter().u8(NetDbFrame.RETURN).i64(body.i64()).u8(0).u8(2).u8(0).toBytes();
+            link.send(part);
+            link.send(part);
+        }
+    }
+}
