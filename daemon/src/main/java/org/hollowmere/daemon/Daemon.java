@@ -59,6 +59,7 @@ public final class Daemon implements AutoCloseable {
 
     private final Deque<AutoCloseable> parts;
     private final DataDirectory directory;
+    private final InetSocketAddress listen;
     private final RouterLoop loop;
     private final Worker disk;
     private final Mailboxes mailboxes;
@@ -70,7 +71,9 @@ public final class Daemon implements AutoCloseable {
         parts.push(directory.lock());
         Crypto crypto = new SodiumCrypto();
         Role role = Role.of(settings, directory, Runtime.getRuntime().maxMemory());
+        listen = listen(settings, role, crypto);
         loop = newLoop(settings, role, harness, crypto);
+        loop.destinations().limitAddresses(role.maxAddresses());
         disk = new Worker("disk", loop);
         upkeep = new Upkeep(loop, directory, disk);
         new HeapTrimmer(loop, Runtime.getRuntime()::totalMemory, System::gc).start();
@@ -103,7 +106,7 @@ public final class Daemon implements AutoCloseable {
             var daemon = new Daemon(settings, harness, parts);
             daemon.loop.start();
             LOG.info(
-                    "Started on UDP port {}, with data in {}", settings.listen().getPort(), settings.data());
+                    "Started on UDP port {}, with data in {}", daemon.port(), settings.data());
             return daemon;
         } catch (Problem e) {
             closeAll(parts);
@@ -113,6 +116,11 @@ public final class Daemon implements AutoCloseable {
 
     public RouterLoop loop() {
         return loop;
+    }
+
+    /** The UDP port, or 0 if the system chose it. */
+    public int port() {
+        return listen.getPort();
     }
 
     public DataDirectory directory() {
@@ -192,7 +200,6 @@ public final class Daemon implements AutoCloseable {
         // With a new identity, a host that used to be a relay cannot be dialled by its old contact card.
         Seed identity = role.listed() ? directory.routerIdentity() : Seed.generate(new SecureRandom());
         byte[] savedPeers = directory.savedPeers();
-        InetSocketAddress listen = settings.listen();
         Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
         RouterConfig config = config(settings, role, internet)
                 .withMaxGuards(settings.maxGuards())
@@ -221,8 +228,15 @@ public final class Daemon implements AutoCloseable {
         }
     }
 
-    private static RouterConfig config(Settings settings, Role role, Internet internet) {
-        Endpoint endpoint = UdpSocket.endpointOf(settings.listen());
+    private static InetSocketAddress listen(Settings settings, Role role, Crypto crypto) {
+        InetSocketAddress asked = settings.listen();
+        boolean isDefault = asked.getAddress().isAnyLocalAddress() && asked.getPort() == Settings.DEFAULT_PORT;
+        if (role.listed() || !isDefault) return asked;
+        return new InetSocketAddress(asked.getAddress(), SecretPort.of(settings.data(), crypto));
+    }
+
+    private RouterConfig config(Settings settings, Role role, Internet internet) {
+        Endpoint endpoint = UdpSocket.endpointOf(listen);
         int upKbit = settings.upKbit();
         // No way of opening a destination gets past a limit of no tunnels.
         int maxTunnels = role.mayHaveDestinations() ? settings.maxTunnels() : 0;

@@ -11,6 +11,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.netdb.client.Aliases;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.router.Router;
+import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
@@ -36,7 +37,11 @@ public final class Destinations implements Opener {
 
     private final Host router;
     private final LongPredicate hasPassed;
-    private final Map<Seed, Destination> online = new HashMap<>();
+    private final Map<Seed, Hosted> online = new HashMap<>();
+    /** The addresses that are published, or have a place kept for them. */
+    private final Set<Seed> places = new HashSet<>();
+
+    private int maxAddresses = RouterConfig.SHARED_MEMORY;
     private boolean stopping;
 
     Destinations(Host router, LongPredicate hasPassed) {
@@ -54,7 +59,30 @@ public final class Destinations implements Opener {
     public Destination open(Seed keys, boolean publish, Destination.Listener owner) throws Refused {
         if (stopping) throw new Refused(Reason.NOT_READY);
         if (isOpen(keys)) throw new Refused(Reason.NO_CAPACITY);
-        return new Hosted(keys, publish, owner);
+        if (publish) reserve(keys);
+        try {
+            return new Hosted(keys, publish, owner);
+        } finally {
+            release(keys);
+        }
+    }
+
+    /** As in {@link RouterConfig}. */
+    public void limitAddresses(int count) {
+        maxAddresses = count;
+    }
+
+    /** Keeps one of the limited places for an address until it is opened or {@linkplain #release released}. */
+    public void reserve(Seed keys) throws Refused {
+        if (maxAddresses == RouterConfig.SHARED_MEMORY || places.contains(keys)) return;
+        if (places.size() >= maxAddresses) throw new Refused(Reason.NO_CAPACITY);
+        places.add(keys);
+    }
+
+    /** Has no effect on an address that is published. */
+    public void release(Seed keys) {
+        Hosted hosted = online.get(keys);
+        if (hosted == null || !hosted.published) places.remove(keys);
     }
 
     /** Closes every destination, so that peers learn of it at once and do not wait for their 60 s deadline. */
@@ -70,6 +98,7 @@ public final class Destinations implements Opener {
 
     private final class Hosted implements Destination, Destination.Listener {
         private final Seed keys;
+        private final boolean published;
         private final Destination.Listener owner;
         private final Destination destination;
         private final Set<Stream> known = new HashSet<>();
@@ -85,6 +114,7 @@ public final class Destinations implements Opener {
 
         Hosted(Seed keys, boolean publish, Destination.Listener owner) throws Refused {
             this.keys = keys;
+            this.published = publish;
             this.owner = owner;
             destination = router.open(keys, publish, this);
             online.put(keys, this);
@@ -133,6 +163,7 @@ public final class Destinations implements Opener {
             if (closed) return;
             closed = true;
             online.remove(keys);
+            release(keys);
             destination.close();
         }
 

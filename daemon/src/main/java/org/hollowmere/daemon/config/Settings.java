@@ -30,6 +30,7 @@ public record Settings(
         int maxAddresses,
         int mailQuotaMib,
         AppSettings apps) {
+    public static final int DEFAULT_PORT = 7470;
     public static final int DEFAULT_MAIL_QUOTA_MIB = 2048;
 
     /** A router of a private network, with defaults for all else. */

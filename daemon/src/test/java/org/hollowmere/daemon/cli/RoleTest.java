@@ -122,9 +122,45 @@ class RoleTest {
     }
 
     @Test
-    void soIsANumberThatTheHeapCannotHold() {
+    void aMailboxKeepsItsPlaceWhileItIsLoaded() throws Exception {
+        directory.destinationKeys("box");
+        Files.createDirectories(directory.mailFile("box").getParent());
+        Files.createFile(directory.mailFile("box"));
+
+        assertThatThrownBy(() -> start("--max-addresses=1", "--serve=a=127.0.0.1:1").close())
+                .hasMessageContaining("Cannot serve");
+    }
+
+    @Test
+    void aMailboxThatWasRefusedDoesNotCompeteAtTheNextStart() throws Exception {
+        try (Daemon _ = start("--max-addresses=1", "--serve=a=127.0.0.1:1");
+                Client client = Client.connect(directory.root())) {
+            assertThatThrownBy(() -> client.openMailbox("box"))
+                    .isInstanceOfSatisfying(
+                            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo("no_capacity"));
+        }
+        assertThat(directory.mailboxNames()).isEmpty();
+    }
+
+    /** A scanner can tell an open port from a closed one. Backups are offered to the port of the last run. */
+    @Test
+    void anUnlistedRouterKeepsOffTheWellKnownPortAndKeepsItsOwn() throws Exception {
+        int port = portByDefault();
+
+        assertThat(port).isNotEqualTo(Settings.DEFAULT_PORT).isEqualTo(portByDefault());
+    }
+
+    @Test
+    void aNumberOfAddressesThatTheHeapCannotHoldIsRefused() {
         assertThatThrownBy(() -> Role.of(settings("--max-addresses=5"), directory, MemoryPlan.SHIPPED.heapBytes()))
                 .hasMessageContaining("only 4 addresses");
+    }
+
+    private int portByDefault() throws Exception {
+        directory.savePeers(new byte[1]);
+        try (Daemon daemon = Daemon.start(parse(List.of("router", "--data=" + directory.root())))) {
+            return daemon.port();
+        }
     }
 
     private void assertRefused(String... options) {
@@ -141,6 +177,10 @@ class RoleTest {
         var arguments = new ArrayList<>(
                 List.of("router", "--data=" + directory.root(), "--listen=127.0.0.1:" + FreePorts.next()));
         arguments.addAll(List.of(options));
+        return parse(arguments);
+    }
+
+    private static Settings parse(List<String> arguments) {
         var command = Main.commandLine("router")
                 .parseArgs(arguments.toArray(String[]::new))
                 .subcommand()
