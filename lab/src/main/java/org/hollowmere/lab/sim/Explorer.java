@@ -26,11 +26,15 @@ import org.hollowmere.lab.scenario.Plan;
 import org.hollowmere.lab.scenario.Scenario;
 
 /** The fault search: many small random runs side by side, each checked against every promise. */
-record Explorer(boolean standInCrypto) {
+record Explorer(boolean standInCrypto, boolean unlisted) {
     private static final long PROGRESS_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** A restart that takes longer keeps its promise, but shows where the next failure will come from. */
     private static final long NEAR_MISS_MILLIS = 30_000;
+
+    Explorer(boolean standInCrypto) {
+        this(standInCrypto, false);
+    }
 
     /**
      * @param otherProblems the description of a crash, or those of the broken promises other than the fourth
@@ -83,7 +87,7 @@ record Explorer(boolean standInCrypto) {
 
     Result run(Scenario scenario) throws IOException, InterruptedException {
         var plan = new Plan(scenario);
-        Settings settings = RandomScenario.settings(scenario.seed(), standInCrypto);
+        Settings settings = RandomScenario.settings(scenario.seed(), standInCrypto, unlisted);
         var faults = new ArrayList<Fault>();
         try (var scratch = new Scratch()) {
             Path out = scratch.resolve("run");
@@ -100,7 +104,7 @@ record Explorer(boolean standInCrypto) {
     /** @param redrawn which of the seed's redrawn plans, from 1; or 0 for the plan that it kept */
     String replay(long seed, int redrawn) {
         return "./hollowmere sim --explore --seed " + seed + (redrawn == 0 ? "" : " --redrawn " + redrawn)
-                + (standInCrypto ? "" : " --crypto real") + " --out out/explore-" + seed;
+                + (unlisted ? " --unlisted" : "") + (standInCrypto ? "" : " --crypto real") + " --out out/explore-" + seed;
     }
 
     private List<Result> runAllDrawn(long seed) throws IOException, InterruptedException {

@@ -58,9 +58,9 @@ final class RandomScenario {
     }
 
     /** Blinded keys change at midnight, so many runs cross it. */
-    static Settings settings(long seed, boolean standInCrypto) {
+    static Settings settings(long seed, boolean standInCrypto, boolean unlisted) {
         long beforeMidnight = new SeededRandom(seed).stream("start").nextLong(400_000);
-        return new Settings(1, standInCrypto, MIDNIGHT.minusMillis(beforeMidnight), true);
+        return new Settings(1, standInCrypto, MIDNIGHT.minusMillis(beforeMidnight), true, unlisted);
     }
 
     private ObjectNode file() {

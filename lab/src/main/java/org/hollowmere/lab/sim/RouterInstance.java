@@ -80,8 +80,9 @@ final class RouterInstance {
                 byzantine == null ? honest : byzantine);
         PacketSink network = network(socket);
         processor.beginTurn(clock.now());
+        RouterConfig config = config(planned, world.addresses());
         var setup = new RouterSetup(
-                config(planned, world.addresses()),
+                world.settings().unlisted() && planned.line().hasNat() ? unlisted(config) : config,
                 disk.identity(),
                 planned.bootstrap().stream()
                         .map(floodfill -> world.routerInfos().introduce(floodfill, shardContext.crypto))
@@ -112,6 +113,11 @@ final class RouterInstance {
                         planned.line().told() ? planned.line().upKbit() : RouterConfig.NO_LIMIT,
                         Math.max(RouterConfig.DEFAULT_MAX_TUNNELS, TUNNELS_PER_DESTINATION * planned.destinations()))
                 .withMaxGuards(planned.maxGuards());
+    }
+
+    private static RouterConfig unlisted(RouterConfig config) {
+        return RouterConfig.hiddenServer(config.endpoint(), config.internet(), config.upKbit(), config.maxTunnels())
+                .withMaxGuards(config.maxGuards());
     }
 
     private PacketSink network(Socket socket) {

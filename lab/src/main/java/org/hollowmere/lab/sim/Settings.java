@@ -10,9 +10,14 @@ import org.hollowmere.core.crypto.SodiumCrypto;
  * @param threads changes only how long the run takes
  * @param start the true time at which the run begins
  * @param unruly whether some applications acknowledge late or never, or close streams at random
+ * @param unlisted whether the routers behind NAT are unlisted servers, as a router with no options is
  */
-public record Settings(int threads, boolean standInCrypto, Instant start, boolean unruly) {
+public record Settings(int threads, boolean standInCrypto, Instant start, boolean unruly, boolean unlisted) {
     private static final Instant NOON = Instant.parse("2027-01-04T12:00:00Z");
+
+    public Settings(int threads, boolean standInCrypto, Instant start, boolean unruly) {
+        this(threads, standInCrypto, start, unruly, false);
+    }
 
     public static Settings of(int threads, boolean standInCrypto) {
         return new Settings(threads, standInCrypto, NOON, false);

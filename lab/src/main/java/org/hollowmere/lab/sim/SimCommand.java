@@ -79,6 +79,11 @@ public final class SimCommand implements Callable<Integer> {
     private int redrawn;
 
     @Option(
+            names = "--unlisted",
+            description = "With --explore: the routers behind NAT are unlisted, as a router with no options is.")
+    private boolean unlisted;
+
+    @Option(
             names = "--calm",
             description = "With --explore: search larger networks with no faults, on any lines, for long waits and"
                     + " failures.")
@@ -108,6 +113,7 @@ public final class SimCommand implements Callable<Integer> {
             throw usage("--max-routers goes with --calm, and is at least " + CalmScenario.MIN_ROUTERS);
         }
         if (changing && !calm) throw usage("--changing goes with --calm");
+        if (unlisted && (calm || !explore)) throw usage("--unlisted goes with --explore, and not with --calm");
         if (explore) return explore();
         if (calm) throw usage("--calm goes with --explore");
         if (file != null && seeds != null) return sweep(options.read(file), seeds);
@@ -129,7 +135,7 @@ public final class SimCommand implements Callable<Integer> {
     private int explore() throws BadScenario, IOException, InterruptedException {
         if (file != null && out != null && seeds == null && !calm) {
             return replayExplored(
-                    options.read(file), out, "./hollowmere sim --explore " + options.arguments(file) + " --out " + out);
+                    options.read(file), out, "./hollowmere sim --explore " + (unlisted ? "--unlisted " : "") + options.arguments(file) + " --out " + out);
         }
         if (file != null || options.changesMoreThanSeed()) {
             throw usage("--explore draws its own scenarios; give only --seed");
@@ -140,7 +146,7 @@ public final class SimCommand implements Callable<Integer> {
         long seed = options.seed().orElse(1);
         int count = seeds == null ? DEFAULT_SEEDS : seeds;
         if (calm) return exploreCalm(seed, count);
-        var explorer = new Explorer(isStandIn(true));
+        var explorer = new Explorer(isStandIn(true), unlisted);
         if (out != null) {
             List<Scenario> drawn = RandomScenario.drawUntilInScope(seed);
             if (redrawn < 0 || redrawn >= drawn.size()) throw usage("This seed has no such --redrawn plan");
@@ -155,7 +161,7 @@ public final class SimCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         Files.writeString(Files.createDirectories(directory).resolve("scenario.json"), scenario.json());
         return simulate(
-                new Plan(scenario), RandomScenario.settings(scenario.seed(), isStandIn(true)), directory, replay);
+                new Plan(scenario), RandomScenario.settings(scenario.seed(), isStandIn(true), unlisted), directory, replay);
     }
 
     private int exploreCalm(long seed, int count) throws IOException, InterruptedException {
