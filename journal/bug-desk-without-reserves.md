@@ -11,3 +11,5 @@
 **Fix.** A router that starts with saved guards has the reserves. They are saved too, so they are two more draws in all. In its first run a desk is like a source, and its next start has them.
 
 **Cost.** Whoever can make a desk's four guards fail gets the two draws that it gets from any other router. Six silent guards still take a day: without some such limit, an attacker has guards drawn until one is its own. Run in virtual time only.
+
+**Attacked.** By reading only. The reserves are saved with the other guards, so restarts bring no further draws, and a source has no saved guards. No way was found.

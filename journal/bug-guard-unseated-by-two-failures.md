@@ -13,3 +13,5 @@
 **What is inherent.** Whoever can make a guard fail every time still has it replaced after a day. A router must be able to leave guards that do not work.
 
 **Cost.** The saved peers have version 5. Versions 3 and 4 are still read. Run in virtual time only.
+
+**Attacked.** By reading only. Six failures may all fall in one run, but any tunnel that works clears the count, so one hostile middle hop would have to be drawn six times in a row. No way was found.

@@ -44,3 +44,5 @@ The first test had a floodfill as its victim. It now has the router that a desti
 ## What was run
 
 The tests, on 13 seeds. `sim --explore`, 60 seeds from 93200000, with the lab changed so that every router behind NAT was unlisted: none failed, and no restart took 20 s. Of 100 more from 93201000 only 93201064 failed, by overload, as it does with no unlisted router. The attack was not run on real processes.
+
+**Attacked.** By reading only. Two hostile witnesses can drop an eighth of the table, or keep a mark in it, but that takes two subnets and a lucky draw. One cannot, since a disagreement always calls a third. A floodfill with `--public-location` has nothing left to hide, so its being marked is no fault.

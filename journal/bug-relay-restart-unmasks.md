@@ -23,7 +23,7 @@ Relaying by default and leaving the lists at the first `open` was rejected: the 
 **Two siblings.** An unlisted server, as a newsroom's host already was, still dialled some thirty floodfills at each start, and any of those could make the same match. It now asks through its cards and guards, as a source does.
 And in a small network it drew ten new holders for its peer backups at each start: 28 routers of 48 saw one of five restarts. It now saves its holders, and at most 17 do.
 
-**What is inherent.** Cards, guards and those holders see it restart, and two routers on one machine reboot together. The stop of an older program that both relayed and hosted is seen as all its earlier stops were.
+**What is inherent.** Its guards see it restart ([so do cards and holders](bug-few-see-every-restart.md)), and two routers on one machine reboot together. The stop of an older program that both relayed and hosted is seen as all its earlier stops were.
 
 **Cost.** Users no longer relay for each other, so a network needs volunteers, and a user's traffic is not mixed with relayed traffic. An upgrade needs a decision from whoever hosts. A router whose cards and guards are dead starts 2 s later.
 
@@ -31,3 +31,5 @@ And in a small network it drew ten new holders for its peer backups at each star
 
 **Rerun.** On real processes in a network namespace, without `--testnet`: twelve relays, two default routers and two newsroom hosts carried a message and a `tip send`, a relay refused `listen`, and a directory with both kinds of key did not start.
 `record unlisted` kills, wipes and restarts four default routers, with half of the network and every bootstrap peer dead. Two runs broke only the stated limit on old disks, and the slowest restart took 12 s. One between them [had too few addresses](bug-shared-memory-links-destinations.md). The newsroom's `record --parts hosts` kept every rule. The stranger's attack itself was run only in virtual time.
+
+**Attacked.** [On real processes](unmasking-again.md) the lists showed no host, but [a port scan](bug-scanner-sees-restarts.md) did, and so could [one floodfill](bug-stand-ins-unmask.md). A folder of 550eb3a8 with four mailboxes was refused with the hint, and moving it lost no mail. The package now says so when it is upgraded.

@@ -23,3 +23,5 @@ With `--max-addresses 0` any number share, as before. So they do with `--public-
 
 **The test** of three addresses now has the shipped heap, since one of 64 MB holds a single part. The earlier test is kept unchanged, for the open bug. The attack was not run on real processes.
 One run of `record unlisted` failed because its routers want five addresses and were allowed four: whichever opened last after a restart was refused, once a mailbox. So the limit must cover all that a router hosts, and a number that the heap cannot hold now stops the start.
+
+**Attacked.** By reading, no pool is left that two published addresses share. But the limit let [a mailbox lose its place](bug-mailbox-loses-its-place.md).

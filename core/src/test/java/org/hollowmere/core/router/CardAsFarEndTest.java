@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
@@ -16,20 +17,30 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class CardAsFarEndTest {
     @Test
-    void aSourcesTunnelsNeverEndAtItsCards() {
+    void aSourcesTunnelsNeverEndAtACardThatItHasDialled() {
+        var network = new VirtualNetwork(12, 48);
+        assertNoFarEndIsDialled(network, network.relays.subList(0, 12));
+    }
+
+    @Test
+    void norWhenItsListNamesEveryRouter() {
+        var network = new VirtualNetwork(8, 24);
+        var cards = new ArrayList<>(network.floodfills);
+        cards.addAll(network.relays);
+        assertNoFarEndIsDialled(network, cards);
+    }
+
+    /** With no options, a router visits sites and sends messages too. It also dials the holders of its backups. */
+    @Test
+    void norDoThoseOfAnUnlistedServer() {
         var network = new VirtualNetwork(12, 48);
         List<Machine> cards = network.relays.subList(0, 12);
-        var farEnds = new ArrayList<Endpoint>();
-        for (int visit = 0; visit < 20; visit++) {
-            Machine laptop = visitor(network, cards);
-            laptop.hostUnpublished()
-                    .paths
-                    .forEach(path -> farEnds.add(path.getLast().endpoint()));
-            network.evict(laptop.endpoint);
+        for (int start = 0; start < 20; start++) {
+            Machine server = join(network, cards, Machine::becomeHiddenServer);
+            assertThat(farEnds(server.hostUnpublished()))
+                    .doesNotContainAnyElementsOf(cards.stream().map(card -> card.endpoint).toList());
+            network.evict(server.endpoint);
         }
-        assertThat(farEnds)
-                .doesNotContainAnyElementsOf(
-                        cards.stream().map(card -> card.endpoint).toList());
     }
 
     @Test
@@ -39,13 +50,30 @@ class CardAsFarEndTest {
         var cards = new ArrayList<>(network.floodfills);
         cards.addAll(network.relays);
 
-        assertThat(visitor(network, cards).hostUnpublished().tell(host, new byte[100]))
+        assertThat(join(network, cards, Machine::becomeClient).hostUnpublished().tell(host, new byte[100]))
                 .isLessThan(10_000);
     }
 
-    private static Machine visitor(VirtualNetwork network, List<Machine> cards) {
+    private static void assertNoFarEndIsDialled(VirtualNetwork network, List<Machine> cards) {
+        for (int visit = 0; visit < 20; visit++) {
+            List<VirtualNetwork.Packet> packets = network.capture();
+            Machine laptop = join(network, cards, Machine::becomeClient);
+            List<Endpoint> farEnds = farEnds(laptop.hostUnpublished());
+            assertThat(packets)
+                    .filteredOn(packet -> packet.from().equals(laptop.endpoint))
+                    .extracting(VirtualNetwork.Packet::to)
+                    .doesNotContainAnyElementsOf(farEnds);
+            network.evict(laptop.endpoint);
+        }
+    }
+
+    private static List<Endpoint> farEnds(App app) {
+        return app.paths.stream().map(path -> path.getLast().endpoint()).toList();
+    }
+
+    private static Machine join(VirtualNetwork network, List<Machine> cards, Consumer<Machine> role) {
         Machine laptop = network.join(cards.stream().map(Machine::introduction).toList());
-        laptop.becomeClient();
+        role.accept(laptop);
         return laptop;
     }
 }

@@ -13,6 +13,7 @@ import org.hollowmere.core.tunnel.relay.Relay;
 import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unlisted router that hosts an address. Whoever sees it restart, and knows the address, has found it. */
 @Tag("slow")
@@ -31,6 +32,21 @@ class HiddenServerTest {
         cards.forEach(card -> seenBy.remove(card.endpoint));
         server.guards().forEach(guard -> seenBy.remove(guard.endpoint()));
         assertThat(seenBy).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("It asks its cards for the table and for a peer list, although its guards could do so.")
+    void itsCardsNeedNotWhileItsGuardsAreUp() {
+        var network = new VirtualNetwork(8, 24);
+        Machine server = hiddenServer(network, network.relays.subList(0, 8));
+        Seed keys = Seed.generate(network.random);
+        server.host(keys);
+        network.run(30_000);
+
+        Set<Endpoint> seenBy = whoSeesARestart(network, server, keys);
+
+        server.guards().forEach(guard -> seenBy.remove(guard.endpoint()));
+        assertThat(network.relays.subList(0, 8)).noneMatch(card -> seenBy.contains(card.endpoint));
     }
 
     /** There it also has holders for its peer backups. If they changed, every relay would soon have been one. */

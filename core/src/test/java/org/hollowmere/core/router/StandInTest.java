@@ -45,6 +45,7 @@ class StandInTest {
     @Test
     void fewSeeItsLineComeBack() {
         Machine desk = desk();
+        var standIns = new HashSet<Endpoint>();
         for (int outage = 0; outage < 5; outage++) {
             network.cutOff.add(desk.endpoint);
             network.run(60_000);
@@ -52,7 +53,9 @@ class StandInTest {
             List<VirtualNetwork.Packet> packets = network.capture();
             network.run(30_000);
 
-            assertThat(strangersDialled(desk, packets)).hasSizeLessThanOrEqualTo(2);
+            int before = standIns.size();
+            standIns.addAll(strangersDialled(desk, packets));
+            assertThat(standIns.size() - before).isLessThanOrEqualTo(2);
         }
     }
 

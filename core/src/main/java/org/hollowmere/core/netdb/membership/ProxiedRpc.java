@@ -49,6 +49,7 @@ public final class ProxiedRpc extends PeerRpc {
     }
 
     private Caller noting(Contact proxy, Caller caller) {
+        proxies.onDialling(proxy);
         return new Caller() {
             @Override
             public void onAnswer(WireReader answer) throws Malformed {

@@ -110,7 +110,7 @@ public final class CircuitManager {
     }
 
     /** See {@link PathSelector#avoidAsFarEnds}. */
-    public void avoidAsFarEnds(List<Contact> cards) {
+    public void avoidAsFarEnds(Set<Contact> cards) {
         selector.avoidAsFarEnds(cards);
     }
 

@@ -39,7 +39,7 @@ public final class PathSelector {
     private final RelayList relays;
     private final Reputation reputation;
     private final RelayRoles roles;
-    private Set<Long> cardSubnets = Set.of();
+    private Set<Contact> cards = Set.of();
 
     public PathSelector(RandomGenerator random, Internet internet, RelayList relays, Reputation reputation) {
         this.random = random;
@@ -53,9 +53,9 @@ public final class PathSelector {
         return roles;
     }
 
-    /** A card sees a visitor's address, so like a guard it must not see where the visitor's tunnels lead. */
-    public void avoidAsFarEnds(List<Contact> cards) {
-        cardSubnets = cards.stream().map(this::subnet).collect(Collectors.toUnmodifiableSet());
+    /** A card sees an unlisted router's address, so like a guard it must not see where its tunnels lead. The set may grow. */
+    public void avoidAsFarEnds(Set<Contact> cards) {
+        this.cards = cards;
     }
 
     /**
@@ -78,7 +78,8 @@ public final class PathSelector {
 
     /** Cards stay if they are most of the working far ends, or the few others, who may be hostile, would end every tunnel. */
     private List<RelayList.Entry> withoutCards(List<RelayList.Entry> from) {
-        if (cardSubnets.isEmpty()) return from;
+        if (cards.isEmpty()) return from;
+        Set<Long> cardSubnets = cards.stream().map(this::subnet).collect(Collectors.toSet());
         Set<Long> farEnds = from.stream()
                 .map(RelayList.Entry::contact)
                 .filter(relay -> roles.allow(relay, Role.FAR_END) && !reputation.isBanned(relay.id()))
