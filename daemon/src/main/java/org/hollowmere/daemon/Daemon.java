@@ -105,8 +105,7 @@ public final class Daemon implements AutoCloseable {
         try {
             var daemon = new Daemon(settings, harness, parts);
             daemon.loop.start();
-            LOG.info(
-                    "Started on UDP port {}, with data in {}", daemon.port(), settings.data());
+            LOG.info("Started on UDP port {}, with data in {}", daemon.port(), settings.data());
             return daemon;
         } catch (Problem e) {
             closeAll(parts);

@@ -28,7 +28,11 @@ final class SecretPort {
     private SecretPort() {}
 
     static int of(Path data, Crypto crypto) {
-        String secret = String.join("\n", machineId(), outwardInterface(), data.toAbsolutePath().normalize().toString());
+        String secret = String.join(
+                "\n",
+                machineId(),
+                outwardInterface(),
+                data.toAbsolutePath().normalize().toString());
         return FIRST + Bytes.u16(crypto.hash(secret.getBytes(UTF_8)), 0) % (LAST - FIRST + 1);
     }
 

@@ -79,7 +79,8 @@ final class BackupDepositor {
     }
 
     List<Contact> holdersToSave() {
-        return Stream.concat(formerHolders.stream(), extraHolders.values().stream().map(Holder::contact))
+        return Stream.concat(
+                        formerHolders.stream(), extraHolders.values().stream().map(Holder::contact))
                 .distinct()
                 .limit(HOLDERS_IF_SMALL)
                 .toList();

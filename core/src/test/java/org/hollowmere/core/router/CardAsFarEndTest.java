@@ -38,7 +38,8 @@ class CardAsFarEndTest {
         for (int start = 0; start < 20; start++) {
             Machine server = join(network, cards, Machine::becomeHiddenServer);
             assertThat(farEnds(server.hostUnpublished()))
-                    .doesNotContainAnyElementsOf(cards.stream().map(card -> card.endpoint).toList());
+                    .doesNotContainAnyElementsOf(
+                            cards.stream().map(card -> card.endpoint).toList());
             network.evict(server.endpoint);
         }
     }

@@ -72,7 +72,9 @@ class StandInTest {
     }
 
     private Machine desk() {
-        Machine desk = network.join(network.relays.subList(0, CARDS).stream().map(Machine::introduction).toList());
+        Machine desk = network.join(network.relays.subList(0, CARDS).stream()
+                .map(Machine::introduction)
+                .toList());
         desk.becomeClient();
         desk.hostUnpublished();
         network.run(30_000);
@@ -107,7 +109,13 @@ class StandInTest {
                 return;
             }
             spoilt++;
-            byte[] part = new WireWriter().u8(NetDbFrame.RETURN).i64(body.i64()).u8(0).u8(2).u8(0).toBytes();
+            byte[] part = new WireWriter()
+                    .u8(NetDbFrame.RETURN)
+                    .i64(body.i64())
+                    .u8(0)
+                    .u8(2)
+                    .u8(0)
+                    .toBytes();
             link.send(part);
             link.send(part);
         }

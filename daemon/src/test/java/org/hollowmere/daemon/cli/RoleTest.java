@@ -127,7 +127,8 @@ class RoleTest {
         Files.createDirectories(directory.mailFile("box").getParent());
         Files.createFile(directory.mailFile("box"));
 
-        assertThatThrownBy(() -> start("--max-addresses=1", "--serve=a=127.0.0.1:1").close())
+        assertThatThrownBy(() ->
+                        start("--max-addresses=1", "--serve=a=127.0.0.1:1").close())
                 .hasMessageContaining("Cannot serve");
     }
 

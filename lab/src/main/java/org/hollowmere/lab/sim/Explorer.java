@@ -104,7 +104,8 @@ record Explorer(boolean standInCrypto, boolean unlisted) {
     /** @param redrawn which of the seed's redrawn plans, from 1; or 0 for the plan that it kept */
     String replay(long seed, int redrawn) {
         return "./hollowmere sim --explore --seed " + seed + (redrawn == 0 ? "" : " --redrawn " + redrawn)
-                + (unlisted ? " --unlisted" : "") + (standInCrypto ? "" : " --crypto real") + " --out out/explore-" + seed;
+                + (unlisted ? " --unlisted" : "") + (standInCrypto ? "" : " --crypto real") + " --out out/explore-"
+                + seed;
     }
 
     private List<Result> runAllDrawn(long seed) throws IOException, InterruptedException {

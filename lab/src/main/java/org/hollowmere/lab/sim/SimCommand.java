@@ -135,7 +135,10 @@ public final class SimCommand implements Callable<Integer> {
     private int explore() throws BadScenario, IOException, InterruptedException {
         if (file != null && out != null && seeds == null && !calm) {
             return replayExplored(
-                    options.read(file), out, "./hollowmere sim --explore " + (unlisted ? "--unlisted " : "") + options.arguments(file) + " --out " + out);
+                    options.read(file),
+                    out,
+                    "./hollowmere sim --explore " + (unlisted ? "--unlisted " : "") + options.arguments(file)
+                            + " --out " + out);
         }
         if (file != null || options.changesMoreThanSeed()) {
             throw usage("--explore draws its own scenarios; give only --seed");
@@ -161,7 +164,10 @@ public final class SimCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         Files.writeString(Files.createDirectories(directory).resolve("scenario.json"), scenario.json());
         return simulate(
-                new Plan(scenario), RandomScenario.settings(scenario.seed(), isStandIn(true), unlisted), directory, replay);
+                new Plan(scenario),
+                RandomScenario.settings(scenario.seed(), isStandIn(true), unlisted),
+                directory,
+                replay);
     }
 
     private int exploreCalm(long seed, int count) throws IOException, InterruptedException {

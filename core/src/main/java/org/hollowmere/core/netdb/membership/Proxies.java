@@ -130,7 +130,9 @@ public final class Proxies {
         if (proxy.equals(onTrial)) onTrial = null;
         hasHadEnough |= !isShort();
         if (otherPeers.isEmpty() || !isShort() || (answered && !lineIsBack)) return List.of();
-        return all.stream().filter(other -> !isAnswering(other) && pinged.add(other)).toList();
+        return all.stream()
+                .filter(other -> !isAnswering(other) && pinged.add(other))
+                .toList();
     }
 
     long subnet(Contact router) {
