@@ -23,4 +23,5 @@ It is for a session that exists, and never answers a lookup or opens a stream, s
 
 **Wrong guesses.** The retry budget, for the first, and `PathConflicts`, for the second. Forty-five draws of whole routers did not show the second, since it needs a lease to be replaced just before.
 
-**Rerun.** Both tests fail without their cures, and pass on eleven seeds.
+**Rerun.** Both tests fail without their cures, and pass on eleven seeds. Sixty new seeds of the fault search passed. On real processes, `floodfills` on seed 9232 kept every row;
+that shows little, since it does not fail every time.
