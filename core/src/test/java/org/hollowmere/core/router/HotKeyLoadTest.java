@@ -1,0 +1,78 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Resolver;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A network that is only just large enough to have cache nodes. */
+@Tag("slow")
+class HotKeyLoadTest {
+    private static final int ADDRESSES = 3;
+    private static final int READERS = 36;
+    private static final int ROUNDS = 30;
+
+    private final VirtualNetwork network = new VirtualNetwork(50, 12);
+
+    private static final class Found implements Resolver.Answer {
+        int count;
+
+        @Override
+        public void onFound(LeaseSet leaseSet) {
+            count++;
+        }
+
+        @Override
+        public void onFailed(Reason reason) {
+            throw new IllegalStateException(reason.code());
+        }
+
+        @Override
+        public void onLapsed() {
+            throw new IllegalStateException("lapsed");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A key's half of 50 floodfills, less its replicas, is too few cache nodes")
+    void noFloodfillServesOverTwiceItsShareOfAPopularAddress() {
+        List<App> readers = IntStream.range(0, READERS)
+                .mapToObj(i -> network.relays.get(ADDRESSES + i % 9).hostUnpublished())
+                .toList();
+        for (Machine host : network.relays.subList(0, ADDRESSES)) {
+            App celebrity = host.host();
+            network.run(5_000);
+            askAgainAndAgain(readers, celebrity); // Until the replicas push the record to every cache node.
+            long[] before = requests();
+            askAgainAndAgain(readers, celebrity);
+            long[] after = requests();
+            LongSummaryStatistics load = IntStream.range(0, after.length)
+                    .mapToLong(i -> after[i] - before[i])
+                    .summaryStatistics();
+            assertThat((double) load.getMax()).isLessThanOrEqualTo(2 * load.getAverage());
+        }
+    }
+
+    private void askAgainAndAgain(List<App> readers, App celebrity) {
+        for (int round = 0; round < ROUNDS; round++) {
+            var found = new Found();
+            for (App reader : readers) {
+                reader.destination().resolve(celebrity.destination().address(), Long.MAX_VALUE, found);
+            }
+            network.runUntil(() -> found.count == readers.size());
+        }
+    }
+
+    private long[] requests() {
+        return network.floodfills.stream()
+                .mapToLong(machine -> machine.router().status().counters().getOrDefault("floodfill_lookups", 0L))
+                .toArray();
+    }
+}
