@@ -48,7 +48,8 @@ class ClocksGoBackTest {
         stepEveryClock(-HOUR);
         network.run(30_000);
         for (int second = 30; second < 70; second++) {
-            for (App app : hosted) reader.destination().resolve(app.destination().address(), -1, answer);
+            for (App app : hosted)
+                reader.destination().resolve(app.destination().address(), -1, answer);
             network.run(1_000);
         }
 
