@@ -206,8 +206,9 @@ public final class Links {
         context.uplink().favourOwnUntil(time);
     }
 
-    public void setShortOfCpu(boolean isShort) {
-        context.uplink().setShortOfCpu(isShort);
+    /** Lets the pacer make up for turns that are this late. */
+    public void catchUpWith(long lagMillis) {
+        context.uplink().catchUpWith(lagMillis);
     }
 
     /** What the uplink is estimated to carry. It changes, but never exceeds the operator's limit. */

@@ -35,7 +35,7 @@ class PacingTest {
     @Test
     void theUplinkIsFilledByARouterWithThreeTurnsASecond() {
         Node a = network.add(1_000);
-        a.links.setShortOfCpu(true);
+        a.links.catchUpWith(333);
         Node.send(a.connect(b), 0, 2_000, EXPEDITED);
         for (int turn = 0; turn < 30; turn++) {
             a.frozen = false;

@@ -37,8 +37,11 @@ public final class FloodfillPromotion {
     /** Time for the relays near a new floodfill to learn of it and register, which shows whether it is needed. */
     private static final long MIN_TERM_MILLIS = 60_000;
 
-    /** The minimum time between random draws, so that answers which arrive together cause only one. */
-    private static final long DRAW_INTERVAL_MILLIS = 2_000;
+    /** The minimum time between random draws for promotion. Others' promotions take over 3 s to become known. */
+    private static final long DRAW_INTERVAL_MILLIS = 4_000;
+
+    /** The same for stepping down, so that answers which arrive together cause only one draw. */
+    private static final long STEP_DOWN_INTERVAL_MILLIS = 2_000;
 
     /** When a network starts, its relays become reachable together, and must be listed before they can be counted. */
     private static final long FIRST_DRAW_AFTER_MILLIS = 6_000;
@@ -75,7 +78,7 @@ public final class FloodfillPromotion {
         }
         if (own == null || !eligible || env.now() < nextDecisionAt) return;
         if (own.policy() == FloodfillPolicy.IF_NEEDED) {
-            nextDecisionAt = env.now() + DRAW_INTERVAL_MILLIS;
+            nextDecisionAt = env.now() + STEP_DOWN_INTERVAL_MILLIS;
             if (env.random().nextInt(WANTED) == 0 && isSurplus(own)) localInfo.setPromoted(false);
         } else if (isCandidate(own)) {
             boolean drawn = env.random().nextLong(otherCandidates() + 1) < shortage(table, relays.countedSubnets());

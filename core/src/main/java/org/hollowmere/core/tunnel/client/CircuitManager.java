@@ -38,6 +38,7 @@ public final class CircuitManager {
     private final Environment env;
     private final Links links;
     private final BuildBudget budget;
+    private final BuildPriority priority;
     private final Reputation reputation;
     private final PathSelector selector;
     private final GuardSet guards;
@@ -55,6 +56,7 @@ public final class CircuitManager {
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
         budget = new BuildBudget(env.timers());
+        priority = new BuildPriority(env.timers());
         reputation = new Reputation(env.timers());
         selector = new PathSelector(env.random(), internet, relays, reputation);
         guards = new GuardSet(env, links, selector);
@@ -190,6 +192,10 @@ public final class CircuitManager {
 
     BuildBudget budget() {
         return budget;
+    }
+
+    BuildPriority priority() {
+        return priority;
     }
 
     GuardSet guards() {

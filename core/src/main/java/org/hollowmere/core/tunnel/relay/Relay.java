@@ -146,6 +146,11 @@ public final class Relay {
         if (hops.isEmpty()) admission.skipHysteresis();
     }
 
+    /** Smoothed, and under 400 ms. */
+    public long lagMillis() {
+        return admission.lagMillis();
+    }
+
     public boolean isShortOfCpu() {
         return admission.isShortOfCpu();
     }

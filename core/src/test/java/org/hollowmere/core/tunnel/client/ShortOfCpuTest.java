@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.App;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
@@ -74,6 +75,38 @@ class ShortOfCpuTest {
         network.run(3_000);
 
         assertThat(app.destination().isReady()).isTrue();
+    }
+
+    @Test
+    void theOneTryASecondGoesToTunnelsThatAreUsed() {
+        starve(List.of(home), 2);
+        List<App> apps = open();
+
+        starve(List.of(home), 2 * DESTINATIONS + 10);
+
+        assertThat(apps).allMatch(app -> app.tunnels().inbound().size() == 2);
+        assertThat(apps).allMatch(app -> app.callingTunnels().inbound().isEmpty());
+    }
+
+    /** A shortage lasts while the lag is over 40 ms, and a modem may hold only 100 ms. */
+    @Test
+    void aBurstIsNoLongerThanTurnsAreLate() {
+        int kbit = 1_000;
+        var narrow = new VirtualNetwork(4, 20, kbit, FloodfillPolicy.NEVER);
+        Machine slow = narrow.relays.getFirst();
+        slow.host();
+        for (int lag : new int[] {1_000, 1_000, 50, 50, 50, 50, 50, 50, 50}) slow.router().reportLag(lag);
+        narrow.run(1_000);
+        List<VirtualNetwork.Packet> packets = narrow.capture();
+
+        for (int i = 0; i < 48; i++) slow.open(Seed.generate(narrow.random));
+        narrow.run(5);
+
+        int bytes = packets.stream()
+                .filter(packet -> packet.from().equals(slow.endpoint))
+                .mapToInt(packet -> packet.bytes().length)
+                .sum();
+        assertThat(bytes * 8 / kbit).isBetween(70, 130);
     }
 
     private List<Machine> everyone() {
