@@ -55,6 +55,10 @@ class PlantedFaultsTest {
     private static final List<String> LONG =
             List.of("routers=16", "destinations_per_router=1.5", "warmup_s=20", "duration_s=80");
 
+    /** Few destinations draw one tunnel that ends at another's first hop. */
+    private static final List<String> MANY_SENDERS =
+            List.of("routers=16", "destinations_per_router=4", "warmup_s=20", "duration_s=80");
+
     /** Many short conversations among few destinations, so that most open from the cache. */
     private static final List<String> FEW_PEERS = List.of(
             "routers=20",
@@ -187,7 +191,7 @@ class PlantedFaultsTest {
 
     @Test
     void linkageAcrossCopiesOfAMessage() throws Exception {
-        assertThat(linksAcrossCopies(LONG)).contains("MESSAGE GATEWAY", "MESSAGE ENDPOINT");
+        assertThat(linksAcrossCopies(MANY_SENDERS)).contains("MESSAGE GATEWAY", "MESSAGE ENDPOINT");
     }
 
     @Test
