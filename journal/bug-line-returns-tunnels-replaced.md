@@ -13,3 +13,5 @@
 **Cost.** A tunnel whose relay died during such a stall may wait for its missed echoes, as it already did if its moment ended during the stall. It is avoided meanwhile.
 
 **Rerun.** `FailoverTest` on seeds 0 to 12. Nothing was run on real processes.
+
+**Attacked.** By reading only. To prolong the 1.2 s, an attacker must stall every tunnel in use, which already prevented replacement. Two missed echoes still replace a dead tunnel.

@@ -15,3 +15,5 @@ The general hint for `not_ready` names all of its causes, where it blamed tunnel
 **Cost.** `open` can succeed at a moment when a new sender's lookup would fail, as it already could for a plain destination. A reader of a mailbox that is neither published nor reached still waits.
 
 **Rerun.** `one-core` on seeds 7101, 7103 and 7105, and `two-cores` on three seeds, kept R16 in every run. So did three runs before the fix, so the unit test is the evidence: it fails without it.
+
+**Attacked.** By reading only. Every message now calls `onReady`, but a reader is answered, and warned of a restored copy, only once. The reply says nothing about whether that message was stored.

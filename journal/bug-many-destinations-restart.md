@@ -2,7 +2,7 @@
 
     Findings: A7
     Status: open
-    Test: StarvedRestartTest, ShortOfCpuTest, PacingTest, RefusedBuildsTest, CongestedTunnelTest, VerifiedRouterInfosTest
+    Test: StarvedRestartTest, ShortOfCpuTest, PacingTest, RefusedBuildsTest, CongestedTunnelTest, VerifiedRouterInfosTest, StartUpIT
 
 A restart can take over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took up to 56 s in the last runs, where it had taken 76 s.
 
@@ -24,17 +24,17 @@ Real processes, with temporary trace lines and async-profiler. Seconds after the
 ## What was mended
 
 1. **The pacer sent one lead of 20 ms in each turn.** With turns of 400 ms a router used a tenth of its line, and everything waited some 8 s in its queue: echoes, publications, receipts and
-   what it relayed. Short of CPU, it now makes up for 0.5 s of idle line (`Uplink`).
+   what it relayed. Short of CPU, it now makes up for as much idle line as its turns are late (`Uplink`).
 2. **Builds took 60% of a starved router's thread**, and most were refused. Its own lag made builds late and tunnels slow, so 50 pools hedged, replaced and tried six at once. It now builds first
    tunnels two at a time, and all others at one a second (`BuildBudget`).
 3. **Each answer's router infos were verified again**, which was a fifth of the thread's time until it had joined (`VerifiedRouterInfos`).
 4. **A restarted relay refused builds for 6 to 10 s after its lag had gone.** One that carries nothing and has no destination now accepts at once.
 5. **The sender paused for up to 20 s with one tunnel**, and for 3 s after losing its last. It also kept to tunnels that had waited 10 s for credit, while its standby tunnels were idle.
-6. The socket accepted one application in each turn, and the start-up cache left out picocli and SQLite. These two have no test.
+6. The socket accepted one application in each turn, and the start-up cache left out picocli and SQLite.
 
-`BuildPriority` is removed, with its test. It had made no difference (74 s before it, 72 s with it), and cost every destination a round trip.
+`BuildPriority` makes no difference here (74 s before it, 72 s with it). Removing it [was a mistake](bug-first-tunnels-lost-priority.md).
 
-**Cost.** A router that is short of CPU can put 0.5 s of packets into its modem, and replaces slow tunnels later. A destination with one tunnel asks loaded relays every 3 s, and not every 20 s.
+**Cost.** A router that is short of CPU can put up to 0.4 s of packets into its modem, and replaces slow tunnels later. A destination with one tunnel asks loaded relays every 3 s, and not every 20 s.
 Each router remembers 64 router infos. In one simulated `unsteady` (200 routers, seed 9101), the p99 was 7.8 s before and 8.1 s after, with 5% more builds tried; with fair queuing too, 7.7 s and 29% more.
 
 ## Results
@@ -63,3 +63,9 @@ streams for each address pass through full relays. `StarvedRestartTest` plays th
 
 **To try next.** Converting a relay's key to X25519 is 45% of a build, and is repeated for the same twenty relays. A cache must not hold destinations' keys. Destinations that publish nothing make
 prekeys that nobody can use. The JDK's AOT cache would shorten the cold start, at [a cost in memory](router-footprint.md).
+
+**Attacked.** A second reader found two new bugs: [destinations with no tunnel](bug-first-tunnels-lost-priority.md), and [bursts that overflow a modem](bug-bursts-overflow-modem.md). Forcing the shortage of CPU, which stops hedging,
+did no harm: with half of the network dead, 64 destinations were reached in 10 to 12 s. By reading, a hop that reports a queue can only move traffic off its own tunnel, and a guard that delays others only among tunnels that exist.
+A profile of the cold start is flat: of 1.8 s until twelve destinations are ready, the compiler has 0.75, the router's thread 0.6 and the main thread 0.4.
+`StarvedRestartTest` runs on one thread in virtual time, so the machine cannot change its result. Its first draw took 27 to 57 s on six seeds, where 25 would pass, and all five draws must pass.
+On seed 5 the simulated restart misses the 45 s even with no cold start, so that is not the only cause.

@@ -13,3 +13,5 @@
 **Cost.** A stream whose peer is away makes a few more lookups, as [the protocol](../docs/protocol/streams.md) always said. The retry budget still limits them.
 
 **Rerun.** The test, on seeds 0 to 19. Seed 8105, which first showed bug 18, has long been drawn again.
+
+**Attacked.** By reading only. A lookup that is due but already requested sets no timer in the past, so the sender does not spin.

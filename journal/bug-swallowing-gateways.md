@@ -24,3 +24,6 @@
 **A wrong guess.** A publication stops suspecting its tunnels once it suspects every replica. Making it go on changed nothing.
 
 **Rerun.** The same plan and seed at `ad0eb235` kept every rule, and its slowest message took 24 s. A seed does not fix the paths, so that says little. 68 fault seeds of the simulator passed.
+
+**Attacked.** By reading only. A tunnel is the suspect of one loop at a time, so lost loops cannot multiply under overload. A hop that drops loops to one honest gateway earns it one strike, and the next loop has another partner.
+A lost loop cannot show which of its tunnels is at fault, so the penalties on honest hops were left: they lower a weight, or ban for 15 s at first, and a hostile hop can cause the same by calling the next one unreachable.

@@ -13,3 +13,5 @@
 **Cost.** None was seen. In virtual time, on seeds 101 to 120 (before: 101 to 112), each of the test's ten lines was as full as before, to 0.2%, and none had a longer mean queue. The satellite's fell from 138 ms to 85, and was at most 158.
 
 **Rerun.** Seed 115, which now gives 107 ms. No real long line was tried.
+
+**Attacked.** By reading only. Jitter can cost a round its growth, but the rule never shrinks a window, and a peer that delays acks could already stop the growth.

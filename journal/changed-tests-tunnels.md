@@ -14,3 +14,19 @@ Read by someone who wrote neither the tests nor the fixes.
 | `PathAttackTest` | Unchanged | Its limit of 8% holds |
 
 The replacement in `CollapseCheck` is the second reader's own, and [a third has read it](changed-tests-second-reading.md). `CheckerTest` has a case on each side of it.
+
+## After `550eb3a8`
+
+| test or rule | change | verdict |
+| --- | --- | --- |
+| `BuildPriorityTest` | Removed with its class | **The rule was needed.** [Both are restored](bug-first-tunnels-lost-priority.md), with a test of the harm |
+| `stream.CongestionTest`, jitter | The limit of 2% resent is on the mean of eight transfers | Weaker for one transfer, which may now resend more if the others resend less. But the old limit failed a correct router on 1.5% of seeds, and a fault that resends over 2% is now caught more surely. The 6 s still hold for each. Accepted |
+| `letter-cost` fuzzer | Jazzer's hook on regular expressions is off | As strict: the same limits, without the hook's own allocations. The fuzzer loses that hook's hints in this one target |
+| `QueueReportsTest`, `CongestedRequestsTest`, `LongLinesTest` | Helpers moved or widened for a new case each | The old cases ask the same |
+| `HeapTrimmerTest` | Runs at 80 MB a second as well as 100 | Stricter |
+
+The reader of those changed one more, which nobody else has checked yet.
+
+| test | change |
+| --- | --- |
+| `PlantedFaultsTest.linkageAcrossCopiesOfAMessage` | 64 destinations, and not 24. It needs a tunnel that ends at another's first hop, and the 24 drew none. The same assertions |

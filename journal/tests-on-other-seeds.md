@@ -112,4 +112,4 @@ At `ad0eb235`. Every change to the router draws the seeds again, so these are ne
 | `InventedRelaysTest` | 1 to 30 | passed |
 | `FailoverTest`, with all three hops again | 1 to 30 | Another of its cases failed on seed 9. [It is mended](bug-line-returns-tunnels-replaced.md) |
 | `DeadHotKeyTest.newReaders…` | 203 to 212 | passed |
-| `FloodfillPromotionTest` | 201 to 214 | **Not settled.** On seed 212, 24 of 60 routers were floodfills after 30 s, where 23 are allowed. A promotion takes over 3 s to become known, and every relay draws again after 2 s. No promise rests on the number. The test is unchanged |
+| `FloodfillPromotionTest` | 201 to 214 | On seed 212, 24 of 60 routers were floodfills after 30 s, where 23 are allowed. [It is mended](bug-promotion-draws-twice.md) |
