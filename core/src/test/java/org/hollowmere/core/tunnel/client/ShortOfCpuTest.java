@@ -95,7 +95,8 @@ class ShortOfCpuTest {
         var narrow = new VirtualNetwork(4, 20, kbit, FloodfillPolicy.NEVER);
         Machine slow = narrow.relays.getFirst();
         slow.host();
-        for (int lag : new int[] {1_000, 1_000, 50, 50, 50, 50, 50, 50, 50}) slow.router().reportLag(lag);
+        for (int lag : new int[] {1_000, 1_000, 50, 50, 50, 50, 50, 50, 50})
+            slow.router().reportLag(lag);
         narrow.run(1_000);
         List<VirtualNetwork.Packet> packets = narrow.capture();
 
