@@ -10,7 +10,7 @@ After a call or two all proxies seemed dead, and the desk or server dialled its 
 **Cause.** [Saved peers stand in](bug-relay-restart-unmasks.md) when too few proxies answer. That was judged by calls whose outcome the target controls, and all saved peers were then dialled at once. Holders of backups whose links had failed were drawn anew.
 
 **Fix.** Cards and guards are pinged before any other is dialled. Making the proxy count the parts was rejected, since a target has other ways to stall a call.
-Once a router has had enough proxies, stand-ins are tried one at a time. An outage then shows it to one or two new routers, where it was about sixteen of 32. A holder is replaced only when a new dial fails while another's link works.
+Once a router has had enough proxies, stand-ins are tried one at a time. An outage then shows it to one or two new routers, where it was about sixteen of 32. A holder is replaced only when a new dial fails while others are heard. A first try asked whether another link was alive, and failed on one seed, since links outlive the line by seconds.
 
 **Cost.** A running router whose cards and guards all die needs some seconds for each dead peer that it tries. A start is as quick as before. A dead holder is replaced 30 s later.
 

@@ -37,10 +37,12 @@ final class BackupDepositor {
     private static final long FIRST_REVIEW_MILLIS = 500;
     private static final long MAX_REVIEW_MILLIS = 30_000;
 
+    /** Less than a dial lasts, so a holder that is up answers if anyone is heard in this time. */
+    private static final long LINE_CHECK_MILLIS = 2_000;
+
     private record Deposit(long renewAt, boolean namesHolder, RouterId signer) {}
 
-    /** @param dialledWhileConnected whether its not answering would be its own fault */
-    private record Holder(Contact contact, boolean dialledWhileConnected) {}
+    private record Holder(Contact contact, long dialledAt) {}
 
     private final Environment env;
     private final Links links;
@@ -56,6 +58,9 @@ final class BackupDepositor {
 
     /** Whether the router has had guards, or been a relay. It stays true when all guards have just died. */
     private boolean established;
+
+    /** The last review just after which our own line was seen to work. */
+    private long connectedAt = Long.MIN_VALUE;
 
     private long fetchAt = Long.MIN_VALUE;
     private long interval = FIRST_REVIEW_MILLIS;
@@ -106,7 +111,7 @@ final class BackupDepositor {
             Holder holder = requireNonNull(extraHolders.remove(extra));
             extra.release();
             // Or each failure of our own line would show this router to ten more relays.
-            boolean isGone = holder.dialledWhileConnected && !extra.isProven();
+            boolean isGone = holder.dialledAt <= connectedAt && !extra.isProven();
             if (source.isUnlisted() && established && !isGone) restoreHolder(holder.contact);
         }
         if (!lists.isEmpty()) {
@@ -116,8 +121,15 @@ final class BackupDepositor {
             }
             deposit();
         }
+        if (source.isUnlisted()) checkLine(env.now());
         review.after(env.jitter(interval));
         interval = Math.min(interval * 3 / 2, MAX_REVIEW_MILLIS);
+    }
+
+    private void checkLine(long from) {
+        env.timers().after(LINE_CHECK_MILLIS, () -> {
+            if (links.heardAt() > from) connectedAt = from;
+        });
     }
 
     private void fetch() {
@@ -145,8 +157,7 @@ final class BackupDepositor {
 
     private boolean addExtraHolder(Contact relay) {
         Link link = links.dial(relay);
-        boolean connected = holders().stream().anyMatch(other -> other.isAlive() && other.isProven());
-        if (link != null && extraHolders.putIfAbsent(link, new Holder(relay, connected)) == null) link.hold();
+        if (link != null && extraHolders.putIfAbsent(link, new Holder(relay, env.now())) == null) link.hold();
         return link != null;
     }
 
