@@ -17,4 +17,5 @@ The sentence says only that the servers cannot confirm that they ran without a b
 
 **Cost.** Up to 2 kB for each peer in a listing. One more round trip for a tip, when two hosts are silent. A host that restarts 256 times within one retention can still cause the warning.
 
-**Rerun.** 400 new seeds of `lab newsroom` passed.
+**Rerun.** 1,000 new seeds of `lab newsroom` passed. On real processes, sources were warned when every disk went back, and when a dead host was removed beside an old disk, and not when disks or hosts were replaced one at a time.
+The three cases above were not run there.

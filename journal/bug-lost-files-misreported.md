@@ -19,3 +19,5 @@ again.
 
 **Attacked.** Both faults had a twin on the desk. A disk that failed while files were being saved was blamed on a colleague or a host, and is now named (`aDesksFailingDisk…`). And a reply was called confirmed without asking for its files again after the letter, which can wait minutes
 for a fetch. They are now asked for, and sent again if need be (`theFilesOfAReplyThatWereLost…`). Both tests failed. The source's side had [a third](bug-source-not-told-of-lost-files.md).
+
+A further reader read those cures, and found no fault in them.

@@ -15,3 +15,5 @@ It was not run on a real network, and nor was the review's case.
 
 **Attacked.** No tip was set aside. But the numbers that start again misled the desk in another way: if a colleague answered and deleted a thread, and its source wrote again that day, the new tip was put *before* the old reply, and the thread was listed as answered.
 A tip that repeats the number of a deleted one now starts a new sequence (`aTipThatFollowsAColleaguesDeletion…`, which failed).
+
+A further reader read those cures, and found no fault in them.
