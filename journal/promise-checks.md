@@ -1,7 +1,7 @@
 # Checks of every promise, on real processes
 
 Each run of [the two checkers](../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit.
-*Kept* means only that no run broke a row. The checkers had 8 of the machine's 32 cores, and in the last check 8 each. **The rest of it was busy**, so none of this shows what an idle machine does.
+*Kept* means only that no run broke a row. The checkers had 8 to 16 of the machine's 32 cores. **The rest of it was busy**, so none of this shows what an idle machine does.
 
 Power cuts (R31, T55) were [checked apart](#power-cuts). The checks up to 15a2d0e4 lacked hostile routers and hosts (R60, T54) and hot keys (R37), which [now have plans](#hostile-routers-and-hosts-and-a-popular-address).
 R44 is judged only by the routers' own counters, and R57 only by searching relays' memory and disks.
@@ -15,39 +15,43 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 28d972bc | router, the other plans but `calm` | 7103 | R30, R41, R42 |
 | 7fcf2c88 | newsroom | 7104 | none |
 | 344f737d | router: `isolated`, `half-nat`, `one-core`, `narrow`, `crowd` | 7105 | R16, R30, R41, R42 |
-| **15a2d0e4** | router, the 17 default plans | 7106 | R14, R30, R42, R45 |
-| **15a2d0e4** | newsroom | 7107 | T17 |
+| 15a2d0e4 | router, the 17 default plans | 7106 | R14, R30, R42, R45 |
+| 15a2d0e4 | newsroom | 7107 | T17 |
+| a873a761 | router, the 18 default plans | 8101 | R30 |
+| a873a761 | newsroom | 8102 | T16, which voided `load2` and one story |
+| 6a94026c | router: `isolated`, `half-nat`, `narrow`, `unlisted`, `hot-key` | 8103 | R30, R37, R41 |
+| 59020086 | newsroom | 8104 | none by its rules, but T16 once |
+| 59020086 | router: `all-clocks`, `crowd`, `long-partition`, `mtu`, `suspend-all`, `twin` | 8105 | R13, R36, R53, R54 |
+| f4a661bc | router: `one-core`, `unlisted`, `long-cut` | 8106 | R30, R42 |
+| 102a277f | router: `one-core`, `two-cores`, `surge` | 8107 | R30, R42 |
 
-## 4e1dd2ff and 28d972bc, 2027-01-05
+## a873a761 to 102a277f, 2027-01-05
+
+The lists were compared with those of 557cbaf4, and every change to the checkers since 550eb3a8 was read. No row or rule had been weakened. The machine's load was 40 to 165. `calm` was not run.
 
 Every broken row was the product's fault, and none the checker's.
 
-- **R30**, in the nine plans that gave a mailbox an old or empty disk and showed it. [It has one copy](bug-mailbox-one-copy.md).
-- **R41.** A restart took 81 s in `isolated`, and up to 118 s in `half-nat`. [There was no route at all](bug-no-route-at-all.md) until others came back.
-- **R42.** In `one-core`, all 8 addresses took 48 to 76 s to [come back](bug-many-destinations-restart.md). In `two-cores` the slowest took 37 s.
-- **R45.** In `surge`, 182 of 2,243 ordinary messages failed. None was refused any more: 146 timed out, and the rest came behind those. [The stall](bug-surge-stalls-conversations.md) lasted for the whole surge.
-  17 of the 20 failed streams were one router's. Its line was full, it had 130 tunnels of its own, and 325 of its builds were refused in 5 s.
-- **R48**, which was kept at 557cbaf4. In `applications`, six local applications that never read took a router to 455 MiB. It fell to 144 once, so most of that was garbage, which the larger heap lets pile up.
+- **R36, R13, R53 and R54**, new: in `all-clocks`, [an address was lost for a minute](bug-clocks-go-back.md) after every clock went back, and was wrongly `not_found` for 6 s.
+- **R37**, new: in `hot-key`, [eleven cache nodes had all the load](bug-few-cache-nodes.md). Every lookup was answered.
+- **T16**, new: three of about 2,500 commands [gave up with a false reason](bug-slow-router-called-failed.md). No rule looks for that sentence. Two were noticed because a story could not go on.
+- **R30**, in the nine runs that gave a mailbox an old or empty disk and showed it. [It has one copy](bug-mailbox-one-copy.md).
+- **R41.** A restart took 81 s in `isolated`, and up to 121 s in `half-nat`, which left two relays. [There was no route at all](bug-no-route-at-all.md) until others came back.
+- **R42**, only in `one-core`: [up to 56 s](bug-many-destinations-restart.md) at f4a661bc, and 49 s at 102a277f. The slowest in `two-cores` took 38 s and 32 s.
 
-The router's last two plans of seed 7101 overlapped with the start of the newsroom's checker, and the machine then ran out of memory. Messages in `applications` took up to 40 s, and no other rule broke.
+R14, R16, R45 and T17, which broke before, were kept. A row that is kept here can still be broken by [an open bug](bugs.md) that no plan provokes.
 
-In the newsroom's run, `publish` refused to replace both hosts at once, and so that story judged nothing. It now goes on until `publish` agrees.
+## 4e1dd2ff to 15a2d0e4, 2027-01-05
 
-## 344f737d, after the changes to guards and relays
+Every broken row was the product's fault. R30 and R41 broke as above.
 
-R30, R41 (79 to 82 s) and R42 (up to 73 s) broke as before. **R16** was new: in `one-core`, [a mailbox that was taking mail refused its reader](bug-mailbox-opens-late.md).
+- **R14.** In `floodfills`, [one message timed out although three later ones got through](bug-stream-misses-last-route.md).
+- **R16.** In `one-core`, [a mailbox that was taking mail refused its reader](bug-mailbox-opens-late.md).
+- **R42.** A restart took up to 76 s in `one-core`, and once 56 s in `two-cores`.
+- **R45.** In `surge`, 182 of 2,243 ordinary messages failed, and later 193 of 3,198, in [a stall](bug-surge-stalls-conversations.md) that lasted for the whole surge.
+- **R48.** In `applications`, [garbage took a router to 455 MiB](bug-garbage-fills-heap.md). After the cure it peaked at 212 MiB.
+- **T17.** [A source was told at every visit to try again](bug-source-not-told-of-lost-files.md) for a file that was lost with its one host's disk.
 
-## 15a2d0e4, after the last fix
-
-- **R14**, new: in `floodfills`, [one message timed out although three later ones got through](bug-stream-misses-last-route.md). The two ends could talk for only 4 s more, so the rule may ask too much. It was not changed.
-- **R30**, in six plans, as before.
-- **R42**, now also in `two-cores`: one of eight addresses took 56 s to [come back](bug-many-destinations-restart.md).
-- **R45.** In `surge`, 193 of 3,198 ordinary messages failed, in 11 streams of two routers. It is [the same stall](bug-surge-stalls-conversations.md).
-- **T17**, new: [a source is told at every visit to try again](bug-source-not-told-of-lost-files.md) for a file that had one receipt, and was lost with that host's disk.
-
-R48 is [mended](bug-garbage-fills-heap.md): `applications` peaked at 212 MiB. The plans that broke R16 and R41 were run on 344f737d, whose product code is the same, so those rows are broken too.
-
-A row that is kept here can still be broken by [an open bug](bugs.md) that no plan provokes. [Publishing through stale hosts](bug-publish-through-stale-hosts.md) breaks T36 and T38, for example.
+The last two plans of seed 7101 overlapped with the newsroom's checker, and the machine ran out of memory. On seed 7102, `publish` refused to replace both hosts at once, so that story judged nothing.
 
 ## Hostile routers and hosts, and a popular address
 
