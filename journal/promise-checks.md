@@ -34,7 +34,7 @@ Every broken row was the product's fault, and none the checker's.
 - **R36, R13, R53 and R54**, new: in `all-clocks`, [an address was lost for a minute](bug-clocks-go-back.md) after every clock went back, and was wrongly `not_found` for 6 s.
 - **R37**, new: in `hot-key`, [eleven cache nodes had all the load](bug-few-cache-nodes.md). Every lookup was answered.
 - **T16**, new: three of about 2,500 commands [gave up with a false reason](bug-slow-router-called-failed.md). No rule looks for that sentence. Two were noticed because a story could not go on.
-- **R30**, in the nine runs that gave a mailbox an old or empty disk and showed it. [It has one copy](bug-mailbox-one-copy.md).
+- **R30**, in the ten runs that gave a mailbox an old or empty disk and showed it. [It has one copy](bug-mailbox-one-copy.md).
 - **R41.** A restart took 81 s in `isolated`, and up to 121 s in `half-nat`, which left two relays. [There was no route at all](bug-no-route-at-all.md) until others came back.
 - **R42**, only in `one-core`: [up to 56 s](bug-many-destinations-restart.md) at f4a661bc, and 49 s at 102a277f. The slowest in `two-cores` took 38 s and 32 s.
 
