@@ -76,7 +76,7 @@ public final class LeaseRecordStore {
         LeaseRecord held = held(freshness.key());
         if (!isFresh(freshness)) return NetDbReply.Status.UNSURE;
         if (!record.isAuthentic(env.crypto())) throw new Malformed("forged record");
-        if (held == null || freshness.isNewerThan(held.freshness()))
+        if (held == null || replaces(freshness, held.freshness()))
             return keep(record) ? NetDbReply.Status.STORED : NetDbReply.Status.UNSURE;
         return freshness.version() < held.freshness().version()
                 ? NetDbReply.Status.SUPERSEDED
@@ -87,6 +87,11 @@ public final class LeaseRecordStore {
         List<LeaseRecord> all = settled.values();
         all.addAll(probation.all());
         return all;
+    }
+
+    /** After the clocks went back, a version's later signatures bear earlier times. A lower version never wins. */
+    private boolean replaces(FreshnessSignature fresh, FreshnessSignature held) {
+        return fresh.isNewerThan(held) || (fresh.version() == held.version() && !isFresh(held));
     }
 
     private @Nullable LeaseRecord held(BlindedKey key) {
