@@ -23,6 +23,12 @@ public final class Futures {
         }
     }
 
+    /** Without a limit, so only for a future that is sure to complete. */
+    public static <T> T await(CompletableFuture<T> future) throws IOException {
+        while (!future.isDone()) completesWithin(future, Duration.ofMinutes(1));
+        return await(future, Duration.ZERO);
+    }
+
     /** Waits for the future to complete, normally or not, and says whether it has. */
     public static boolean completesWithin(CompletableFuture<?> future, Duration timeout) throws InterruptedIOException {
         try {

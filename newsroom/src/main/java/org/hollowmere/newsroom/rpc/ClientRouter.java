@@ -35,8 +35,7 @@ public final class ClientRouter implements AutoCloseable {
     /** One contact card could lead a router to its accomplices, and it takes a third to decide between two. */
     private static final int MIN_CARD_SUBNETS = 3;
 
-    private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(45);
-    private static final Duration LOOP_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     /** For hosts to hear that our streams have ended. */
     private static final long FAREWELL_MILLIS = 50;
@@ -99,7 +98,7 @@ public final class ClientRouter implements AutoCloseable {
     public HostGroup reach(Invitation invitation) throws Problem {
         StreamNetwork network = onLoop(this::openDestination).orElseThrow(() -> Text.problem("router_stopped"));
         try {
-            Futures.await(network.ready(), JOIN_TIMEOUT);
+            Futures.await(network.ready(), StreamNetwork.JOIN_TIMEOUT);
             return new HostGroup(network, invitation);
         } catch (IOException _) {
             network.close();
@@ -131,7 +130,7 @@ public final class ClientRouter implements AutoCloseable {
             loop.after(FAREWELL_MILLIS, loop::stop);
         });
         try {
-            Futures.await(loop.stopped(), LOOP_TIMEOUT);
+            Futures.await(loop.stopped(), CLOSE_TIMEOUT);
         } catch (IOException _) {
             loop.stop();
         }
@@ -156,10 +155,9 @@ public final class ClientRouter implements AutoCloseable {
 
     private <T> T onLoop(Supplier<T> task) throws Problem {
         try {
-            if (!loop.stopped().isDone()) return Futures.await(loop.submit(task), LOOP_TIMEOUT);
+            return Futures.await(loop.submit(task));
         } catch (IOException _) {
-            // Reported below.
+            throw Text.problem("router_stopped");
         }
-        throw Text.problem("router_stopped");
     }
 }

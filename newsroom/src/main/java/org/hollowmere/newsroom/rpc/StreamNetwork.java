@@ -19,11 +19,15 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.newsroom.platform.Futures;
+import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RpcTransport} on one of a router's destinations. Each channel is a stream, and each call a message on it. */
 public final class StreamNetwork implements RpcTransport {
+    /** For a client's router to join, or to learn the time again. */
+    static final Duration JOIN_TIMEOUT = Duration.ofSeconds(45);
+
     private final RouterLoop loop;
     private final Destination destination;
     private final @Nullable StreamServer server;
@@ -47,10 +51,16 @@ public final class StreamNetwork implements RpcTransport {
         return destination.address();
     }
 
+    /** A client waits while its router doubts the time. A host does not, since its callers can ask another. */
     @Override
     public long now() throws IOException {
-        return Futures.await(loop.submit(this::networkTime), timeouts().straggler())
-                .orElseThrow(() -> new IOException("the router does not know the time yet"));
+        for (long began = Platform.current().nanoTime(); ; Futures.sleep(timeouts().retry())) {
+            Optional<Long> time = Futures.await(loop.submit(this::networkTime));
+            if (time.isPresent()) return time.get();
+            if (server != null || Futures.hasPassed(JOIN_TIMEOUT, began)) {
+                throw new IOException("the router does not know the time yet");
+            }
+        }
     }
 
     /** Routers that it has links to send keepalives several times in this long. */
@@ -58,7 +68,7 @@ public final class StreamNetwork implements RpcTransport {
     public boolean isOffline() {
         Duration silence = timeouts().straggler();
         try {
-            return Futures.await(loop.submit(() -> loop.router().heardAt() < loop.now() - silence.toMillis()), silence);
+            return Futures.await(loop.submit(() -> loop.router().heardAt() < loop.now() - silence.toMillis()));
         } catch (IOException _) {
             return false;
         }
@@ -110,9 +120,7 @@ public final class StreamNetwork implements RpcTransport {
 
         @Override
         public long bytesAcknowledged() throws IOException {
-            return Futures.await(
-                    loop.submit(() -> stream == null ? 0 : stream.bytesAcknowledged()),
-                    timeouts().straggler());
+            return Futures.await(loop.submit(() -> stream == null ? 0 : stream.bytesAcknowledged()));
         }
 
         @Override
