@@ -30,8 +30,8 @@ final class CollapseCheck {
     /** A newcomer needs a bootstrap peer for this long. */
     private static final long JOINING_MS = 10_000;
 
-    /** With fewer, some messages have no route that keeps promise 2, in any design. */
-    private static final int MIN_RELAYS = 3;
+    /** Besides the sender's router. With fewer, no design has a route that keeps promise 2. */
+    private static final int MIN_RELAYS = 2;
 
     private record Period(int target, long from) {}
 
@@ -87,6 +87,7 @@ final class CollapseCheck {
             if (timeline.excuses(sender, fate.scheduledAt) || timeline.excuses(receiver, fate.scheduledAt)) continue;
             var period = new Period(conversation.target(), fate.acceptedAt - Math.floorMod(fate.acceptedAt, PERIOD_MS));
             if (isNearFault(period)) continue;
+            if (!hasRelays(sender, fate.acceptedAt) && !hasRelays(sender, fate.acceptedAt + PERIOD_MS)) continue;
             boolean failed = fate.reason == Reason.TIMEOUT && !isHeldByApplication(conversation, fate);
             tallies.computeIfAbsent(period, _ -> new Tally()).add(conversation.number(), failed);
         }
@@ -96,7 +97,6 @@ final class CollapseCheck {
         tallies.forEach((period, tally) -> {
             if (tally.conversations.size() < MIN_CONVERSATIONS) return;
             if (tally.timedOut <= MAX_SHARE_TIMED_OUT * tally.accepted) return;
-            if (Math.max(relaysAt(period.from), relaysAt(period.from + PERIOD_MS)) < MIN_RELAYS) return;
             String story =
                     "In the 30 s from %s, %d of the %d messages accepted for destination %d timed out, with no fault."
                             .formatted(at(period.from), tally.timedOut, tally.accepted, period.target);
@@ -104,11 +104,15 @@ final class CollapseCheck {
         });
     }
 
-    /** The routers that the plan has up and outside NAT, whatever they made of it. */
-    private long relaysAt(long t) {
+    /** Counts the other routers that the plan has up and outside NAT, whatever they made of it. */
+    private boolean hasRelays(int sender, long t) {
         return IntStream.range(0, routers.size())
-                .filter(row -> routers.is(row, Kind.ROUTER.column("reachable")) && timeline.isUp(routers.who(row), t))
-                .count();
+                .filter(row -> routers.is(row, Kind.ROUTER.column("reachable")))
+                .map(routers::who)
+                .filter(router -> router != sender && timeline.isUp(router, t))
+                .skip(MIN_RELAYS - 1)
+                .findAny()
+                .isPresent();
     }
 
     /**

@@ -195,6 +195,17 @@ class CheckerTest {
     }
 
     @Test
+    void catchesTimeoutsAmongTwoRelaysIfTheSenderIsNeither(@TempDir Path out) throws IOException {
+        history.close();
+        run = new HandmadeRun(out, 1);
+        history = run.history;
+        history.router(10, 0, 0, false, 10, true);
+        history.started(-120_000, 10, false);
+        endConversations(5, TIMEOUT, 0);
+        assertThat(run.report().get("stories")).hasSize(1);
+    }
+
+    @Test
     void catchesTimeoutsToANewcomerThatNeverBecameReady() throws IOException {
         timeOutToANewcomer();
         assertStories("admission", "5 of the 5 messages accepted for destination 10 timed out");
