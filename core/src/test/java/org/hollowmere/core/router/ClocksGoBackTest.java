@@ -10,7 +10,6 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Resolver;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The whole network's time is set back, as by a time server that all its machines share. */
 @Tag("slow")
@@ -37,7 +36,6 @@ class ClocksGoBackTest {
     };
 
     @Test
-    @ExpectedToFail("Replicas keep the renewal that is dated later, although it is now in the future")
     void addressesThatStayOnlineAreFoundAgain() {
         stepEveryClock(HOUR); // So that the step back cannot cross midnight, which changes the keys.
         network.run(30_000);

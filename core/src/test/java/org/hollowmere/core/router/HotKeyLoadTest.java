@@ -10,7 +10,6 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Resolver;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A network that is only just large enough to have cache nodes. */
 @Tag("slow")
@@ -41,7 +40,6 @@ class HotKeyLoadTest {
     }
 
     @Test
-    @ExpectedToFail("A key's half of 50 floodfills, less its replicas, is too few cache nodes")
     void noFloodfillServesOverTwiceItsShareOfAPopularAddress() {
         List<App> readers = IntStream.range(0, READERS)
                 .mapToObj(i -> network.relays.get(ADDRESSES + i % 9).hostUnpublished())

@@ -35,9 +35,13 @@ final class Lookup {
      */
     private static final int CACHE_NODES_FROM = 48;
     /**
-     * A key's cache nodes are the floodfills whose positions share its first bit, so they carry at most twice the mean
-     * load. From this many subnets on they share two bits: no single key dominates in so large a network, and each
-     * cache node adds work for the replicas.
+     * From this many subnets on, a key's cache nodes are the floodfills whose positions share its first bit, and carry
+     * about twice the mean load. With fewer, the halves are uneven and the replicas are much of one, so any will do.
+     */
+    private static final int HALF_ARE_CACHE_NODES_FROM = 128;
+    /**
+     * From this many subnets on they share two bits: no single key dominates in so large a network, and each cache node
+     * adds work for the replicas.
      */
     private static final int FEWER_CACHE_NODES_FROM = 512;
 
@@ -269,7 +273,7 @@ final class Lookup {
 
     /** A few crowded subnets would not split evenly into halves, so then all of them are cache nodes. */
     private int cacheNodeBits() {
-        if (table.subnetCount() < CACHE_NODES_FROM) return 0;
+        if (table.subnetCount() < HALF_ARE_CACHE_NODES_FROM) return 0;
         return table.subnetCount() < FEWER_CACHE_NODES_FROM ? 1 : 2;
     }
 
