@@ -54,7 +54,9 @@ public final class StreamNetwork implements RpcTransport {
     /** A client waits while its router doubts the time. A host does not, since its callers can ask another. */
     @Override
     public long now() throws IOException {
-        for (long began = Platform.current().nanoTime(); ; Futures.sleep(timeouts().retry())) {
+        for (long began = Platform.current().nanoTime();
+                ;
+                Futures.sleep(timeouts().retry())) {
             Optional<Long> time = Futures.await(loop.submit(this::networkTime));
             if (time.isPresent()) return time.get();
             if (server != null || Futures.hasPassed(JOIN_TIMEOUT, began)) {

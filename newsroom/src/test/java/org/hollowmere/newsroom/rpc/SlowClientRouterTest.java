@@ -28,9 +28,10 @@ class SlowClientRouterTest {
     @Test
     void aRouterWhoseThreadIsLateIsWaitedFor() throws Exception {
         try (var router = startAlone()) {
-            loopOf(router).execute(() -> new CompletableFuture<Boolean>()
-                    .completeOnTimeout(true, 12, TimeUnit.SECONDS)
-                    .join());
+            loopOf(router)
+                    .execute(() -> new CompletableFuture<Boolean>()
+                            .completeOnTimeout(true, 12, TimeUnit.SECONDS)
+                            .join());
 
             assertThatCode(router::savedPeers).doesNotThrowAnyException();
         }
