@@ -23,9 +23,9 @@ final class PowSolver {
         this.next = timers.timer(this::workOnOne);
     }
 
-    /** Replaces the session's job. A low effort is usually met at once, and {@code onSolved} then runs in this call. */
+    /** Replaces the session's job, which keeps its turn. {@code onSolved} may run in this call. */
     void solve(GarlicSession session, Puzzle puzzle, int effort, Runnable onSolved) {
-        jobs.putFirst(session, new Job(puzzle, effort, onSolved));
+        jobs.put(session, new Job(puzzle, effort, onSolved));
         if (!next.isSet()) workOnOne();
     }
 

@@ -117,6 +117,11 @@ public final class SessionManager {
         powSolver.solve(session, puzzle, effort, () -> onStamp.accept(puzzle.stamp()));
     }
 
+    /** For a session whose stream has ended, and which only lingers. */
+    public void stopWork(GarlicSession session) {
+        powSolver.forget(session);
+    }
+
     /** For the responder: the effort to ask for a renewal. */
     public int renewalEffort() {
         return responder.difficulty().quote();

@@ -91,16 +91,21 @@ final class AcceptedPlaces extends StreamPlaces {
 
     void onStamp(StreamConnection stream, long stamp) {
         Notice notice = notices.get(stream);
-        if (notice == null || !stream.buysPlace(notice.nonce, stamp)) return;
-        notices.remove(stream);
-        stream.place().onPaid();
+        if (notice == null) return;
+        if (stream.buysPlace(notice.nonce, stamp)) {
+            notices.remove(stream);
+            stream.place().onPaid();
+        } else {
+            // At once, or a flood could raise the price after each notice and let it fall before the next.
+            stream.sendNotice(notice.nonce);
+        }
     }
 
     void onEnded(StreamConnection stream) {
         notices.remove(stream);
     }
 
-    /** Growth cannot be refused, so it may end streams whose notice has not run out. Those that grew go first. */
+    /** Growth cannot be refused, so it may end streams whose notice has not run out. Those that grew most go first. */
     @Override
     List<StreamConnection> inOrderOfEviction(List<StreamConnection> ranked) {
         var ordered = new ArrayList<>(ranked.stream().filter(this::mayLose).toList());

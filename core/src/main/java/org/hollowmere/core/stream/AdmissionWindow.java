@@ -42,7 +42,7 @@ final class AdmissionWindow {
         this.reopening = timers.timer(this::offerRoom);
     }
 
-    /** {@code held} is what has been accepted for the peer, and has no outcome. If false, the stream is called back. */
+    /** {@code held} is what has been accepted for the peer, and has yet to arrive. If false, the stream is called back. */
     boolean admits(StreamConnection stream, long held) {
         if (!isLimiting() || held >= TRANSFER_BYTES) return true;
         if (timers.now() >= restUntil && held < bytes) return true;
@@ -51,7 +51,7 @@ final class AdmissionWindow {
         return false;
     }
 
-    /** A gateway has dropped a datagram of a stream whose oldest message has waited this long. */
+    /** A gateway has dropped a datagram of a stream whose oldest message has been on its way this long. */
     void onBusy(long waitedMillis, long held) {
         long now = timers.now();
         if (held >= TRANSFER_BYTES) return;
@@ -65,7 +65,7 @@ final class AdmissionWindow {
         restUntil = Math.max(restUntil, now + Math.min(excess * excess / LATE_MILLIS, MAX_REST_MILLIS));
     }
 
-    void onDelivered(long waitedMillis, long size) {
+    void onArrived(long waitedMillis, long size) {
         if (waitedMillis < LATE_MILLIS) bytes += size / 2.0;
         onFreed();
     }
@@ -79,7 +79,7 @@ final class AdmissionWindow {
         if (!waiting.isEmpty()) reopening.after(0);
     }
 
-    private boolean isLimiting() {
+    boolean isLimiting() {
         return timers.now() < busyAt + LIFTED_AFTER_MILLIS;
     }
 

@@ -42,7 +42,7 @@ final class OverflowMemory {
         used.set(used.amount() + bytes);
     }
 
-    /** Its message is the application's now, or its stream has ended. */
+    /** Its message is reserved or the application's now, or its stream has ended. */
     void onFinished(ReceiveBuffer holder) {
         unfinished.remove(holder);
     }

@@ -13,9 +13,10 @@ final class Place {
     private final FairPool<StreamConnection>.Holding holding;
     private final int reserved;
 
-    /** Its weight when it was last paid for, or when places were last free. */
+    /** Its weight when it was last paid for, or when places were last free. It keeps that room, to grow back into. */
     private int granted;
 
+    private int needed;
     private long usedAt;
 
     Place(Timers timers, StreamPlaces places, FairPool<StreamConnection>.Holding holding) {
@@ -28,10 +29,11 @@ final class Place {
     }
 
     void weigh(int weight) {
-        if (!places.areSold()) granted = weight;
-        holding.set(Math.max(weight, reserved));
+        needed = Math.max(weight, reserved);
+        if (!places.areSold()) granted = needed;
+        holding.set(Math.max(needed, granted));
         places.onGrown();
-        if (holding.amount() > granted) places.onOverdrawn();
+        if (overdraft() > 0) places.onOverdrawn();
     }
 
     /** A flood can use its streams for nothing, so that counts only while places are free. */
@@ -41,7 +43,8 @@ final class Place {
     }
 
     void onPaid() {
-        granted = (int) holding.amount();
+        granted = needed;
+        holding.set(needed);
         holding.keepUntil(timers.now());
     }
 
@@ -53,9 +56,9 @@ final class Place {
         return timers.now() - usedAt;
     }
 
-    /** The weight that it has gained without paying, times how long it has been idle. */
+    /** The weight that it has gained without paying. */
     long overdraft() {
-        return Math.max(0, holding.amount() - granted) * (idleMillis() + 1);
+        return Math.max(0, needed - granted);
     }
 
     void release() {

@@ -165,7 +165,7 @@ final class StreamSender {
      */
     boolean isHeldByPeer() {
         if (!session.isEstablished() && initPacer.isPeerBusy() && !sendBuffer.isEmpty()) return true;
-        if (sendBuffer.isLate() && env.now() < gatewayQueueAt + GATEWAY_QUEUE_MEMORY_MILLIS) return true;
+        if (env.now() < gatewayQueueAt + GATEWAY_QUEUE_MEMORY_MILLIS && sendBuffer.isLate()) return true;
         return flow != null && flow.paced.isSet() && sendBuffer.hasFragment();
     }
 

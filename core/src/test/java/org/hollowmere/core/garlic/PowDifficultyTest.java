@@ -70,6 +70,18 @@ class PowDifficultyTest {
     }
 
     @Test
+    void aPeerThatSendsNoticeAfterNoticeDoesNotStopTheWorkForOthers() throws Malformed {
+        GarlicSession hostile = newcomer.open(site.leaseSet());
+        site.keys.ask(14);
+        var honest = new ArrayList<GarlicSession>();
+        for (int i = 0; i < 5; i++) honest.add(newcomer.open(site.leaseSet()));
+        for (int milli = 0; milli < 3_000; milli++, pass(1))
+            newcomer.sessions.startRenewal(hostile, milli, 23, _ -> {});
+
+        assertThat(honest).allMatch(session -> session.initWork() >= 14);
+    }
+
+    @Test
     void aThousandOpeningsASecondAreAskedForNothing() {
         var difficulty = new PowDifficulty(timers, site.keys, site::placesPerSecond);
         for (int milli = 0; milli < 300_000; milli++) {

@@ -2,6 +2,7 @@ package org.hollowmere.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -83,6 +84,24 @@ class FullGatewaysTest {
         world.run(60_000);
 
         assertThat(world.ledger.letters).extracting(letter -> letter.reason).containsOnlyNulls();
+    }
+
+    /** Bob's application takes 10 s to acknowledge. Each of five streams offers a message every second. */
+    @Test
+    void norDoesItHoldBackWhatIsSentToASlowApplication() {
+        bob.ackMillis = 10_000;
+        FakeDestination sender = senders.getFirst();
+        List<Stream> streams = Collections.nCopies(5, bob.address).stream()
+                .map(sender.app()::connect)
+                .toList();
+        for (int second = 0; second < 90; second++, world.run(1_000)) {
+            // A relay can also choose when to lie.
+            bob.tunnels().ins.getFirst().saysBusy = second % 15 == 5;
+            for (Stream stream : streams) sender.turn(() -> sender.app().trySend(stream, 500));
+        }
+        world.run(20_000);
+
+        assertThat(world.ledger.delivered()).isGreaterThan(5 * 90 * 8 / 10);
     }
 
     private void assertFewTimedOut() {

@@ -13,6 +13,7 @@ import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Floods with an address for each stream compete for Bob's places with a conversation that pauses, and with newcomers. */
 @Tag("slow")
@@ -75,6 +76,65 @@ class PlaceRenewalTest {
         assertServed(conversation);
     }
 
+    /** Each stream of the flood is used just before it grows. The conversation's stamp is still on its way. */
+    @Test
+    void norWhenItHasJustGrownALittle() {
+        Stream conversation = converse();
+        while (bob.leaseSet(0).preKey().effort() == 0) join();
+        bob.app().send(bob.app().accepted.getFirst(), 20_000);
+        world.run(300);
+        bob.mute = true;
+        for (Member member : List.copyOf(flood).subList(0, 40)) {
+            for (int route = 0; route < 20; route++) member.name.askAtNewLease(member.session);
+            member.name.send(member.session, 1, 10, 0);
+            world.run(0);
+        }
+        bob.mute = false;
+        world.run(3_000);
+
+        assertServed(conversation);
+    }
+
+    @Test
+    @ExpectedToFail("Growth cannot be refused, and the stream that has grown most goes before its stamp can arrive.")
+    void norWhenItHasJustGrownMoreThanAnyOther() {
+        Stream conversation = converse();
+        while (bob.leaseSet(0).preKey().effort() == 0) join();
+        bob.app().send(bob.app().accepted.getFirst(), Message.MAX_DATA);
+        bob.mute = true;
+        for (Member member : flood) member.name.askAtNewLease(member.session);
+        world.run(100);
+        bob.mute = false;
+        world.run(3_000);
+
+        assertServed(conversation);
+    }
+
+    @Test
+    void roomThatIsPaidForIsNotSoldAgainWhenItsStreamShrinks() {
+        converse();
+        while (bob.leaseSet(0).preKey().effort() == 0) join();
+        Place place = ((StreamConnection) bob.app().accepted.getFirst()).place();
+        place.weigh(14_000);
+        place.onPaid();
+        place.weigh(3_000);
+
+        assertThat(place.weight()).isEqualTo(14_000);
+    }
+
+    /** Just after each notice, a burst of stamps raises the price by the six bits that it falls before the next. */
+    @Test
+    void pulsingThePriceEndsNoConversation() {
+        Stream conversation = converse();
+        while (bob.leaseSet(0).preKey().effort() == 0) join();
+        double salesPerBit = bob.memory.open.groupLimit() / (2.0 * 64 * Place.ORDINARY_WEIGHT);
+        for (int pulse = 0; pulse < 6; pulse++, world.run(3_000)) {
+            for (int sale = 0; sale < salesPerBit * (pulse == 0 ? 15 : 6); sale++) buyPlace(17);
+        }
+
+        assertServed(conversation);
+    }
+
     @Test
     void newcomersGetInBesideAFloodThatPaysForEveryNotice() {
         for (int second = 0; second < 70; second++) {
@@ -122,6 +182,17 @@ class PlaceRenewalTest {
     private void join() {
         var name = new SlowSender(world, bob);
         flood.add(new Member(name, name.open()));
+    }
+
+    /** If there is no room, the flood gives up one of its own places. */
+    private void buyPlace(int effort) {
+        for (int tries = 0; tries < 4; tries++) {
+            int before = bob.streams().count();
+            new SlowSender(world, bob).openPaying(effort);
+            if (bob.streams().count() != before) return;
+            Member leaving = flood.removeLast();
+            leaving.name.end(leaving.session);
+        }
     }
 
     private void comeNew() {

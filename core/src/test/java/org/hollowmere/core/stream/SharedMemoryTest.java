@@ -2,6 +2,7 @@ package org.hollowmere.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.hollowmere.core.env.MemoryPlan;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,21 @@ class SharedMemoryTest {
         fill(world.neighbourOf(known));
 
         assertThat(streamsUntilCrowded(world.neighbourOf(known))).isEqualTo(streamsUntilCrowded(world.destination()));
+    }
+
+    @Test
+    @ExpectedToFail("A smaller destination takes room from the largest at once.")
+    void aFloodAtThreeAddressesOfOnePoolEndsNoConversationWithoutNotice() {
+        FakeDestination alice = world.destination();
+        Stream conversation = alice.app().connect(known.address);
+        alice.app().send(conversation, 100);
+        world.run(5_000);
+        for (FakeDestination victim : List.of(known, world.neighbourOf(known), world.neighbourOf(known))) {
+            while (victim.leaseSet(0).preKey().effort() == 0) new SlowSender(world, victim).open();
+        }
+        world.run(2_000);
+
+        assertThat(alice.app().closedFor(conversation)).isNull();
     }
 
     private static long size(StreamMemory memory) {

@@ -6,6 +6,8 @@ import org.hollowmere.core.crypto.CryptoWorkers;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.garlic.GarlicSession;
+import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.garlic.PreKey;
 import org.hollowmere.core.garlic.PreKeys;
 import org.hollowmere.core.garlic.SessionManager;
 import org.hollowmere.core.link.Contact;
@@ -21,12 +23,12 @@ import org.hollowmere.core.wire.Malformed;
 final class SlowSender implements SessionManager.Acceptor {
     private final FakeNetwork world;
     private final FakeDestination victim;
+    private final Timers timers = new Timers(0);
     private final SessionManager sessions;
 
     SlowSender(FakeNetwork world, FakeDestination victim) {
         this.world = world;
         this.victim = victim;
-        var timers = new Timers(0);
         var keys = new PreKeys(world.crypto, world.random, timers, () -> {});
         sessions = new SessionManager(
                 new Environment(world.crypto, world.random, timers, victim),
@@ -40,6 +42,24 @@ final class SlowSender implements SessionManager.Acceptor {
     GarlicSession open() {
         try {
             GarlicSession session = sessions.open(victim.address, victim.leaseSet(0), (_, _) -> true);
+            session.initDatagrams(world.random).forEach(this::deliver);
+            return session;
+        } catch (Malformed e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** Pays that effort, whatever the victim asks. It takes no time, since the work can be done beforehand. */
+    GarlicSession openPaying(int effort) {
+        LeaseSet real = victim.leaseSet(0);
+        var key = new PreKey(real.preKey().agreementPublic(), real.preKey().kemPublic(), effort, PreKey.FULL_SHARE);
+        var terms = new LeaseSet(real.version(), real.incarnation(), real.startedBy(), key, real.leases());
+        try {
+            GarlicSession session = sessions.open(victim.address, terms, (_, _) -> true);
+            while (session.initWork() < effort) {
+                timers.advance(timers.now() + 5);
+                timers.run();
+            }
             session.initDatagrams(world.random).forEach(this::deliver);
             return session;
         } catch (Malformed e) {

@@ -31,7 +31,7 @@ final class LabelledStream {
         this.stream = stream;
         this.loop = loop;
         this.budget = budget;
-        timeout = loop.timer(() -> giveUp(Reason.TIMEOUT));
+        timeout = loop.timer(() -> giveUp(Reason.NO_CAPACITY));
     }
 
     Object label() {

@@ -3,7 +3,12 @@ package org.hollowmere.daemon.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.charset.StandardCharsets;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -89,6 +94,18 @@ class LabelledStreamsTest {
             waiting += stream.waitingBytes();
         }
         assertThat(waiting).isBetween(4L << 20, 8L << 20);
+    }
+
+    /** A timeout would leave open whether the message has arrived. */
+    @Test
+    void aSendThatNeverFindsRoomIsRefused() throws Rejection, IOException {
+        labelledStreams.add("s", stalledStream());
+        send(labelledStreams, 1);
+        reactor.runFor(56_000);
+
+        var written = new ByteArrayOutputStream();
+        outputQueue.flush(Channels.newChannel(written), ByteBuffer.allocate(4096));
+        assertThat(written.toString(StandardCharsets.UTF_8)).contains("\"error\":\"no_capacity\"");
     }
 
     private void send(LabelledStreams connection, int size) throws Rejection {

@@ -148,7 +148,7 @@ final class Sender {
 
     private void giveUp(Outgoing out, Entry entry) {
         if (!out.waiting.remove(entry)) return;
-        reject(out.talk, entry, Reason.TIMEOUT);
+        reject(out.talk, entry, Reason.NO_CAPACITY);
         offer(out);
     }
 

@@ -16,6 +16,7 @@ public final class StandInCrypto implements Crypto {
     private static final long A = 0x9e3779b97f4a7c15L;
     private static final long B = 0xbf58476d1ce4e5b9L;
     private static final long C = 0x94d049bb133111ebL;
+    private static final int MOST_WORK = 40;
 
     /** Keeps the functions apart, as their real counterparts are. */
     private enum Use {
@@ -38,15 +39,37 @@ public final class StandInCrypto implements Crypto {
         return expand(digest(Use.HASH, parts), KEY);
     }
 
-    /** As rare as with the real hash, but it can be solved by subtraction, so that a crowd's work takes no time. */
+    /** Only a stamp that beats all before it has any work. That is all that a search keeps. */
     @Override
     public int work(byte[] challenge, long stamp) {
-        return Long.numberOfTrailingZeros(digest(Use.HASH, challenge) + stamp);
+        long puzzle = digest(Use.HASH, challenge);
+        int work = 0;
+        long first = 0;
+        for (int bits = 1; bits <= MOST_WORK && first <= stamp; bits++) {
+            first += furtherTries(puzzle, bits);
+            if (first == stamp) work = bits;
+        }
+        return work;
     }
 
+    /** It takes no time, so that crowds can be simulated, but stamps are as far apart as with the real hash. */
     @Override
     public long findStamp(byte[] challenge, int effort, long from, long until) {
-        return Math.min(until, from + Math.floorMod(-digest(Use.HASH, challenge) - from, 1L << effort));
+        long puzzle = digest(Use.HASH, challenge);
+        long first = 0;
+        for (int bits = 1; bits <= MOST_WORK; bits++) {
+            first += furtherTries(puzzle, bits);
+            if (bits >= effort && first >= from) return Math.min(first, until);
+        }
+        return until;
+    }
+
+    /** From the first stamp with one bit less. Half the time that one will do, and otherwise the wait is geometric. */
+    private static long furtherTries(long puzzle, int bits) {
+        long draw = fold(fold(puzzle ^ (bits * A), B) + puzzle, C);
+        if ((draw & 1) == 0) return 0;
+        double uniform = ((draw >>> 11) + 1) * 0x1p-53;
+        return 1 + (long) (StrictMath.log(uniform) / StrictMath.log1p(-1.0 / (1L << bits)));
     }
 
     @Override

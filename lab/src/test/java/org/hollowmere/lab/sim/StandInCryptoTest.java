@@ -49,6 +49,21 @@ class StandInCryptoTest {
         }
     }
 
+    /** A search has no memory, so the mean is 2^effort, and one in seven takes over twice that. */
+    @Test
+    void aStampTakesAsManyTriesAsItsEffortSays() {
+        int effort = 8;
+        long[] tries = new long[4_000];
+        for (int i = 0; i < tries.length; i++) {
+            byte[] challenge = bytes(32);
+            tries[i] = crypto.findStamp(challenge, effort, 0, Long.MAX_VALUE);
+            assertThat(crypto.work(challenge, tries[i])).isGreaterThanOrEqualTo(effort);
+        }
+        assertThat(Arrays.stream(tries).average().orElseThrow()).isBetween(230.0, 280.0);
+        assertThat(Arrays.stream(tries).filter(count -> count > 2 << effort).count())
+                .isBetween(430L, 650L);
+    }
+
     @Test
     void theKeystreamIsThatOfSealingWhateverTheLength() {
         byte[] sealed = new byte[3 + 40 + Crypto.TAG];
