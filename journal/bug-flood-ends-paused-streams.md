@@ -26,8 +26,9 @@ and would end slow uploads. Cheaper idle streams only make the flood take longer
 **Cost.** Two new cloves; an older router ends its stream when it gets a notice. When a flood begins, newcomers may wait 10 s. A stream that has been idle for ten minutes does not pay.
 An honest crowd of more active streams than fit now keeps its places and bids against newcomers, where it used to lose the idlest.
 
-**What remains by nature.** A stream cannot pay before it is asked, so one that grows is at risk until its stamp arrives, and more so the longer it is idle meanwhile.
-A flood that [outbids it](bug-flood-of-new-streams.md) ends it.
-Where three or more addresses [share one pool](bug-shared-memory-links-destinations.md), a flood at several of them makes the largest give up places without notice, down to an equal share.
+**What remains by nature.** A flood that [outbids a stream](bug-flood-of-new-streams.md) ends it.
 
 **Rerun.** The original test, and the siege, whose flood has only one address. No flood from many addresses was run on real processes.
+
+**Attacked.** A cheap flood could still end streams, by [pulsing the price](bug-pulsed-price.md) or [by growing](bug-growth-ends-light-streams.md), and a peer's notices could [stop its caller's other work](bug-notices-starve-other-work.md).
+Those are mended. Two cases of [places taken without notice](bug-places-taken-without-notice.md) are open. The fuzzer reached only the parser of the new cloves, and now has the target `places`.

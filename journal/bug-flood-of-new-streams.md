@@ -37,3 +37,6 @@ That replaces the rules for raising and lowering the effort. To outbid an honest
 **Rerun.** Simulated, one run: `strangers.json --routers 1000 --duration 20 --set traffic.messages_per_router_minute=288` fails 959 of 86,657 messages, all with `peer_full`, against [1,280](bug-idle-streams.md). Larger crowds were not run.
 
 The whole siege on real processes, twice for ten minutes on four cores, gave each time 600 of 600 messages and 120 of 120 visits, with no reserved cell dropped, in 266 MiB.
+
+**Attacked.** The simulator's [stamps were too easy](bug-stand-in-stamps-too-easy.md). Before that was mended, `crowd.json --duration 40 --seed 101` broke no promise, but refused 45,641 of 217,680 messages with `peer_full`, and 11 timed out.
+That crowd needs twice the places that there are. By 42 s it had 165,007 delivered, against [189,985](bug-idle-streams.md) in a run before this cure, which had a fifteenth more places. `overload` and the full `strangers` were not run.

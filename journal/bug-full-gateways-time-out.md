@@ -18,7 +18,7 @@
 A trace of the remaining timeouts showed why. A sender had several streams to the peer, and whenever one had room it accepted its application's whole backlog, up to 30 messages.
 They were then sent ten times over, until the senders' own tunnels were full too.
 
-**The second cure** is `AdmissionWindow`: after a "busy", all streams to one peer share a limit on the bytes that have no outcome. It halves while messages are late, and at its least it is closed for a while.
+**The second cure** is `AdmissionWindow`: after a "busy", all streams to one peer share a limit on the bytes that have yet to arrive. It halves while messages are late, and at its least it is closed for a while.
 So the excess waits in front of `send`, where it is refused after 55 s and has certainly not been delivered. [The protocol](../docs/protocol/streams.md#congestion-and-overload) has the rules.
 
 | simulated, three times the load on that address, seed 1 | confirmed, of 22,759 | streams that timed out | periods that `CollapseCheck` flags |
@@ -32,9 +32,9 @@ So the excess waits in front of `send`, where it is refused after 55 s and has c
 The second row passed the unit test, which had one stream for each sender. In the third, all that had waited was accepted at once when the window was lifted. With 2 s, one sender used too little of a narrow gateway in `LoadTest`.
 
 **Cost.** A peer that fills a destination's gateways can make it build up to 16 inbound tunnels in a narrow network. A first message that would have arrived after 9 s of "busy" fails.
-After one "busy", a conversation's window must grow again, by half in each round trip. While it is full, a message that the peer's application is slow to acknowledge holds up the other streams to that peer.
-A `send` that has waited for 55 s is answered `timeout`, as any is that finds no room; it was never accepted.
+After one "busy", a conversation's window must grow again, by half in each round trip.
 
-**Attacked.** One lying gateway [could fail first contacts](bug-busy-gateway-fails-first-contacts.md), which is mended.
+**Attacked.** One lying gateway [could fail first contacts](bug-busy-gateway-fails-first-contacts.md), which is mended. So is its [holding the window shut](bug-window-counts-the-application.md) before a slow application,
+and the [`timeout` for a send that was never accepted](bug-unaccepted-send-timed-out.md).
 
 **Rerun.** Seeds 2 and 3 of the table's case have no flagged period either. The review's own case, on seed 1, confirms 7,415 of 7,675 against 7,265 just before, and times none out. Nothing was run on real processes.

@@ -30,3 +30,6 @@ The 2 MiB, for each of two destinations that share a pool, are taken from the ot
 **What remains by nature.** A flood that sends several times as fast as the honest sender still fails its long messages. About 20 datagrams a second, of tiny messages behind a gap, still make other streams send one message at a time, which fails none.
 
 **Rerun.** Only in virtual time, as in the review. `HoardingTest` now also has floods of 0.2 to 1.5 MB a second.
+
+**Attacked.** The overflow memory [ended messages that had got their turn](bug-overflow-ends-reserved-message.md), which is mended. Seven slow crowds, of 235 senders in all, then had 207 messages delivered, and 198 without that memory:
+three crowds gained 4 to 7, and three lost 2 to 4. `FaultSearchTest` now has such a crowd under faults, and no message was lost, doubled or left without an outcome.

@@ -12,3 +12,13 @@
 | `LookupFloodTest`, `MixedPreKeyIdsTest`, `ReplayingGatewayTest` | None | As strict |
 | `HoardingTest`, `EndedStreamFloodTest`, `ReceiptSizeTest`, `ReceiveBufferTest` | New cases, constructors and compiler warnings | As strict |
 | `DuplicateKeysTest` | A new case was dropped, since it passed without its cure | Replaced by one that fails without it |
+
+The changes since `550eb3a8`:
+
+| test | change | verdict |
+| --- | --- | --- |
+| `PowDifficultyTest`, `GarlicVectorsTest`, `ReceiveBufferTest`, `HostilePeer` | Constructors, and `work` has moved | As strict |
+| `ReceiptSizeTest` | A whole `StreamMemory` for an empty pool | As strict: that case adds no fragment |
+| `CrowdTest`, `NegativeCacheTest` | Helpers, shared with new cases | As strict: the old cases do what they did |
+| `FullGatewaysTest`, `HoardingTest`, `IdleStreamsTest`, `NewStreamFloodTest` | Marks removed, cases added | As strict |
+| `StandInCrypto` | Stamps by subtraction | **Easier than the real hash**, and [mended](bug-stand-in-stamps-too-easy.md) |

@@ -77,6 +77,39 @@ class FaultSearchTest {
                 .allMatch(pool -> pool.held() == 0);
     }
 
+    /** More senders than one destination has places, memory or gateways for, so that they pay, overflow and are held back. */
+    @ParameterizedTest
+    @MethodSource("fewerSeeds")
+    void thePromiseHoldsForACrowdOnSlowLines(long seed) {
+        FakeNetwork world = hostile(seed, 0.1);
+        world.plan = new MemoryPlan(16 << 20, false);
+        FakeDestination bob = world.destination();
+        bob.gatewayDatagrams = world.random.nextInt(150, 1_000);
+        world.plan = MemoryPlan.SHIPPED;
+        var senders = new ArrayList<FakeDestination>();
+        while (world.now() < TRAFFIC_MILLIS / 10) {
+            world.run(world.random.nextInt(200));
+            world.wire.clear();
+            if (senders.isEmpty() || world.chance(0.3)) senders.add(world.destinationPayingAtMost(12));
+            FakeDestination sender = pick(world, senders);
+            if (sender.isFrozen()) continue;
+            sender.uplinkDatagrams = world.random.nextInt(30, 200);
+            List<Stream> open = sender.app().openStreams();
+            Stream stream = open.isEmpty() ? sender.app().tryConnect(bob.address) : pick(world, open);
+            int size = world.random.nextInt(4, world.chance(0.1) ? Message.MAX_DATA : 900);
+            if (stream != null) sender.turn(() -> sender.app().trySend(stream, size));
+            if (world.chance(0.05)) strike(world, sender);
+            if (world.chance(0.005)) killTunnel(world, bob);
+            if (world.chance(0.02)) bob.ackMillis = world.random.nextInt(5_000);
+        }
+        world.run(200_000);
+        world.ledger.assertAllSettled();
+        assertThat(world.ledger.delivered()).isPositive();
+        bob.turn(bob.streams()::close);
+        assertThat(List.of(bob.memory.open, bob.memory.receiving, bob.memory.overflow))
+                .allMatch(pool -> pool.held() == 0);
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void whileBothEndsAreWellNoMessageFails(long seed) {

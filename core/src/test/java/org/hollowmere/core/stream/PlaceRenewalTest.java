@@ -2,12 +2,9 @@ package org.hollowmere.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.env.MemoryPlan;
 import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
@@ -139,9 +136,7 @@ class PlaceRenewalTest {
     void newcomersGetInBesideAFloodThatPaysForEveryNotice() {
         for (int second = 0; second < 70; second++) {
             for (int i = 0; i < (second < 10 ? 60 : 4); i++) {
-                FakeDestination name = world.destination();
-                name.crypto = payingAtMost(12);
-                name.restart();
+                FakeDestination name = world.destinationPayingAtMost(12);
                 name.app().send(name.app().connect(bob.address), 4);
             }
             if (second > 10 && second % 10 == 0) comeNew();
@@ -162,14 +157,6 @@ class PlaceRenewalTest {
             for (int i = 0; i < 90; i++, world.run(100)) join();
         }
         assertServed(conversation);
-    }
-
-    private Crypto payingAtMost(int effort) {
-        InvocationHandler handler =
-                (_, method, arguments) -> method.getName().equals("findStamp") && (int) arguments[1] > effort
-                        ? arguments[3]
-                        : method.invoke(world.crypto, arguments);
-        return (Crypto) Proxy.newProxyInstance(Crypto.class.getClassLoader(), new Class<?>[] {Crypto.class}, handler);
     }
 
     private Stream converse() {

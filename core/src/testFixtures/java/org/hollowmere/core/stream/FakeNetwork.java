@@ -1,5 +1,7 @@
 package org.hollowmere.core.stream;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -75,6 +77,19 @@ final class FakeNetwork {
 
     FakeDestination destination() {
         return add(newMemory());
+    }
+
+    /** Its search for a harder stamp finds nothing, and takes no real time. */
+    FakeDestination destinationPayingAtMost(int effort) {
+        InvocationHandler handler =
+                (_, method, arguments) -> method.getName().equals("findStamp") && (int) arguments[1] > effort
+                        ? arguments[3]
+                        : method.invoke(crypto, arguments);
+        FakeDestination destination = destination();
+        destination.crypto =
+                (Crypto) Proxy.newProxyInstance(Crypto.class.getClassLoader(), new Class<?>[] {Crypto.class}, handler);
+        destination.restart();
+        return destination;
     }
 
     /** A destination that shares the other's memory for streams, as on one router. */

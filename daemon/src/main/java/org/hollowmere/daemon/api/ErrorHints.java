@@ -43,7 +43,7 @@ public final class ErrorHints {
             case NOT_READY ->
                 "The router lacks working tunnels or the network's time, or is stopping. `hollowmere status` says more.";
             case NO_CAPACITY ->
-                "The router is at one of its limits. Slow down, close what is unused, or raise --max-tunnels or --max-addresses.";
+                "The router, or the way to the peer, is at one of its limits. Slow down, close what is unused, or raise --max-tunnels or --max-addresses.";
             case TIMEOUT -> "The peer did not answer in time. Try again, on a new stream.";
             case PEER_RESTARTED -> "The peer has restarted. Try again, on a new stream.";
             case PEER_FULL -> "The peer is overloaded, or its mailbox is full. Try again later, on a new stream.";

@@ -10,6 +10,7 @@ import org.hollowmere.core.link.UdpTarget;
 import org.hollowmere.core.netdb.record.RecordTarget;
 import org.hollowmere.core.netdb.record.RouterInfoTarget;
 import org.hollowmere.core.router.SavedPeersTarget;
+import org.hollowmere.core.stream.PlaceTarget;
 import org.hollowmere.core.stream.StreamTarget;
 import org.hollowmere.core.tunnel.cell.BuildTarget;
 import org.hollowmere.core.tunnel.relay.FrameTarget;
@@ -36,6 +37,7 @@ enum Targets {
     LINK_SEQUENCES(LinkSequenceTarget::new),
     NETWORK(NetworkTarget::new),
     NEWSROOM(NewsroomTarget::new),
+    PLACES(PlaceTarget::new),
     RECORDS(RecordTarget::new),
     SAM(SamTarget::new),
     SAVED_PEERS(SavedPeersTarget::new),

@@ -37,7 +37,7 @@ public final class StreamTarget extends Echo implements Target, Resolver, Sessio
             seed,
             1,
             keys,
-            new StubTunnels(clock.timers),
+            new StubTunnels(clock.timers, _ -> {}),
             this,
             this);
     private final GarlicSession session;

@@ -2,6 +2,7 @@ package org.hollowmere.core.stream;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.Timers;
@@ -17,14 +18,16 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.fuzz.Clock;
 import org.hollowmere.fuzz.InProcessNetwork;
 
-/** Two tunnels each way that lead nowhere. Hop {@code n} is in subnet {@code n}. */
+/** Two tunnels each way. Hop {@code n} is in subnet {@code n}. */
 final class StubTunnels implements Tunnels {
-    private final List<Tunnel.Outbound> outbound = List.of(new Stub(1), new Stub(4));
-    private final List<Tunnel.Inbound> inbound = List.of(new Stub(7), new Stub(10));
+    private final List<Tunnel.Outbound> outbound;
+    private final List<Tunnel.Inbound> inbound;
 
     private final CongestionState load;
 
-    StubTunnels(Timers timers) {
+    StubTunnels(Timers timers, Consumer<byte[]> onSent) {
+        outbound = List.of(new Stub(1, onSent), new Stub(4, onSent));
+        inbound = List.of(new Stub(7, onSent), new Stub(10, onSent));
         load = new CongestionState(timers);
     }
 
@@ -69,11 +72,12 @@ final class StubTunnels implements Tunnels {
     @Override
     public void onStreamAccepted() {}
 
-    private record Stub(int guard) implements Tunnel.Outbound, Tunnel.Inbound {
+    private record Stub(int guard, Consumer<byte[]> onSent) implements Tunnel.Outbound, Tunnel.Inbound {
         @Override
         public void send(Lease to, byte[] datagram, TraceTag label) {
             if (hasInnerHop(to.gateway())) throw new AssertionError("a hop is also the recipient");
             if (datagram.length > CellFormat.MAX_DATAGRAM) throw new AssertionError("no cell could carry it");
+            onSent.accept(datagram);
         }
 
         @Override
