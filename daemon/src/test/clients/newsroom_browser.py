@@ -4,10 +4,12 @@ A script that imports this takes the arguments LAUNCHER TESTNET WORK SCREENSHOTS
 """
 
 import contextlib
-import faulthandler
 import os
 import subprocess
 import sys
+import threading
+import time
+import traceback
 from pathlib import Path
 
 from selenium import webdriver
@@ -22,8 +24,15 @@ invitation = (testnet / "invitation").read_text().strip()
 saved = work / "saved"
 screenshots.mkdir(parents=True, exist_ok=True)
 
-# The test that runs a script cuts it off after three minutes, and shows what it has printed. So it prints where it is.
-faulthandler.dump_traceback_later(55, repeat=True)
+
+def print_position():
+    """The test cuts a script off after three minutes, and shows what it has printed. faulthandler's timer can crash it."""
+    while True:
+        time.sleep(55)
+        traceback.print_stack(sys._current_frames()[threading.main_thread().ident])
+
+
+threading.Thread(target=print_position, daemon=True).start()
 
 # axe-core finds nothing, nothing comes from elsewhere, and nothing is wider than the window.
 AUDIT = """
