@@ -16,3 +16,5 @@ Host 3 joined the newsroom and host 2 left it, past every check of `publish`. No
 **Cost.** A host's removal that was signed cannot be taken back, and an unwanted new host must be removed. Changes that a roster of version 2 made are not listed, and are dropped as before.
 
 **Rerun.** Two tests, which failed before. On real processes `the_spare_stick`, which no longer repeats its removal, but not the replay.
+
+**Attacked.** A second reader found that the rebase [could sign a wrong retention](bug-adopt-wrong-retention.md). By reading, adopting twice, adopting a roster with forks, and replaying a roster from before or in between undid no removal.

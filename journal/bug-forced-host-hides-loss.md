@@ -13,3 +13,5 @@ The search's administrator does the same.
 **Cost.** One more command, when the clock is ahead.
 
 **Rerun.** `norCanThatBeForced…` failed before. It shows that the host cannot come into use early; the hidden loss itself was argued and not reproduced. Not run on real processes.
+
+**Attacked.** A second reader followed each way in which a roster reaches a host: `publish` with and without the flag, the rosters in between, `adopt`, and an added host that introduces itself. Each checks the time. That was by reading, with no new test.

@@ -15,3 +15,5 @@ An added host offers the roster in its key only if all that it lists anew is add
 **Cost.** Nothing shows that a host was added by mistake and never started, so removing it needs `--abandon`. The refusal and the guide say so.
 
 **Rerun.** Both cases in `PublicationTest`, where they failed before. The first on real processes, as `a_silent_host_is_forgotten_and_then_removed`.
+
+**Attacked.** A second reader looked for a way round by the rosters in between, by two added hosts that introduce each other, and by `adopt`, and found none. That was by reading, with no new test.

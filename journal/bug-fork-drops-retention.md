@@ -15,3 +15,6 @@ A hiring does not hold, and `adopt` names those to add again. Whoever signed the
 **Cost.** Two more kinds of change in a roster of version 3, whose list of 128 fills sooner. It shows when each journalist was added.
 
 **Rerun.** Three tests, which failed before. Not on real processes.
+
+**Attacked.** Hosts erase by the date in each item, so a shorter retention erases nothing that they have confirmed. But readers stop looking by the former retention, and a second reader got that wrong
+[through `adopt`](bug-adopt-wrong-retention.md) and [through a spare that shortens it](bug-old-spare-shortens-retention.md).

@@ -18,3 +18,6 @@ A host goes on from its place in each log, so a repeated `publish` does not star
 A tip that reaches only the leaving host after that has the one receipt that its author is told of, and no more.
 
 **Rerun.** The case in `PublicationTest`, where it failed before, and on real processes as `the_only_host_that_signed_is_removed`.
+
+**Attacked.** A hostile host that is asked [can publish the roster at once](bug-catch-up-gives-roster-away.md). By reading: the request needs a higher roster of this newsroom, makes no host stale, and only delays what a host inherits.
+A listing that is under way does not count for it, and if no host takes it, nothing is published.

@@ -51,4 +51,6 @@ The desk and the resuming of files have changed since.
 | `Truth`'s removals | The roster must also omit the name | As strict. It differs only for a spare's roster, and a host that takes a name back now fails at once |
 | `HostRuns` | Two roster numbers no longer excuse a warning | Stricter |
 | The search's administrator | Forces past a host that was switched off; refusals whose advice it follows are not judged | Sound: it forces only where the old judge excused the failure, and a last refusal is judged. It no longer forces past a clock, nor merges rosters for `adopt` |
-| `aSpareFolderDoesNotBringBack…`, `the_spare_stick` | The removal is not made again after `adopt` | Stricter, by [its author](bug-dropped-roster-returns.md), and not checked by another |
+| `aSpareFolderDoesNotBringBack…`, `the_spare_stick` | The removal is not made again after `adopt` | Stricter: the same readers are required, and `adopt` alone must now keep the removal |
+| The search's administrator and `adopt` | Adopts the hosts' roster as it is, and adds again only those whom `adopt` names | Stricter: the search no longer repairs a removal that `adopt` drops, and no rule changed |
+| The search's administrator and a clock that is ahead | Removes the early host, where it forced the roster | Sound: it is the refusal's advice, and forcing is refused now. The search no longer tries `--abandon` for this reason; `norCanThatBeForced…` does |

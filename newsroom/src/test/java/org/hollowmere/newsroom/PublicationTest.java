@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Publishing a roster undoes no other change, and loses no mail. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -523,6 +524,37 @@ class PublicationTest {
             newsroom.network.tap = (_, _, _) -> {};
             assertThat(publish(newsroom, newsroom.admin)).hasSize(1);
             newsroom.stop(2);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(file.bytes());
+        }
+    }
+
+    @Test
+    @ExpectedToFail("the request to catch up gives a hostile host the roster, which it can publish at once")
+    void aHostileHostCannotHastenARemoval(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            InMemory file = InMemory.random("a", 600_000);
+            cutOff(newsroom, 1);
+            assertThat(newsroom.send(source, "tip", file)).isEqualTo(2);
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.GetChunk) throw new IOException("the line is slow");
+            };
+            Address hostile = newsroom.key(3).address();
+            newsroom.tamper(3, (request, response) -> {
+                if (request instanceof Request.CatchUp(Roster next)) {
+                    var early = new Request.PutDirectory(new KeyDirectory(next, List.of()));
+                    newsroom.host(1).answer(hostile, early.toBytes());
+                }
+                return response;
+            });
+            newsroom.admin.removeHost(2);
+            boolean refused = catchThrowable(() -> publish(newsroom, newsroom.admin)) != null;
+
+            newsroom.stop(3);
+            newsroom.network.tap = (_, _, _) -> {};
+            if (!refused) newsroom.stop(2);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(file.bytes());
         }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When two copies of the folder have signed rosters, nothing that either did is dropped unnoticed. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -72,7 +73,7 @@ class SpareFolderTest {
             newsroom.hire("Ada");
             Administration spare = spare(newsroom, root);
             newsroom.hire("Dee");
-            force(newsroom, spare);
+            force(newsroom, spare, 30);
 
             assertThat(newsroom.dial().directory(0).roster().forks()).isNotEmpty();
             assertThat(adopt(newsroom, spare)).extracting(Journalist::name).containsExactly("Dee");
@@ -91,7 +92,7 @@ class SpareFolderTest {
             newsroom.sync(ada);
             assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply"))
                     .isEqualTo(2);
-            force(newsroom, spare);
+            force(newsroom, spare, 30);
 
             newsroom.network.daysAhead = 40;
             assertThat(newsroom.replies(source)).containsExactly("Ada: reply");
@@ -104,9 +105,75 @@ class SpareFolderTest {
             Administration spare = spare(newsroom, root);
             newsroom.admin.renew(35, 7);
             newsroom.publish();
-            force(newsroom, spare);
+            force(newsroom, spare, 30);
             assertThat(newsroom.dial().directory(0).roster().terms().retentionDays())
                     .isEqualTo(7);
+        }
+    }
+
+    @Test
+    void anAdoptionDoesNotBringBackARetentionThatWasCorrected(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Administration spare = spare(newsroom, root);
+            JournalistStore ada = newsroom.hire("Ada");
+            spare.renew(35, 3);
+            spare.renew(35, 30);
+            adopt(newsroom, spare);
+            new Publication(spare.history(), newsroom.network.join(), false, _ -> "").run();
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
+
+            newsroom.network.daysAhead = 10;
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    void norDoesItForgetForHowLongTheLongerOneWasRenewed(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Administration spare = spare(newsroom, root);
+            newsroom.admin.renew(35, 90);
+            newsroom.admin.renew(90, 90);
+            Roster before = newsroom.admin.roster();
+            spare.renew(35, 30);
+            newsroom.admin.adopt(spare.roster());
+
+            int lastDay = before.terms().expires() - 1;
+            assertThat(newsroom.admin.roster().latestExpiryOfItem(lastDay)).isEqualTo(before.expiryOfItem(lastDay));
+        }
+    }
+
+    @Test
+    void anOldSpareThatShortensTheRetentionHidesNoEarlierReply(@TempDir Path root) throws Exception {
+        assertThat(repliesAfterAShorterRetentionIsForced(root, 0)).containsExactly("Ada: reply");
+    }
+
+    @Test
+    @ExpectedToFail("the former retention is counted from the signing, and not from the publishing")
+    void norIfItWasSignedLongBeforeItIsForced(@TempDir Path root) throws Exception {
+        assertThat(repliesAfterAShorterRetentionIsForced(root, 20)).containsExactly("Ada: reply");
+    }
+
+    /** The spare knows of no renewal. A reply is written on day 60, and looked for on the last day of its 30. */
+    private static List<String> repliesAfterAShorterRetentionIsForced(Path root, int signedDaysBefore)
+            throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            spare(newsroom, root);
+            newsroom.admin.renew(90, 30);
+            newsroom.publish();
+            newsroom.network.daysAhead = 60;
+            newsroom.sync(ada);
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply"))
+                    .isEqualTo(2);
+            int signedOn = Days.of(newsroom.network.now()) - signedDaysBefore;
+            force(newsroom, Administration.open(root.resolve("spare"), signedOn), 7);
+
+            newsroom.network.daysAhead = 90;
+            return newsroom.replies(source);
         }
     }
 
@@ -116,11 +183,11 @@ class SpareFolderTest {
     }
 
     /** While the only host that answers has lost its disk. */
-    private static void force(FakeNewsroom newsroom, Administration spare) throws Exception {
+    private static void force(FakeNewsroom newsroom, Administration spare, int retentionDays) throws Exception {
         for (int host = 1; host <= 2; host++) newsroom.stop(host);
         Disks.wipe(newsroom.disk(1));
         newsroom.start(1);
-        for (int renewals = 0; renewals < 2; renewals++) spare.renew(90, 30);
+        for (int renewals = 0; renewals < 2; renewals++) spare.renew(90, retentionDays);
         new Publication(spare.history(), newsroom.network.join(), true, _ -> "").run();
         newsroom.start(2);
         newsroom.awaitCaughtUp();

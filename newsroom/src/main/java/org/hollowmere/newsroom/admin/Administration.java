@@ -261,10 +261,13 @@ public final class Administration {
         Roster own = roster();
         int number = Math.max(terms.number(), own.terms().number()) + 1;
         RosterHistory adopted = RosterHistory.of(theirs);
+        // The retention comes from the two newest rosters. An earlier one may have had a shorter, or expired sooner.
+        Roster.Terms retained = terms.withChangesOf(own.terms());
         // One roster for each, so that `publish` can remove hosts one at a time.
         for (Roster step : history.newestFirst().reversed()) {
             if (terms.follows(step.terms())) continue;
-            terms = terms.withChangesOf(step.terms());
+            Roster.Terms all = terms.withChangesOf(step.terms());
+            terms = retained.with(all.number(), all.expires(), all.hosts(), all.journalists(), all.changes());
             adopted = adopted.then(next(terms, number++, terms.hosts(), terms.journalists()));
         }
         Roster last = next(terms, number, terms.hosts(), terms.journalists());

@@ -100,8 +100,10 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
         public FormerRetention formerFor(int nextRetentionDays, int today) {
             FormerRetention earlier = former.until > today ? former : FormerRetention.NONE;
             if (nextRetentionDays >= retentionDays) return earlier;
+            // If this one is out of date, another copy of the folder may have renewed it.
+            int sealedBefore = Math.max(expires, today + 1);
             return new FormerRetention(
-                    Math.max(earlier.days, retentionDays), Math.max(earlier.until, expires + retentionDays));
+                    Math.max(earlier.days, retentionDays), Math.max(earlier.until, sealedBefore + retentionDays));
         }
 
         byte[] toBytes() {
