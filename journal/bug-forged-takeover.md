@@ -16,3 +16,6 @@ The test failed with a token that host 3 had made.
 **Cost.** At least 138 bytes and one check of a signature in each listing, for each host that outlived another, up to 32.
 
 **Rerun.** See [the false warnings](bug-false-warning-to-sources.md).
+
+**Attacked.** By reading only: a forged or replayed handover, one signed from an old disk, crowding out, and catching up again gave nothing. One doubt was not tested. A host takes the handovers of the listing that ends its catching up,
+even if it had no room for a letter that is new in that listing. That would matter only if both hosts that have the letter then lost their disks.
