@@ -68,4 +68,5 @@ prekeys that nobody can use. The JDK's AOT cache would shorten the cold start, a
 did no harm: with half of the network dead, 64 destinations were reached in 10 to 12 s. By reading, a hop that reports a queue can only move traffic off its own tunnel, and a guard that delays others only among tunnels that exist.
 A profile of the cold start is flat: of 1.8 s until twelve destinations are ready, the compiler has 0.75, the router's thread 0.6 and the main thread 0.4.
 `StarvedRestartTest` runs on one thread in virtual time, so the machine cannot change its result. Its first draw took 27 to 57 s on six seeds, where 25 would pass, and all five draws must pass.
-On seed 5 the simulated restart misses the 45 s even with no cold start, so that is not the only cause.
+On seed 5 the simulated restart misses the 45 s even with no cold start, so that is not the only cause: `sim scenarios/open/starved.json --seed 50000001 --crypto stand-in`.
+With the new fixes, `one-core` 7105 took 51.8 s on real processes, once.

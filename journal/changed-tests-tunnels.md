@@ -25,8 +25,9 @@ The replacement in `CollapseCheck` is the second reader's own, and [a third has 
 | `QueueReportsTest`, `CongestedRequestsTest`, `LongLinesTest` | Helpers moved or widened for a new case each | The old cases ask the same |
 | `HeapTrimmerTest` | Runs at 80 MB a second as well as 100 | Stricter |
 
-The reader of those changed one more, which nobody else has checked yet.
+The reader of those changed two more, which nobody else has checked yet.
 
 | test | change |
 | --- | --- |
 | `PlantedFaultsTest.linkageAcrossCopiesOfAMessage` | 64 destinations, and not 24. It needs a tunnel that ends at another's first hop, and the 24 drew none. The same assertions |
+| `OverloadTest.aCrowdThatSendsAllAtOnce…` | It passed by chance. The same limit on twenty surges, marked as [an open bug](bug-surge-onset-delays.md), and a second test on the mean of six |

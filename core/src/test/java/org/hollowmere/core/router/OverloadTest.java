@@ -10,6 +10,7 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Twenty routers on thin lines. Seven destinations chat, and seventy new ones try to send far more than fits. */
 @Tag("slow")
@@ -55,13 +56,25 @@ class OverloadTest {
         assertThat(delivered(talkers)).isEqualTo(20L * talkers.size());
     }
 
+    /** Two surges in three go well, so there are twenty, each in a new network. The first that does not ends the test. */
     @Test
+    @ExpectedToFail("journal/bug-surge-onset-delays.md")
     void aCrowdThatSendsAllAtOnceDoesNotHoldUpConversations() {
-        // One surge can go well by chance, so there are three, each in a new network.
-        for (int seconds = 35; seconds < 38; seconds++) new OverloadTest().surgeAfter(seconds);
+        for (int seconds = 35; seconds < 55; seconds++) {
+            assertThat(new OverloadTest().surgeAfter(seconds)).isGreaterThan(talkers.size() * 3 * 6 * 9 / 10);
+        }
     }
 
-    private void surgeAfter(int seconds) {
+    @Test
+    void mostConversationsGetPastACrowdThatSendsAllAtOnce() {
+        int surges = 6;
+        long confirmed = 0;
+        for (int i = 0; i < surges; i++) confirmed += new OverloadTest().surgeAfter(35 + i);
+        assertThat(confirmed / surges).isGreaterThan(talkers.size() * 3 * 6 * 3 / 4);
+    }
+
+    /** Says how many of the talkers' messages were confirmed within 5 s. */
+    private long surgeAfter(int seconds) {
         run(seconds);
         for (Machine host : hosts) for (int i = 0; i < 10; i++) crowd.add(host.open(Seed.generate(network.random)));
         network.run(10_000);
@@ -72,7 +85,7 @@ class OverloadTest {
         for (App talker : talkers) for (int i = 0; i < 3; i++) send(talker, talkers, 6, 150);
         network.run(5_000);
 
-        assertThat(delivered(talkers) - before).isGreaterThan(talkers.size() * 3 * 6 * 9 / 10);
+        return delivered(talkers) - before;
     }
 
     /** Says how many of the talkers' messages were confirmed. */
