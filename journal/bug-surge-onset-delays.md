@@ -14,8 +14,9 @@ when [an unrelated change](bug-first-tunnels-lost-priority.md) drew it again. It
 | before that change | 118, 126, 126, 126, 93, 100, 83, 119 |
 | after it | 126, 106, 126, 126, 126, 118, 106, 126 |
 
-**Cause.** It was not traced, and no cure has been tried. The talkers' tunnels report queues of up to 2 s at that time, and a first message needs several round trips through them.
+**Cause.** Probably that a destination which was idle at the first report of a queue starts its bulk transfers at 2,000 bytes a second, and seventy of those are more than the guards have left.
+The talkers' tunnels report queues of up to 2 s at that time, and a first message needs several round trips through them.
 
-**To try next.** Trace one late message. Start a new destination's bulk transfers below 2,000 bytes a second, since seventy of those are more than the guards have left.
+**To try next.** With that first rate at 500 (`bulk` in `CongestionState`), all 126 were confirmed in each of twelve surges. It has not been run against the simulator's tests, and what it costs a lone transfer is not known.
 
 **The tests.** The old one keeps its limit, asks it of twenty surges, and is marked as expected to fail. A new one guards the cure that exists: it asks for a mean of over 94 in six surges, where there were 59 before that cure.
