@@ -37,8 +37,8 @@ final class BackupDepositor {
     private static final long FIRST_REVIEW_MILLIS = 500;
     private static final long MAX_REVIEW_MILLIS = 30_000;
 
-    /** Less than a dial lasts, so a holder that is up answers if anyone is heard in this time. */
-    private static final long LINE_CHECK_MILLIS = 2_000;
+    /** A dial is repeated after this time too, so a holder that is up answers if anyone is heard within it. */
+    private static final long LINE_CHECK_MILLIS = 500;
 
     private record Deposit(long renewAt, boolean namesHolder, RouterId signer) {}
 
