@@ -97,7 +97,9 @@ class HiddenServerTest {
 
         Set<Endpoint> holders = holdersOf(server, network);
         holders.removeAll(dead);
-        assertThat(holders).as("ten, of which some may since have become its guards too").hasSizeGreaterThanOrEqualTo(6);
+        assertThat(holders)
+                .as("ten, of which some may since have become its guards too")
+                .hasSizeGreaterThanOrEqualTo(6);
     }
 
     @Test
