@@ -15,6 +15,6 @@ That one was now in the future, so it was not fresh, and was never served. After
 **Fix.** In `put`, a fresh signature replaces a held one of the same version that is not fresh. Cache nodes keep their copies in the same class, and a reader's cache already had the rule.
 A replay gains nothing: a lower version is still *superseded*, a signature from before the step is refused as not fresh, and of two fresh ones the later stays. It costs nothing.
 
-**Rerun.** The tests of floodfills, lookups and clocks.
+**Rerun.** The tests of floodfills, lookups and clocks. And `all-clocks` on seed 8105, on real processes, which broke no rule: R36 was kept in 7,276 cases.
 
 An owner that restarts after such a step has [another bug](bug-versions-ahead-of-the-clock.md).

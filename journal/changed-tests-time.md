@@ -16,5 +16,5 @@ Checked by a reader who did not change them.
 | `./check` after a suspend | Lists what is excused | Stricter, after [two holes](bug-void-run-hides-failures.md) were mended. A run that passed is no longer repeated, which hides no failure |
 | `NetworkClockTest.twoPeersConfirm…` | Replaced by two tests | It required [a bug](bug-two-peers-confirm-a-wrong-time.md). Right, and both fail without the cure. But they no longer showed that one peer is too few, which `onePeerNeverConfirmsIt` now does |
 | `NetworkClockTest.aMajorityOfTheQuickest…` | Replaced | Stricter. It required that the liars set the clock for a moment; it now forbids that, and still requires the true time at the end |
-| `RestartTest.aDestinationWhoseRelaysTurnOutDead…` | Looked in the list, and no longer at paths | Weaker: a list that came in its usual turn passed it, and nothing showed that the list was used. The relays now die just after a list has come, and paths are judged again. It passes on 12 seeds, and fails on all 12 if dead relays hurry nothing |
-| `CollapseCheck`, and `HandmadeRun` | Not judged while the plan has under three relays up; the handmade run has five relays, where it had none | Looser only where [no design has a route](bug-no-route-at-all.md). `CheckerTest` has both sides of the line. Made by the reader of this table, so it needs another |
+| `RestartTest.aDestinationWhoseRelaysTurnOutDead…` | Looked in the list, and no longer at paths | Weaker: a list that came in its usual turn passed it, and nothing showed that the list was used. The relays now die just after a list has come, and paths are judged again. It passes on 12 seeds, and fails on all 12 if dead relays hurry nothing. A further reader agrees, and saw it fail so: the list is still due in 25 s, and only the path is judged later, once the pool has a reason to build |
+| `CollapseCheck`, and `HandmadeRun` | Not judged while the plan has under three relays up; the handmade run has five relays, where it had none | Too loose, by a further reader: with two relays up, a sender that is neither has [a route that keeps promise 2](bug-three-relays.md). Restored for those. A message is now left out only while under two relays are up besides its sender's router, where [no design has a route](bug-no-route-at-all.md). `CheckerTest` has all three cases. Five relays loosen nothing: only the rule of formation also reads them, and it needs six |
