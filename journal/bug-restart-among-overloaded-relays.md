@@ -11,7 +11,7 @@ The plan as it was drawn is not among the regressions, since it would fail them 
 
 **Cause.** The router joins and builds in 10 s. Every middle hop is narrow, and gives each of its 40 tunnels about a cell a second. Traces show where the rest goes:
 
-- **The sender is overloaded itself.** It admits 2.5 streams a second, and can send one session init a second or less. The restarted peer is one of 15 with a backlog, so it gets a try every 20 to 30 s. [Admission does not see that](bug-lasting-overload.md).
+- **The sender is overloaded itself.** It admits 2.5 streams a second, and can send one session init a second or less. The restarted peer is one of 15 with a backlog, so it gets a try every 20 to 30 s. Admission did not see that when this was traced. It has since got [a window](bug-lasting-overload.md).
 - **A new tunnel sends its first 40 cells at once**, which is 40 s of queue. The owner closes it after 6 s, and its replacement does the same. `SlowStart` should prevent that, but its rate grows with time even while the tunnel is idle.
 - **Lookups are not paced.** Each router sends about seven requests a second, mostly retries, and they fill the lines while stream data is paused.
 - A third of a narrow line goes to acks, credit, notices and builds.

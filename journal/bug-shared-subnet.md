@@ -20,3 +20,6 @@ By spending the memory for frames, he could also slow that router's link to one 
 **What was considered.** If every link could always have one answer among the signals, they would take 3.2 of the 3.6 MB, and one address could then cause evictions.
 
 **Rerun.** The case is in virtual time, and never had a run on real processes.
+
+**Attacked,** by reading only. Owed declines are freed when their link closes, cannot take the memory for signals, and add nothing to the expedited queue. Forged sources reach only the few shares of unproven links.
+Filling an address's memory for frames with empty builds harms only [that address](bug-shared-address.md), beyond the part of the subnet's share that one address may have. Nothing new was found.

@@ -14,6 +14,7 @@
 | `PlantedFaultsTest` | One rewritten constant instead of two | The compiler had folded the second, which no longer occurs. The fault must still be caught |
 | `StrangersLoadTest` | 10 closed links instead of 500 | Stricter |
 | `HonestCellsTest`, `SilencingTest` | Only the texts of failures | As strict. The stranger's gateway still gets its answers |
+| `OverloadTest`, `HonestCellsTest`, with the cures for surges and shared subnets | One mark of an expected failure removed from each, and tests added | As strict. No limit, workload or seed changed |
 | The lab's admission check | None | It reads the relay's ledger, which [missed some drops](bug-endpoint-drops-reserved-datagrams.md) |
 
 The second reader changed one more. `OverloadTest.aCrowdThatSendsAllAtOnce…` is expected to fail, and passed by chance: 17 to 114 messages on six draws, against a limit of 113. It now asks the same of that surge and of two more.

@@ -8,8 +8,8 @@ import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.client.StreamRateLimiter;
 
 /**
- * New streams that the {@link StreamRateLimiter} does not let start yet. They accept no messages until they start. This
- * is the only place where this router's own congestion causes a stream to be refused.
+ * New streams that the {@link StreamRateLimiter} or the {@link OpeningWindow} does not let start yet. They accept no
+ * messages until they start. This is the only place where this router's own congestion causes a stream to be refused.
  *
  * <p>As in Facebook's "Fail at Scale", a burst is served in order with a long timeout. A queue that cannot drain is
  * served newest first, and after one refusal the timeout is short (adaptive LIFO, and CoDel's two timeouts).
@@ -28,6 +28,7 @@ final class StreamBacklog {
     private final StreamRateLimiter limiter;
     private final MemoryBudget<?> sending;
     private final StarvationGuard starvation;
+    private final OpeningWindow window;
     private final Timer review;
     private final ArrayDeque<Waiting> oldestFirst = new ArrayDeque<>(1);
 
@@ -36,6 +37,7 @@ final class StreamBacklog {
         this.limiter = limiter;
         this.sending = sending;
         this.starvation = new StarvationGuard(timers);
+        this.window = new OpeningWindow(timers, limiter);
         this.review = timers.timer(this::review);
     }
 
@@ -53,12 +55,16 @@ final class StreamBacklog {
         review.noLaterThan(timers.now() + REVIEW_MILLIS);
     }
 
+    OpeningWindow window() {
+        return window;
+    }
+
     void onPeerRestarted(Address peer) {
         starvation.onPeerRestarted(peer);
     }
 
     private void review() {
-        boolean drains = oldestFirst.size() * limiter.gapMillis() <= timeoutMillis();
+        boolean drains = !window.isLimiting() && oldestFirst.size() * limiter.gapMillis() <= timeoutMillis();
         Deque<Waiting> inOrder = drains ? oldestFirst : oldestFirst.reversed();
         // A peer that is asked for again and again has turns of its own, so the others go first.
         inOrder.removeIf(waiting -> !waiting.persistent && startOrRefuse(waiting));
@@ -71,16 +77,19 @@ final class StreamBacklog {
         StreamConnection stream = waiting.stream;
         if (stream.hasEnded() || tryStart(waiting)) return true;
         if (timers.now() - waiting.since < timeoutMillis()) return false;
-        if (!waiting.persistent) limiter.onRefused();
+        // The window's refusals are no sign of a surge. Halving the rate for them would keep it low for good.
+        if (!waiting.persistent && !window.isLimiting()) limiter.onRefused();
         stream.abort(Reason.NO_CAPACITY);
         return true;
     }
 
     private boolean tryStart(Waiting waiting) {
         StreamConnection stream = waiting.stream;
-        // Its turn is not charged to the limit, which the streams to other peers need.
-        if (!starvation.hasTurn(stream.peer()) && !limiter.tryStart(sending.used() > 0, waiting.persistent))
-            return false;
+        // Its turn is not charged to the limit or the window, which the streams to other peers need.
+        if (!starvation.hasTurn(stream.peer())) {
+            if (!window.admits() || !limiter.tryStart(sending.used() > 0, waiting.persistent)) return false;
+            window.onStarted(stream);
+        }
         starvation.onStarted(stream.peer());
         stream.start();
         return true;

@@ -66,6 +66,21 @@ class OverloadTest {
     }
 
     @Test
+    @ExpectedToFail("Admission counts streams, and accepts long messages that their rate cannot carry in time.")
+    void whatACrowdCannotSendIsRefusedAndDoesNotTimeOut() {
+        run(35);
+        for (Machine host : hosts) for (int i = 0; i < 10; i++) crowd.add(host.open(Seed.generate(network.random)));
+        run(90);
+        crowd.forEach(app -> app.failures.clear());
+        long before = delivered(crowd);
+
+        run(60);
+
+        long failed = crowd.stream().mapToLong(app -> app.failures.size()).sum();
+        assertThat(failed).isLessThan((delivered(crowd) - before) / 10);
+    }
+
+    @Test
     void mostConversationsGetPastACrowdThatSendsAllAtOnce() {
         int surges = 6;
         long confirmed = 0;

@@ -118,6 +118,11 @@ public final class StreamRateLimiter {
         if (queuingMillis > MAX_QUEUING_MILLIS && hasQueue) limit();
     }
 
+    /** Whether at least half of the tunnels have reported a queue in the last 20 s. */
+    public boolean hadQueueLately() {
+        return timers.now() < liftedAt;
+    }
+
     public void onRefused() {
         refusingUntil = timers.now() + REFUSING_MILLIS;
     }

@@ -37,8 +37,6 @@ final class Outlet {
 
     /** A frame can wait for ever, so it must not keep a closed tunnel in memory. */
     private static final class Departures implements Link.Departure {
-        private final FairShare share = new FairShare();
-
         @Nullable
         Outlet outlet;
 
@@ -48,8 +46,8 @@ final class Outlet {
         }
 
         @Override
-        public FairShare share() {
-            return share;
+        public @Nullable FairShare share() {
+            return outlet == null ? null : outlet.share;
         }
     }
 
@@ -59,6 +57,7 @@ final class Outlet {
     private final Timer check;
     private final ArrayDeque<Datagram> waiting = new ArrayDeque<>(1);
     private final ArrayDeque<OpenedCell> onLink = new ArrayDeque<>(1);
+    private final FairShare share = new FairShare();
     private final Departures departures = new Departures();
     private final Runnable resume = this::resume;
     private boolean parked;
