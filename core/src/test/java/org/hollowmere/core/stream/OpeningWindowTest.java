@@ -82,7 +82,8 @@ class OpeningWindowTest {
             run(1, true);
         }
 
-        assertThat(world.ledger.letters.stream().filter(letter -> letter.delivered)).hasSizeGreaterThan(90 + 30);
+        assertThat(world.ledger.letters.stream().filter(letter -> letter.delivered))
+                .hasSizeGreaterThan(90 + 30);
     }
 
     private void assertAllAreAccepted(boolean queues) {

@@ -12,7 +12,8 @@ class LastingOverloadTest {
     @Test
     void aNetworkThatHasLostItsServersRefusesWhatItCannotCarry() throws Exception {
         for (int warmup = 50; warmup <= 53; warmup++) {
-            Explorer.Result result = new Explorer(true).run(Scenarios.read("regressions/93201064", "warmup_s=" + warmup));
+            Explorer.Result result =
+                    new Explorer(true).run(Scenarios.read("regressions/93201064", "warmup_s=" + warmup));
             assertThat(result.otherProblems()).noneMatch(problem -> problem.startsWith("admission"));
         }
     }

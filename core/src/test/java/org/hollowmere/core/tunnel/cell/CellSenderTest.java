@@ -17,7 +17,8 @@ class CellSenderTest {
         var departures = new ArrayList<Link.Departure>();
         Link link = stub(
                 Link.class,
-                (_, method, arguments) -> !method.getName().equals("send") || departures.add((Link.Departure) arguments[4]));
+                (_, method, arguments) ->
+                        !method.getName().equals("send") || departures.add((Link.Departure) arguments[4]));
         var listener = stub(CellSender.Listener.class, (_, _, _) -> null);
         var sender = new CellSender(timers, link, 1, RateClass.CHAT, CellPriority.own(timers, () -> 0), listener);
         sender.send(new byte[CellSender.MAX_FRAME], 0, CellSender.MAX_FRAME);
