@@ -19,7 +19,7 @@ The others wait in the backlog, and are refused with `no_capacity`. [The protoco
 | a window of 2 streams without an *answer*, which grows as in AIMD | 5,234 | 1,020 | no |
 | the same, without a *receipt* | 5,570 | 301 | no |
 | a window by Little's law that aims at 2 s | 5,366 | 174 | no |
-| **the same at 4 s, as it is now** | 5,628 | 210 | no |
+| **the same at 4 s** | 5,628 | 210 | no |
 | that, with `warmup_s` 51, 52 and 53 | 5,901, 4,889, 5,257 | 181, 524, 292 | no |
 
 In the later minutes 1 to 3% of accepted messages time out, as 2% do before any fault. The median wait of an accepted message falls from about 5 s to 2 s within three minutes.
@@ -31,5 +31,5 @@ can have its streams to others refused. So can a guard that delays and reports, 
 With the window, three first versions failed `OpeningWindowTest`. Three silent peers of ten set it off, so now most streams must be late. And its refusals
 made the rate limiter take the destination for part of a surge, so that it stayed at one stream in 8 s after the network had recovered. And retries to one dead peer, which have turns of their own, kept the window full.
 
-**Rerun.** The whole of seed 93201064 breaks no rule. A small `overload` (60 routers, 260 s, events moved up) confirmed 36,183 messages and timed out 721, against 35,570 and 840.
+**Rerun.** With the final code, the whole of seed 93201064 breaks no rule: of 23,042 messages it refuses 6,973 and times out 442. The other figures here are from before the last of those three mends. A small `overload` (60 routers, 260 s, events moved up) confirmed 36,183 messages and timed out 721, against 35,570 and 840.
 Nothing was run on real processes. [A crowd's long messages](bug-crowd-transfers-time-out.md) still fail, for another reason.
