@@ -9,7 +9,7 @@ The file was lost, though no disk had failed. The guide leads there: it says to 
 
 **Cause.** "Caught up" means that a host has what the others had when it started. That covers mail with two receipts, but not what came later with one.
 
-**Fix.** `publish` first asks the hosts that stay to catch up afresh, and counts only answers from after that. The request carries the roster that is about to be published, so a stranger cannot make it.
+**Fix.** `publish` first asks the hosts that stay to catch up afresh, and counts only answers from after that. The request carries a permit for the roster that is about to be published, so a stranger cannot make it.
 A host goes on from its place in each log, so a repeated `publish` does not start the work again.
 
 **Options that lost.** A host could say when it last had everything, but that would tell strangers when tips arrive. A removed host could hand its mail over, but it may be switched off as soon as `publish` ends.
@@ -19,5 +19,5 @@ A tip that reaches only the leaving host after that has the one receipt that its
 
 **Rerun.** The case in `PublicationTest`, where it failed before, and on real processes as `the_only_host_that_signed_is_removed`.
 
-**Attacked.** A hostile host that is asked [can publish the roster at once](bug-catch-up-gives-roster-away.md). By reading: the request needs a higher roster of this newsroom, makes no host stale, and only delays what a host inherits.
+**Attacked.** The request first carried the roster itself, and a hostile host [could publish it at once](bug-catch-up-gives-roster-away.md). By reading: the request needs the permit for a higher roster of this newsroom, makes no host stale, and only delays what a host inherits.
 A listing that is under way does not count for it, and if no host takes it, nothing is published.

@@ -8,16 +8,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.RosterHistory;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
@@ -30,9 +34,9 @@ import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Publishing a roster undoes no other change, and loses no mail. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -530,7 +534,6 @@ class PublicationTest {
     }
 
     @Test
-    @ExpectedToFail("the request to catch up gives a hostile host the roster, which it can publish at once")
     void aHostileHostCannotHastenARemoval(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -543,7 +546,7 @@ class PublicationTest {
             };
             Address hostile = newsroom.key(3).address();
             newsroom.tamper(3, (request, response) -> {
-                if (request instanceof Request.CatchUp(Roster next)) {
+                for (Roster next : rostersIn(request)) {
                     var early = new Request.PutDirectory(new KeyDirectory(next, List.of()));
                     newsroom.host(1).answer(hostile, early.toBytes());
                 }
@@ -557,6 +560,77 @@ class PublicationTest {
             if (!refused) newsroom.stop(2);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(file.bytes());
+        }
+    }
+
+    @Test
+    @ExpectedToFail("a new host's key holds the unpublished roster, with any removal that was signed before it")
+    void norCanANewHostWithTheRosterInItsKey(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            InMemory file = InMemory.random("a", 600_000);
+            cutOff(newsroom, 1);
+            assertThat(newsroom.send(source, "tip", file)).isEqualTo(2);
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.GetChunk) throw new IOException("the line is slow");
+            };
+            newsroom.admin.removeHost(2);
+            var hostile = newsroom.key(newsroom.admin.addHost());
+            var early = new Request.PutDirectory(new KeyDirectory(hostile.roster(), List.of()));
+            newsroom.host(1).answer(hostile.address(), early.toBytes());
+            boolean refused = catchThrowable(() -> publish(newsroom, newsroom.admin)) != null;
+
+            newsroom.stop(3);
+            newsroom.network.tap = (_, _, _) -> {};
+            if (!refused) newsroom.stop(2);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(file.bytes());
+        }
+    }
+
+    /** Wherever in its bytes they are. */
+    private static List<Roster> rostersIn(Request request) {
+        byte[] bytes = request.toBytes();
+        var rosters = new ArrayList<Roster>();
+        if (!(request instanceof Request.CatchUp)) return rosters;
+        for (int at = 0; at < bytes.length; at++) {
+            var in = new WireReader(Arrays.copyOfRange(bytes, at, bytes.length));
+            catchThrowable(() -> rosters.add(Roster.read(in)));
+        }
+        return rosters;
+    }
+
+    @Test
+    void aPermitHoldsOnlyForItsNumberAndUntilThatIsPublished(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.admin.renew(35, 30);
+            Permit permit =
+                    RosterHistory.read(newsroom.admin.rosterFile()).permits().getFirst();
+            assertThat(isTaken(newsroom, new Permit(permit.number() + 1, permit.signature())))
+                    .isFalse();
+            assertThat(isTaken(newsroom, permit)).isTrue();
+            assertThat(publish(newsroom, newsroom.admin)).hasSize(2);
+            assertThat(isTaken(newsroom, permit)).isFalse();
+        }
+    }
+
+    private static boolean isTaken(FakeNewsroom newsroom, Permit permit) throws Exception {
+        byte[] answer = newsroom.host(1).answer(newsroom.key(2).address(), new Request.CatchUp(permit).toBytes());
+        return Arrays.equals(answer, new Response.Done().toBytes());
+    }
+
+    @Test
+    void aFileWithNoPermitsRemovesHostsOnceItIsRenewed(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.admin.removeHost(3);
+            newsroom.admin.removeHost(2);
+            new RosterHistory(newsroom.admin.history().newestFirst(), List.of()).write(newsroom.admin.rosterFile());
+            var folder = Administration.open(root.resolve("admin"), Days.of(newsroom.network.now()));
+            assertThatThrownBy(() -> publish(newsroom, folder)).hasMessageContaining("no permit");
+
+            folder.renew(35, 30);
+            assertThat(publish(newsroom, folder)).hasSize(1);
         }
     }
 

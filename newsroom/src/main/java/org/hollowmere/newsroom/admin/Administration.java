@@ -326,7 +326,7 @@ public final class Administration {
     }
 
     private void save(Roster next) throws Problem {
-        history = history.then(next);
+        history = history.then(next).withPermits(root);
         try {
             history.write(rosterFile());
         } catch (IOException e) {

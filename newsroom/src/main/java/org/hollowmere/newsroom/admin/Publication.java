@@ -104,9 +104,15 @@ public final class Publication {
     private boolean askToCatchUp(Survey survey, Roster next) throws Problem {
         List<Address> due = without(survey.successors(next.terms()), catchingUp);
         if (due.isEmpty()) return false;
-        var request = new Request.CatchUp(next);
+        var request = new Request.CatchUp(history.permitFor(next).orElseThrow(Publication::noPermit));
         return catchingUp.addAll(
                 hosts.ask(due, host -> host.ask(request, Response.Done.class)).keySet());
+    }
+
+    private static Problem noPermit() {
+        return new Problem(
+                "This file has no permit to ask the hosts to catch up, which removing one needs. Earlier versions wrote none.",
+                "Run `hollowmere newsroom renew` on the computer that signs, and publish the file `roster` from there.");
     }
 
     private Set<Address> offer(Roster roster) throws Problem {

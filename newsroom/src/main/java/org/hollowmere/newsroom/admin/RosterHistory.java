@@ -6,30 +6,40 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Encoding;
+import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
 
-/** The file {@code roster}: the newest roster that a folder has signed, and then those that it replaced. */
-public record RosterHistory(List<Roster> newestFirst) {
+/** The file {@code roster}: the newest roster that a folder has signed, and then those that it replaced, and their permits. */
+public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
     /** Twenty years of renewals. */
     private static final int MAX_ROSTERS = 256;
 
+    /** Comes before the permits, if there are any. No roster begins with it. */
+    private static final int PERMITS = 0;
+
     public static RosterHistory of(Roster first) {
-        return new RosterHistory(List.of(first));
+        return new RosterHistory(List.of(first), List.of());
     }
 
     public static RosterHistory read(Path file) throws Problem {
         try {
-            var in = new WireReader(Files.readAllBytes(file));
+            byte[] bytes = Files.readAllBytes(file);
+            var in = new WireReader(bytes);
             var rosters = new ArrayList<Roster>();
             do rosters.add(Roster.read(in));
-            while (in.remaining() > 0);
-            return new RosterHistory(rosters);
+            while (in.remaining() > 0 && bytes[bytes.length - in.remaining()] != PERMITS);
+            if (in.remaining() == 0) return new RosterHistory(rosters, List.of());
+            in.u8();
+            var newsroom = rosters.getFirst().newsroom();
+            return new RosterHistory(rosters, in.end(Encoding.list(in, MAX_ROSTERS, _ -> Permit.read(in, newsroom))));
         } catch (IOException e) {
             throw Problem.cannot("read the roster " + file, e, "It is the file `roster` in the newsroom's folder.");
         } catch (Malformed e) {
@@ -38,7 +48,10 @@ public record RosterHistory(List<Roster> newestFirst) {
     }
 
     public void write(Path file) throws IOException {
-        PrivateFiles.replace(file, Encoding.bytesOf(out -> newestFirst.forEach(roster -> roster.write(out))));
+        PrivateFiles.replace(file, Encoding.bytesOf(out -> {
+            newestFirst.forEach(roster -> roster.write(out));
+            if (!permits.isEmpty()) Encoding.writeList(out.u8(PERMITS), permits, Permit::write);
+        }));
     }
 
     public Roster newest() {
@@ -46,9 +59,28 @@ public record RosterHistory(List<Roster> newestFirst) {
     }
 
     RosterHistory then(Roster next) {
-        return new RosterHistory(Stream.concat(Stream.of(next), newestFirst.stream())
-                .limit(MAX_ROSTERS)
-                .toList());
+        return new RosterHistory(
+                Stream.concat(Stream.of(next), newestFirst.stream())
+                        .limit(MAX_ROSTERS)
+                        .toList(),
+                permits);
+    }
+
+    /** One for each roster, since any may be published as a step. */
+    RosterHistory withPermits(Seed root) {
+        return new RosterHistory(
+                newestFirst,
+                newestFirst.stream()
+                        .map(roster -> permitFor(roster)
+                                .orElseGet(
+                                        () -> Permit.sign(root, roster.signed().number())))
+                        .toList());
+    }
+
+    Optional<Permit> permitFor(Roster roster) {
+        return permits.stream()
+                .filter(permit -> permit.number() == roster.signed().number())
+                .findFirst();
     }
 
     /** False if another copy of the folder signed it, or this one did after this file was copied. Not so for one that the oldest has replaced. */

@@ -22,6 +22,7 @@ import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.MailboxTag;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.format.Tombstone;
@@ -199,9 +200,9 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 peer == null
                         ? refused(Response.Refusal.NOT_ALLOWED)
                         : listing(after, freshness, lineage, store.allChanges(positionOf(after, freshness)), true);
-            case Request.CatchUp(Roster next) -> {
-                if (next.terms().number()
-                        <= storage.directory().roster().terms().number()) yield refused(Response.Refusal.NOT_ALLOWED);
+            case Request.CatchUp(Permit permit) -> {
+                if (permit.number() <= storage.directory().roster().terms().number())
+                    yield refused(Response.Refusal.NOT_ALLOWED);
                 peers.values().forEach(Replicator::catchUpAgain);
                 onProgress();
                 yield new Response.Done();

@@ -12,6 +12,7 @@ import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.MailboxTag;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Roster;
 
@@ -58,8 +59,8 @@ public sealed interface Request {
     /** From one host to another: there is something new to copy. */
     record Changed() implements Request {}
 
-    /** Before a host is removed: catch up with the others afresh. A roster that is yet to be published shows who asks. */
-    record CatchUp(Roster next) implements Request {}
+    /** Before a host is removed: catch up with the others afresh. */
+    record CatchUp(Permit permit) implements Request {}
 
     static Request parse(byte[] bytes, NewsroomId newsroom) throws Malformed {
         var in = new WireReader(bytes);
@@ -86,7 +87,7 @@ public sealed interface Request {
                                 Cursor.read(in),
                                 Credential.read(in),
                                 Encoding.list(in, Response.Listing.PAGE, ItemId::read));
-                    case 15 -> new CatchUp(Roster.read(in, newsroom));
+                    case 15 -> new CatchUp(Permit.read(in, newsroom));
                     default -> throw new Malformed("unknown request");
                 });
     }
@@ -109,7 +110,7 @@ public sealed interface Request {
             case ListLetters(Cursor after, Credential credential) -> credential.write(after.write(out.u8(10)));
             case ListAll(Cursor after) -> after.write(out.u8(11));
             case Changed() -> out.u8(12);
-            case CatchUp(Roster next) -> next.write(out.u8(15));
+            case CatchUp(Permit permit) -> permit.write(out.u8(15));
             case GetTombstones(List<ItemId> items) -> Encoding.writeIds(out.u8(13), items);
             case Acknowledge(Cursor upTo, Credential credential, List<ItemId> except) -> {
                 credential.write(upTo.write(out.u8(14)));

@@ -29,6 +29,7 @@ class VectorsTest {
                         .link());
         text("journalist card", Example.ada().card());
         hex("roster", Encoding.bytesOf(roster::write));
+        hex("permit", Encoding.bytesOf(Permit.sign(Example.ROOT, roster.terms().number())::write));
         hex("prekey of Ada", Encoding.bytesOf(directory.prekeys().getFirst()::write));
 
         ThreadKeys thread = Example.SOURCE.thread();
