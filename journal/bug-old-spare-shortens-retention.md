@@ -12,7 +12,14 @@ On day 90 the source was shown no reply, though it was stored. A desk erases its
 **Cause.** The former retention was counted from the expiry of the signer's own last roster. A renewal is not a listed change, so the other folder's roster is not kept as [a fork](bug-fork-drops-retention.md).
 
 **Partly mended.** It is counted from the day of signing, if that is later. That covers all mail that exists when the spare signs, and costs nothing while the roster is renewed in time.
-`anOldSpareThatShortens…` failed before. `norIfItWasSignedLongBefore…` shows the rest. Neither was run on real processes.
+`anOldSpareThatShortens…` failed before.
 
-**To try.** Count from the new roster's own expiry, since it can be published until then. But after every shortening, desks would then go on keeping keys for the longer time, for up to 35 more days.
-Or keep a lower roster as a fork for as long as its mail can outlast the winner's former retention.
+**Mended further.** If the signer's own roster has run out, it is counted from the new roster's expiry, since that can be published until then. `norIfItWasSignedLongBefore…` failed before.
+After such a shortening desks keep keys, and sources ask for boxes, by the longer retention for as many more days as the new roster lasts. Nothing was run on real processes.
+
+**What is left.** The spare shortens while its own roster is in date, or renews the shortened roster later, and is then forced. `norIfTheShorteningRanOut…` shows it.
+
+**Tried.** Always counting from the new roster's expiry keeps keys longer after every shortening, and that test still fails. The signer cannot know whether its shortening was published, so the cure belongs in the merge.
+
+**To try.** Keep a lower roster as a fork for as long as its mail can outlast the winner's former retention. The merge has no clock, so a winner's own ancestors must not become forks once it has dropped its former retention,
+and `publish` and `adopt` must know a fork that lists no missed change.

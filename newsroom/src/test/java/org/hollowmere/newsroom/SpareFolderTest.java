@@ -149,17 +149,28 @@ class SpareFolderTest {
     }
 
     @Test
-    @ExpectedToFail("the former retention is counted from the signing, and not from the publishing")
     void norIfItWasSignedLongBeforeItIsForced(@TempDir Path root) throws Exception {
         assertThat(repliesAfterAShorterRetentionIsForced(root, 20)).containsExactly("Ada: reply");
     }
 
-    /** The spare knows of no renewal. A reply is written on day 60, and looked for on the last day of its 30. */
+    @Test
+    @ExpectedToFail("a renewal carries the former retention over, though the shortening was never published")
+    void norIfTheShorteningRanOutUnpublishedAndWasRenewed(@TempDir Path root) throws Exception {
+        assertThat(repliesAfterAShorterRetentionIsForced(root, 0, true)).containsExactly("Ada: reply");
+    }
+
     private static List<String> repliesAfterAShorterRetentionIsForced(Path root, int signedDaysBefore)
+            throws Exception {
+        return repliesAfterAShorterRetentionIsForced(root, signedDaysBefore, false);
+    }
+
+    /** The spare knows of no renewal. A reply is written on day 60, and looked for on the last day of its 30. */
+    private static List<String> repliesAfterAShorterRetentionIsForced(Path root, int signedDaysBefore, boolean shortenedAtOnce)
             throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            spare(newsroom, root);
+            Administration spare = spare(newsroom, root);
+            if (shortenedAtOnce) spare.renew(35, 7);
             newsroom.admin.renew(90, 30);
             newsroom.publish();
             newsroom.network.daysAhead = 60;

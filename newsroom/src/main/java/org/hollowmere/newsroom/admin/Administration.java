@@ -216,7 +216,7 @@ public final class Administration {
                         old.number() + 1,
                         today + days,
                         retentionDays,
-                        old.formerFor(retentionDays, today),
+                        old.formerFor(retentionDays, today + days, today),
                         old.name(),
                         old.hosts(),
                         old.journalists(),

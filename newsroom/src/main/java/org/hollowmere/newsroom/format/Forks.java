@@ -74,8 +74,8 @@ final class Forks {
     /** Mail that was sealed under the longer one is still looked for, and its keys are kept. */
     private static Roster.Terms withShorterRetention(Roster.Terms winner, Roster.Terms fork) {
         int days = Math.min(winner.retentionDays(), fork.retentionDays());
-        Roster.FormerRetention one = winner.formerFor(days, 0);
-        Roster.FormerRetention other = fork.formerFor(days, 0);
+        Roster.FormerRetention one = winner.formerFor(days, 0, 0);
+        Roster.FormerRetention other = fork.formerFor(days, 0, 0);
         return new Roster.Terms(
                 winner.number(),
                 winner.expires(),

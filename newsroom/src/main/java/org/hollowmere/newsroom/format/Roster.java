@@ -97,11 +97,11 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
         }
 
         /** What a successor with that retention must say of the longer ones before it. */
-        public FormerRetention formerFor(int nextRetentionDays, int today) {
+        public FormerRetention formerFor(int nextRetentionDays, int nextExpires, int today) {
             FormerRetention earlier = former.until > today ? former : FormerRetention.NONE;
             if (nextRetentionDays >= retentionDays) return earlier;
-            // If this one is out of date, another copy of the folder may have renewed it.
-            int sealedBefore = Math.max(expires, today + 1);
+            // If this one is out of date, another copy of the folder may be renewing it until the successor is published.
+            int sealedBefore = expires > today ? expires : nextExpires;
             return new FormerRetention(
                     Math.max(earlier.days, retentionDays), Math.max(earlier.until, sealedBefore + retentionDays));
         }
