@@ -34,9 +34,9 @@ import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Publishing a roster undoes no other change, and loses no mail. */
 @Execution(ExecutionMode.CONCURRENT)

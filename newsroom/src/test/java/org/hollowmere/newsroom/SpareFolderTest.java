@@ -165,8 +165,8 @@ class SpareFolderTest {
     }
 
     /** The spare knows of no renewal. A reply is written on day 60, and looked for on the last day of its 30. */
-    private static List<String> repliesAfterAShorterRetentionIsForced(Path root, int signedDaysBefore, boolean shortenedAtOnce)
-            throws Exception {
+    private static List<String> repliesAfterAShorterRetentionIsForced(
+            Path root, int signedDaysBefore, boolean shortenedAtOnce) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             Administration spare = spare(newsroom, root);

@@ -100,7 +100,8 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
         public FormerRetention formerFor(int nextRetentionDays, int nextExpires, int today) {
             FormerRetention earlier = former.until > today ? former : FormerRetention.NONE;
             if (nextRetentionDays >= retentionDays) return earlier;
-            // If this one is out of date, another copy of the folder may be renewing it until the successor is published.
+            // If this one is out of date, another copy of the folder may be renewing it until the successor is
+            // published.
             int sealedBefore = expires > today ? expires : nextExpires;
             return new FormerRetention(
                     Math.max(earlier.days, retentionDays), Math.max(earlier.until, sealedBefore + retentionDays));
