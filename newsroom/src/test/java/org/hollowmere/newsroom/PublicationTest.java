@@ -596,7 +596,7 @@ class PublicationTest {
         if (!(request instanceof Request.CatchUp)) return rosters;
         for (int at = 0; at < bytes.length; at++) {
             var in = new WireReader(Arrays.copyOfRange(bytes, at, bytes.length));
-            catchThrowable(() -> rosters.add(Roster.read(in)));
+            var _ = catchThrowable(() -> rosters.add(Roster.read(in)));
         }
         return rosters;
     }
