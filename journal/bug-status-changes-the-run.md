@@ -14,3 +14,5 @@ therefore depended on when it was first read, and `status` reads it.
 **Cost.** One more merge for each change of the table, and only if the sample is then read.
 
 **Rerun.** The test compares whole histories with and without `status` at every step. Its first scenario, in which no floodfill left the table, passed without the fix.
+
+**Attacked,** by reading only. `UnconfirmedFloodfills` forgets its votes when the table reaches 160 subnets, and that alone does not mark the sample as stale. The same answer nearly always does, by its list of relays, and no run has shown a difference.
