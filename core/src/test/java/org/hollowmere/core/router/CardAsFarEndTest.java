@@ -60,12 +60,19 @@ class CardAsFarEndTest {
             List<VirtualNetwork.Packet> packets = network.capture();
             Machine laptop = join(network, cards, Machine::becomeClient);
             List<Endpoint> farEnds = farEnds(laptop.hostUnpublished());
-            assertThat(packets)
-                    .filteredOn(packet -> packet.from().equals(laptop.endpoint))
-                    .extracting(VirtualNetwork.Packet::to)
-                    .doesNotContainAnyElementsOf(farEnds);
+            // A card that is dialled only later also sees both ends of a tunnel that is still open.
+            network.run(20_000);
+            assertThat(dialledBy(laptop, packets)).doesNotContainAnyElementsOf(farEnds);
             network.evict(laptop.endpoint);
         }
+    }
+
+    private static List<Endpoint> dialledBy(Machine laptop, List<VirtualNetwork.Packet> packets) {
+        return packets.stream()
+                .filter(packet -> packet.from().equals(laptop.endpoint))
+                .map(VirtualNetwork.Packet::to)
+                .distinct()
+                .toList();
     }
 
     private static List<Endpoint> farEnds(App app) {

@@ -102,6 +102,33 @@ class HiddenServerTest {
                 .hasSizeGreaterThanOrEqualTo(6);
     }
 
+    /** A holder becomes a guard by chance, so there are twenty servers in each of five networks. */
+    @Test
+    @ExpectedToFail("journal/bug-holder-counted-twice.md")
+    void aHolderThatBecomesAGuardIsCountedOnce() {
+        for (int seconds = 0; seconds < 5; seconds++) assertTenHoldersOfServersThatJoinAfter(seconds);
+    }
+
+    private static void assertTenHoldersOfServersThatJoinAfter(int seconds) {
+        var network = new VirtualNetwork(8, 40);
+        network.run(seconds * 1_000L);
+        var servers = new ArrayList<Machine>();
+        for (int i = 0; i < 20; i++) servers.add(hiddenServer(network, network.floodfills.subList(0, 3)));
+        servers.forEach(Machine::host);
+        network.run(120_000);
+        assertThat(servers).map(server -> holdersOf(server, network).size()).allMatch(holders -> holders >= 10);
+
+        Set<Endpoint> dead = holdersOf(servers.getFirst(), network);
+        dead.forEach(network::evict);
+        network.run(180_000);
+
+        for (Machine server : servers) {
+            Set<Endpoint> holders = holdersOf(server, network);
+            holders.removeAll(dead);
+            assertThat(holders).hasSizeGreaterThanOrEqualTo(10);
+        }
+    }
+
     @Test
     void itComesBackInTimeWithAnEmptyDiskWhenItsCardsAndHalfOfAllRoutersAreDead() {
         var network = new VirtualNetwork(8, 16);

@@ -14,6 +14,7 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A saved peer that is dialled learns where an unlisted router is, so none may be while its cards and guards are up. */
 @Tag("slow")
@@ -47,15 +48,18 @@ class StandInTest {
         Machine desk = desk();
         var standIns = new HashSet<Endpoint>();
         for (int outage = 0; outage < 5; outage++) {
-            network.cutOff.add(desk.endpoint);
-            network.run(60_000);
-            network.cutOff.clear();
-            List<VirtualNetwork.Packet> packets = network.capture();
-            network.run(30_000);
-
             int before = standIns.size();
-            standIns.addAll(strangersDialled(desk, packets));
+            standIns.addAll(whoSeesItsLineComeBack(desk));
             assertThat(standIns.size() - before).isLessThanOrEqualTo(2);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-few-see-every-restart.md")
+    void norDoTheyAddUpOverOutages() {
+        Machine desk = desk();
+        for (int outage = 0; outage < 15; outage++) {
+            assertThat(whoSeesItsLineComeBack(desk)).hasSizeLessThanOrEqualTo(2);
         }
     }
 
@@ -81,6 +85,15 @@ class StandInTest {
         desk.restart();
         desk.hostUnpublished();
         return desk;
+    }
+
+    private Set<Endpoint> whoSeesItsLineComeBack(Machine desk) {
+        network.cutOff.add(desk.endpoint);
+        network.run(60_000);
+        network.cutOff.clear();
+        List<VirtualNetwork.Packet> packets = network.capture();
+        network.run(30_000);
+        return strangersDialled(desk, packets);
     }
 
     private Set<Endpoint> strangersDialled(Machine desk, List<VirtualNetwork.Packet> packets) {

@@ -111,11 +111,13 @@ class PlantedFaultsTest {
     List<DynamicTest> theRouterAsItIsBreaksNothing() {
         Future<JsonNode> calm = start(CALM);
         Future<JsonNode> lasting = start(LONG);
+        Future<JsonNode> crowded = start(MANY_SENDERS);
         Future<JsonNode> rough = start(ROUGH);
         return List.of(
                 dynamicTest("calm", () -> assertThat(calm.get().get("stories")).isEmpty()),
                 dynamicTest(
                         "long", () -> assertThat(lasting.get().get("stories")).isEmpty()),
+                dynamicTest("many senders", () -> assertThat(crowded.get().get("stories")).isEmpty()),
                 dynamicTest("rough", () -> {
                     assertThat(rough.get().get("stories")).isEmpty();
                     assertThat(rough.get().get("checked")).hasSize(6).allMatch(cases -> cases.asLong() > 0);
