@@ -2,7 +2,7 @@
 
     Findings: new
     Status: open
-    Test: HiddenServerTest
+    Test: HiddenServerTest, StandInTest
 
 An unlisted router's contact cards, guards and holders of backups see it restart, and any of them that knows its address can match the two. In a network of twenty that is most relays, so host there only what need not stay hidden.
 
@@ -13,6 +13,7 @@ An unlisted router's contact cards, guards and holders of backups see it restart
 - **Cards** are asked at each start, and for a signed peer list every 30 s or 10 minutes. A router with live guards could ask through those, since both answers are signed.
 - **Ten holders** keep promise 4 for an empty disk when all cards are dead. `--client` has none, and gives that up. No design was found that has both.
 - **During an outage** it draws up to 24 guards, and all see its line come back. It could wait until it hears anyone, but must then try somebody to find out.
+- **Stand-ins add up.** Each outage brings up to two new ones, and some earlier ones are dialled again, so three or four see a later return.
 - **If it starts with no line**, it dials all saved peers until that comes up.
 
 **Tried.** [Stand-ins and holders](bug-stand-ins-unmask.md) no longer change at each outage. Asking for lists through a proxy needs a new kind of signed call, and was not built. It would also stop the packets to the cards, which keep a NAT open for the mirrors of backups.

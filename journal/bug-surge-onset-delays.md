@@ -19,4 +19,4 @@ The talkers' tunnels report queues of up to 2 s at that time, and a first messag
 
 **To try next.** With that first rate at 500 (`bulk` in `CongestionState`), all 126 were confirmed in each of twelve surges. It has not been run against the simulator's tests, and what it costs a lone transfer is not known.
 
-**The tests.** The old one keeps its limit, asks it of twenty surges, and is marked as expected to fail. A new one guards the cure that exists: it asks for a mean of over 94 in six surges, where there were 59 before that cure.
+**The tests.** The old one keeps its limit, asks it of forty surges, and is marked as expected to fail. A new one guards the cure that exists: it asks for a mean of over 94 in six surges, where there were 59 before that cure.

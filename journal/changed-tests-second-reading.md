@@ -31,3 +31,21 @@ it kept the number of checks (75 and 192), and both self-tests pass.
 | R32, R33, R44, R56, T4, T36, T38, T41's idle lock, and T15 for desks | Stricter |
 | R29, T8, T16, T22, T31, and T41 after a theft | As strict, on the new files or sentences |
 | T15 for sources | **Weaker.** "A reply can be lost" is said at every visit, so that half of the rule cannot tell a loss from none. Only the count of stored tips can. A source who loses only a reply gets no sign of it, and the row is kept only in that standing sense |
+
+## The last changes after `550eb3a8`
+
+Read by someone who wrote none of them.
+
+| test or rule | change | verdict |
+| --- | --- | --- |
+| `butReplacesThoseThatDie` | Six holders, not ten | **Weaker, and the test was right:** [a holder is counted twice](bug-holder-counted-twice.md). A marked test asks for ten again, of a hundred servers |
+| `StandInTest.fewSeeItsLineComeBack` | Counts only new stand-ins | **Weaker.** Three or four see a later return, on each of six seeds. The old limit is back as a marked test of [an open bug](bug-few-see-every-restart.md) |
+| `CardAsFarEndTest` | Forbids dialled far ends, not listed ones | Sound while the cards live, since a visit now uses three. It stopped watching once the tunnels were built, and now watches 20 s more. **Not judged:** a listed card that stands in for dead ones can, by the code, be the far end of an open tunnel. One short try did not bring that about |
+| `OverloadTest`, the marked surge | Twenty surges, not three | The old load and limit. On nine seeds 13 of 54 surges missed it, unevenly: three seeds had none in six. So it now has forty |
+| `mostConversationsGetPast…` | New: a mean of over 94 | Those seeds gave 104 to 124. Surges of one seed are alike, so chance is not ruled out, but is unlikely |
+| `linkageAcrossCopiesOfAMessage` | 64 destinations, not 24 | The same assertions on a likelier case. Its scenario had lost its control, and now has one: with no planted fault it breaks nothing |
+| `LastingOverloadTest`, `SpareFolderTest`, `SlowClientRouterTest`, `ClocksGoBackTest`, `HotKeyLoadTest` | Marks removed, helpers drawn out | As strict |
+| `aHostileHostCannotHastenARemoval` | Looks for a roster anywhere in the request to catch up | As strict: that request now has a permit in its place |
+| `PacingTest`, three turns a second | Is given the lag, and not a flag | Stricter: 333 ms to catch up with, where it had 500 |
+| `StarvedRestartTest` | Five warm-ups, not one | Stricter |
+| `PlaceRenewalTest`, `RoleTest`, `RollbackTest`, `StubTunnels`, the script for the pages | Helpers, a name, a comment, and how a position is printed | As strict |

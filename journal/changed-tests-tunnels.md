@@ -25,7 +25,7 @@ The replacement in `CollapseCheck` is the second reader's own, and [a third has 
 | `QueueReportsTest`, `CongestedRequestsTest`, `LongLinesTest` | Helpers moved or widened for a new case each | The old cases ask the same |
 | `HeapTrimmerTest` | Runs at 80 MB a second as well as 100 | Stricter |
 
-The reader of those changed two more, which nobody else has checked yet.
+The reader of those changed two more, which [a third has read](changed-tests-second-reading.md#the-last-changes-after-550eb3a8).
 
 | test | change |
 | --- | --- |

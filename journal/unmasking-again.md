@@ -20,5 +20,5 @@ So a way remains for a published address, from the routers that it dials. The re
 **After the cures**, the same run: the scanner found nothing, and a source with twelve cards sent to six or seven relays. Twelve relays saw each restart, the same ones each time. Seventeen of twenty still saw the line come back, since so small a network has few that are neither cards, holders nor possible guards.
 
 **Other seeds.** `StandInTest`, `HiddenServerTest`, `CardAsFarEndTest`, `MarkedFloodfillTest`, `SecondOpinionTest`, `SilentGuardsTest`, `UninvitedPeersTest`, `GuardSetTest`, `ProxiedRpcTest` and `norByTheDatesOfRelays` ran on seeds 101 to 120.
-Only the two new cases on holders failed. One showed a fault in the first cure. The other asked for ten holders and found nine, probably since one was also a guard, and now asks for six. Both then passed on all twenty.
+Only the two new cases on holders failed. One showed a fault in the first cure. The other asked for ten holders and found nine, [since one was also a guard](bug-holder-counted-twice.md), and now asks for six. Both then passed on all twenty.
 The other tests of captures and marks ran on only one or two further seeds, and passed. The fault search was not run again after a visit was limited to three cards.

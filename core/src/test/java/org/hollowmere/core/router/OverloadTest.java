@@ -56,11 +56,11 @@ class OverloadTest {
         assertThat(delivered(talkers)).isEqualTo(20L * talkers.size());
     }
 
-    /** Two surges in three go well, so there are twenty, each in a new network. The first that does not ends the test. */
+    /** Two surges in three go well, so there are forty, each in a new network. The first that does not ends the test. */
     @Test
     @ExpectedToFail("journal/bug-surge-onset-delays.md")
     void aCrowdThatSendsAllAtOnceDoesNotHoldUpConversations() {
-        for (int seconds = 35; seconds < 55; seconds++) {
+        for (int seconds = 35; seconds < 75; seconds++) {
             assertThat(new OverloadTest().surgeAfter(seconds)).isGreaterThan(talkers.size() * 3 * 6 * 9 / 10);
         }
     }
