@@ -117,7 +117,9 @@ class PlantedFaultsTest {
                 dynamicTest("calm", () -> assertThat(calm.get().get("stories")).isEmpty()),
                 dynamicTest(
                         "long", () -> assertThat(lasting.get().get("stories")).isEmpty()),
-                dynamicTest("many senders", () -> assertThat(crowded.get().get("stories")).isEmpty()),
+                dynamicTest(
+                        "many senders",
+                        () -> assertThat(crowded.get().get("stories")).isEmpty()),
                 dynamicTest("rough", () -> {
                     assertThat(rough.get().get("stories")).isEmpty();
                     assertThat(rough.get().get("checked")).hasSize(6).allMatch(cases -> cases.asLong() > 0);
