@@ -16,3 +16,12 @@ The fixes that followed the review of `557cbaf4` were written side by side, and 
 Among full relays (79000057), 90 of 114 destinations become ready. That passes, but 105 did at `557cbaf4`, before [the second pool](bug-watching-endpoint.md).
 
 The search did not find [the silent guards](bug-silent-guards.md) or [the slow forming](bug-slow-forming.md). Its networks have at most 40 routers, and both showed only in larger ones.
+
+## Later searches
+
+| commit | command | failed | counted apart |
+| --- | --- | --- | --- |
+| 9ce8797d | `sim --explore --seed 94000000 --seeds 900` | 0 | 2 |
+| e1d34c56 | `sim --explore --unlisted --seed 94100000 --seeds 700` | 0 | 1 |
+
+Both ran before [the cure for a lasting overload](bug-lasting-overload.md). Seed 92320108 fails on [three relays](bug-three-relays.md).

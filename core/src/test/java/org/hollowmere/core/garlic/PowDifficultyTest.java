@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,10 +21,12 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A destination that is flooded with openings. */
 class PowDifficultyTest {
-    private final Crypto crypto = new SodiumCrypto();
+    private long stampsTried;
+    private final Crypto crypto = countingStamps(new SodiumCrypto());
     private final SplittableRandom random = new SplittableRandom(Seeds.of(1));
     private final Timers timers = new Timers(0);
     private final End site = new End();
@@ -79,6 +82,17 @@ class PowDifficultyTest {
             newcomer.sessions.startRenewal(hostile, milli, 23, _ -> {});
 
         assertThat(honest).allMatch(session -> session.initWork() >= 14);
+    }
+
+    /** A thread tries about two million stamps a second. */
+    @Test
+    @ExpectedToFail("Each destination has a pace of its own, and nothing bounds their sum")
+    void aSiteThatManyDestinationsCallTakesUnderHalfOfTheirRoutersThread() throws Malformed {
+        site.keys.ask(28);
+        for (int i = 0; i < 6; i++) new End().open(site.leaseSet());
+        for (int milli = 0; milli < 1_000; milli++) pass(1);
+
+        assertThat(stampsTried).isLessThan(1_000_000);
     }
 
     @Test
@@ -171,6 +185,15 @@ class PowDifficultyTest {
 
     private void deliver(GarlicSession session) {
         session.initDatagrams(random).forEach(site.sessions::onDatagram);
+    }
+
+    private Crypto countingStamps(Crypto real) {
+        return (Crypto) Proxy.newProxyInstance(
+                Crypto.class.getClassLoader(), new Class<?>[] {Crypto.class}, (_, method, arguments) -> {
+                    Object result = method.invoke(real, arguments);
+                    if (method.getName().equals("findStamp")) stampsTried += (long) result - (long) arguments[2];
+                    return result;
+                });
     }
 
     private void pass(long millis) {
