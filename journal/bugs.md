@@ -6,9 +6,10 @@ The ids are those of the review of that commit. A bug that was found later is "n
 
 | bug | findings |
 | --- | --- |
-| [A hostile host can put a removal into effect before the mail is copied](bug-catch-up-gives-roster-away.md) | new |
 | [In a surge, the crowd's own long messages time out and are not refused](bug-crowd-transfers-time-out.md) | new |
 | [In a small network most relays can find a published address at its restart](bug-few-see-every-restart.md) | new |
+| [A holder of backups that becomes a guard is counted twice](bug-holder-counted-twice.md) | new |
+| [A new host's key can put a removal into effect before the mail is copied](bug-host-key-gives-roster-away.md) | new |
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
 | [A restart takes too long when routers are starved of CPU](bug-many-destinations-restart.md) | A7 |
 | [An old spare folder that shortens the retention can hide mail early](bug-old-spare-shortens-retention.md) | new |
@@ -21,6 +22,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A tip that is sent again arrives twice if its upload is only on a silent host](bug-upload-on-silent-host-doubles.md) | new |
 | [After the whole network's time has gone back, a restart is slow](bug-versions-ahead-of-the-clock.md) | new |
 | [Filling two unpublished destinations shows whether a third shares their router](bug-visitors-share-memory.md) | new |
+| [Hostile destinations can fill a caller's thread with proof of work](bug-work-fills-the-thread.md) | new |
 
 ## No fix is possible
 
@@ -50,6 +52,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Three lying floodfills captured a router's table for good](bug-captured-table.md) | F5 |
 | [A contact card could also be the far end of a source's tunnel](bug-card-as-far-end.md) | new |
 | [One contact card let a minority set an unlisted router's clock](bug-card-chooses-the-clocks.md) | new |
+| [A hostile host could put a removal into effect before the mail was copied](bug-catch-up-gives-roster-away.md) | new |
 | [A floodfill could choose a digest, and so escape gossip](bug-chosen-digests.md) | new |
 | [Lengths that junk claimed kept real files from a desk](bug-claimed-lengths.md) | G12 |
 | [A file that was called cleaned still named the source](bug-cleaned-file-names-source.md) | G3, B6 |
