@@ -69,4 +69,4 @@ did no harm: with half of the network dead, 64 destinations were reached in 10 t
 A profile of the cold start is flat: of 1.8 s until twelve destinations are ready, the compiler has 0.75, the router's thread 0.6 and the main thread 0.4.
 `StarvedRestartTest` runs on one thread in virtual time, so the machine cannot change its result. Its first draw took 27 to 57 s on six seeds, where 25 would pass, and all five draws must pass.
 On seed 5 the simulated restart misses the 45 s even with no cold start, so that is not the only cause: `sim scenarios/open/starved.json --seed 50000001 --crypto stand-in`.
-With the new fixes, `one-core` 7105 took 51.8 s on real processes, once.
+With the new fixes, `one-core` 7105 took 51.8 s on real processes, once. At 2c825c9a, seed 8203 took 46.2 s.

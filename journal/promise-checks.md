@@ -1,7 +1,7 @@
 # Checks of every promise, on real processes
 
 Each run of [the two checkers](../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit.
-*Kept* means only that no run broke a row. The checkers had 8 to 16 of the machine's 32 cores. **The rest of it was busy**, so none of this shows what an idle machine does.
+*Kept* means only that no run broke a row. The checkers had 8 to 22 of the machine's 32 cores. **The rest of it was mostly busy**, so none of this shows what an idle machine does.
 
 Power cuts (R31, T55) were [checked apart](#power-cuts). The checks up to 15a2d0e4 lacked hostile routers and hosts (R60, T54) and hot keys (R37), which [now have plans](#hostile-routers-and-hosts-and-a-popular-address).
 R44 is judged only by the routers' own counters, and R57 only by searching relays' memory and disks.
@@ -24,6 +24,26 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 59020086 | router: `all-clocks`, `crowd`, `long-partition`, `mtu`, `suspend-all`, `twin` | 8105 | R13, R36, R53, R54 |
 | f4a661bc | router: `one-core`, `unlisted`, `long-cut` | 8106 | R30, R42 |
 | 102a277f | router: `one-core`, `two-cores`, `surge` | 8107 | R30, R42 |
+| 2c825c9a | router, the 18 default plans | 8201 | R30 |
+| 9cfa9918 | newsroom | 8202 | none |
+| 2c825c9a | router: `hot-key`, `unlisted`, `all-clocks`, `one-core` | 8203 | R30, R42 |
+
+## 2c825c9a and 9cfa9918, 2027-01-05
+
+No run was void, and nothing new broke. Both broken rows are open bugs, and neither is the checker's fault.
+
+- **R30**, in seven plans, each time after a mailbox was given an old or empty disk. Confirmed mail was gone, or mail was shown or stored again. [It has one copy](bug-mailbox-one-copy.md).
+- **R42**, in `one-core`: one restart of eight [took 46.2 s](bug-many-destinations-restart.md). The slowest took 33.5 s in `two-cores`, and 12.8 s in any other plan.
+
+The three new bugs of the check before had been fixed, and did not show, in one run each. `all-clocks` kept every rule. In `hot-key` all 1,440 lookups were answered, and the eight busiest floodfills served 22% of the requests.
+No newsroom command gave either of T16's false reasons. The seeds were new, so these are not reruns of the cases that broke.
+
+Seeds 8201 and 8202 overlapped, on 8 and 14 cores, and the newsroom's shared its cores with other tests. The machine's load was 13 to 147, and 11 to 57 for seed 8203. That seed's `one-core` had two cores, and its other plans ran at once on six.
+
+**Not run** on these commits: `isolated` and `half-nat`, which broke R41 before and would be expected to again, `crowd`, `suspend-all`, `long-cut`, `long-partition`, `narrow`, `twin`, `mtu`, `calm`, and the power cuts.
+
+**Changes to the product since.** After 2c825c9a only the newsroom changed, in [the permit to catch up](bug-catch-up-gives-roster-away.md) and [a lapsed folder's retention](bug-old-spare-shortens-retention.md), and 9cfa9918 has both.
+From there to 83d2ee26, nothing under any `src/main` changed.
 
 ## a873a761 to 102a277f, 2027-01-05
 
