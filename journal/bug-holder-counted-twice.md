@@ -1,14 +1,15 @@
-# A holder of backups that becomes a guard is counted twice
+# A holder of backups that became a guard was counted twice
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: HiddenServerTest
 
-In a small network a router sometimes leaves its peer backups with nine relays, and not ten. It is then slightly less likely to find the network again if it loses its disk while all its contact cards are dead.
+In a small network a router sometimes left its peer backups with nine relays, and not ten. It was then slightly less likely to find the network again if it lost its disk while all its contact cards were dead.
 
-**How it showed.** `butReplacesThoseThatDie` found nine holders on two seeds of twenty, and its limit was lowered to six. Of sixty new servers, seven had nine.
+**How it showed.** Found by the second reader of a changed test. `butReplacesThoseThatDie` found nine holders on two seeds of twenty, and its limit was lowered to six. Of sixty new servers, seven had nine.
 
-**Cause.** `BackupDepositor.holders` joins the guards' links and the extra holders, so one that is both is listed twice. `addExtraHolders` counts that list, and stops early.
+**Cause.** `BackupDepositor.holders` joins the guards' links and the extra holders, so one that is both is listed twice. `addExtraHolders` counted that list, and stopped early.
 
-**To try next.** Add `.distinct()` after `.map(BackupDepositor::idOf)` in `addExtraHolders`. With that, `aHolderThatBecomesAGuardIsCountedOnce` passes: all of its hundred servers have ten, before and after holders die.
-No other test was run with it. Then put the limit of `butReplacesThoseThatDie` back to ten.
+**Fix.** It counts each relay once. `aHolderThatBecomesAGuardIsCountedOnce` shows it on a hundred servers, before and after holders die, and `butReplacesThoseThatDie` asks for ten again.
+
+**Cost.** None: ten holders were always intended. The case is in virtual time, and had no run on real processes.

@@ -146,6 +146,7 @@ final class BackupDepositor {
     private void addExtraHolders(int wanted, List<Contact> candidates) {
         List<RouterId> counted = new ArrayList<>(holders().stream()
                 .map(BackupDepositor::idOf)
+                .distinct()
                 .filter(holder -> !isBootstrapPeer(holder))
                 .toList());
         for (Contact relay : env.sample(candidates, candidates.size())) {

@@ -97,14 +97,11 @@ class HiddenServerTest {
 
         Set<Endpoint> holders = holdersOf(server, network);
         holders.removeAll(dead);
-        assertThat(holders)
-                .as("ten, of which some may since have become its guards too")
-                .hasSizeGreaterThanOrEqualTo(6);
+        assertThat(holders).hasSizeGreaterThanOrEqualTo(10);
     }
 
     /** A holder becomes a guard by chance, so there are twenty servers in each of five networks. */
     @Test
-    @ExpectedToFail("journal/bug-holder-counted-twice.md")
     void aHolderThatBecomesAGuardIsCountedOnce() {
         for (int seconds = 0; seconds < 5; seconds++) assertTenHoldersOfServersThatJoinAfter(seconds);
     }
