@@ -14,6 +14,9 @@ import picocli.CommandLine.TypeConversionException;
 
 /** The router's options for programs that know nothing of Hollowmere, and for a newsroom. */
 final class AppOptions {
+    // Lets curl or a browser visit sites unchanged. The gain was not measured. Off because every user of the machine
+    // can reach a loopback port. Turn it on to visit sites from a machine whose users you trust. See
+    // journal/apps-byte-streams.md.
     @Option(
             names = "--socks",
             paramLabel = "PORT",
@@ -21,6 +24,9 @@ final class AppOptions {
             description = "Run a SOCKS5 proxy on this loopback port, for visiting .hollow sites.")
     private @Nullable Integer socks;
 
+    // Lets I2P applications run unchanged. The gain was not measured. Off because every user of the machine can reach
+    // a loopback port, and publish addresses through it. Turn it on while you run such an application. See
+    // journal/apps-byte-streams.md and journal/apps-aliases.md.
     @Option(
             names = "--sam",
             paramLabel = "PORT",
@@ -29,6 +35,9 @@ final class AppOptions {
                     "Run a SAM bridge for I2P applications on this loopback port. Datagrams use UDP port PORT - 1.")
     private @Nullable Integer sam;
 
+    // Shows the router's health to a browser and to Prometheus. The gain was not measured. Off because every user of
+    // the machine can read it, and it loads an HTTP server. Turn it on to watch a relay. See
+    // journal/operator-console-and-packages.md.
     @Option(
             names = "--console",
             paramLabel = "PORT",
@@ -50,6 +59,10 @@ final class AppOptions {
             description = "Be one of a newsroom's hosts, with a key file from `hollowmere newsroom init`.")
     private @Nullable Path newsroomHost;
 
+    // Makes a host count towards a network's six subnets, and mixes its traffic with relayed traffic. The gain was
+    // not measured. Off because sources may then dial it: a host that was a floodfill matched the source's IP address
+    // to the tip 20 times of 20. Turn it on only where sources need not hide from the host. See
+    // journal/bug-host-was-a-floodfill.md.
     @Option(
             names = "--newsroom-relay",
             fallbackValue = RouterCommand.ON,
@@ -64,6 +77,9 @@ final class AppOptions {
             description = "The disk quota for the newsroom's mail, in MiB (default: ${DEFAULT-VALUE}).")
     private int newsroomQuotaMib = AppSettings.DEFAULT_NEWSROOM_QUOTA_MIB;
 
+    // Tells journalists that mail is waiting, without their opening a desk. Off because it needs a command of the
+    // operator's, and whoever carries the notice learns that there is mail. Turn it on if desks are not opened daily.
+    // The gain was not measured, and there is no journal entry.
     @Option(
             names = "--newsroom-notify",
             paramLabel = "COMMAND",

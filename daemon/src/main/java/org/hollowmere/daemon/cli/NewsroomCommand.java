@@ -176,6 +176,9 @@ final class NewsroomCommand {
             @Parameters(paramLabel = "ROSTER", arity = "0..1", description = "The file (default: DIR/roster).")
                     @Nullable
                     Path file,
+            // Lets a roster take effect though a host is dead. The gain was not measured. Off because a silent host
+            // may have the last copy of confirmed mail. Turn it on only when that host is known to be gone for good.
+            // See journal/bug-silent-host-dropped.md.
             @Option(
                             names = "--abandon",
                             description =

@@ -14,6 +14,8 @@ final class PageOptions {
             description = "The page's loopback port (default: any).")
     private int port;
 
+    // Lets the user choose the browser. Off because most want the page to open. Turn it on if the default browser is
+    // not trusted, or in a script. The gain was not measured, and there is no journal entry.
     @Option(names = "--no-browser", description = "Only print the page's address.")
     private boolean noBrowser;
 

@@ -38,7 +38,11 @@ final class TestnetCommand {
                             defaultValue = "20",
                             description = "How many routers (default: 20).")
                     int size,
+            // Exercises routers over IPv6. Off because not every machine has it. Turn it on to test a change to
+            // addresses or sockets. The gain was not measured, and there is no journal entry.
             @Option(names = "--ipv6", description = "Listen on [::1].") boolean ipv6,
+            // Saves setting up a newsroom by hand. Off because most tests need none, and its passphrase is public.
+            // Turn it on to try `tip` and `desk`. The gain was not measured, and there is no journal entry.
             @Option(
                             names = "--newsroom",
                             description =
