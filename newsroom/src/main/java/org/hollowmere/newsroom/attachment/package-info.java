@@ -1,2 +1,2 @@
-/** The files of a letter, on their author's side: what they give away, their names, and their bytes in order. */
+/** The files of a letter: what they give away, their names, their bytes in order, and how a reader saves them. */
 package org.hollowmere.newsroom.attachment;

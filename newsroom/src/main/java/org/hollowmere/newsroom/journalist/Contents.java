@@ -20,7 +20,7 @@ final class Contents {
     private final Set<Integer> replyNumbers = new HashSet<>();
 
     Contents(List<Entry> unordered) {
-        entries = ThreadIndex.inOrder(unordered);
+        entries = LetterOrder.of(unordered);
         for (Entry entry : entries) (entry.reply() ? replyNumbers : tipNumbers).add(entry.number());
     }
 

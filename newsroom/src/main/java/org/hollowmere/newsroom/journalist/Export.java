@@ -1,21 +1,17 @@
 package org.hollowmere.newsroom.journalist;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.Writer;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.hollowmere.newsroom.attachment.FileNames;
+import org.hollowmere.newsroom.attachment.SavedFiles;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.ItemId;
@@ -25,7 +21,6 @@ import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
-import org.hollowmere.node.store.PrivateFiles;
 
 /** Writes a thread to a folder, in the clear: its text in one file, and its attachments beside it. */
 public final class Export {
@@ -36,15 +31,14 @@ public final class Export {
 
     private Export() {}
 
-    /** Replaces no file but an earlier transcript of this thread, since others in the folder may have been worked on. */
+    /** Replaces no file but an earlier transcript that this one continues. */
     public static List<Saved> write(JournalistStore desk, ThreadId thread, Path folder) throws Problem {
         try {
-            PrivateFiles.createDirectories(folder);
             Contents contents = desk.inbox().contents(thread);
             String heading = Text.of("desk_transcript", thread.name(), Encoding.hex(thread)) + "\n\n";
             var uses = new HashMap<>(Map.of(TRANSCRIPT, 1));
             var saved = new ArrayList<Saved>();
-            Path draft = Files.createTempFile(folder, ".", ".draft");
+            Path draft = SavedFiles.newDraft(folder);
             try {
                 try (Writer transcript = Files.newBufferedWriter(draft)) {
                     transcript.write(heading);
@@ -56,7 +50,7 @@ public final class Export {
                         transcript.write(describe(stored, saved.getLast()));
                     }
                 }
-                PrivateFiles.publish(draft, placeOfTranscript(folder, heading));
+                SavedFiles.saveContinuation(draft, folder.resolve(TRANSCRIPT));
             } finally {
                 Files.deleteIfExists(draft);
             }
@@ -101,41 +95,20 @@ public final class Export {
             String name = FileNames.harmless(List.of(letter.attachments().get(i).name()))
                     .getFirst();
             int use = uses.merge(name.toLowerCase(Locale.ROOT), 1, Integer::sum);
-            Path file = folder.resolve(use == 1 ? name : use + "-" + name);
-            if (desk.attachments().has(letter, i)) files.add(save(desk, letter, i, file));
+            String numbered = use == 1 ? name : use + "-" + name;
+            if (desk.attachments().has(letter, i)) files.add(save(desk, letter, i, folder, numbered));
         }
         return files;
     }
 
-    private static Path placeOfTranscript(Path folder, String heading) throws IOException {
-        Path file = folder.resolve(TRANSCRIPT);
-        for (int n = 2; Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !startsWith(file, heading); n++) {
-            file = folder.resolve(n + "-" + TRANSCRIPT);
-        }
-        return file;
-    }
-
-    private static boolean startsWith(Path file, String heading) throws IOException {
-        if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) return false;
-        byte[] start = heading.getBytes(UTF_8);
-        try (InputStream in = Files.newInputStream(file)) {
-            return Arrays.equals(in.readNBytes(start.length), start);
-        }
-    }
-
-    private static Path save(JournalistStore desk, Letter letter, int number, Path wanted) throws IOException {
-        Path draft = Files.createTempFile(wanted.toAbsolutePath().getParent(), ".", ".draft");
+    private static Path save(JournalistStore desk, Letter letter, int number, Path folder, String name)
+            throws IOException {
+        Path draft = SavedFiles.newDraft(folder);
         try {
             try (OutputStream out = Files.newOutputStream(draft)) {
                 desk.attachments().copy(letter, number, out);
             }
-            Path file = wanted;
-            for (int n = 2; Files.exists(file, LinkOption.NOFOLLOW_LINKS); n++) {
-                if (Files.isRegularFile(file) && Files.mismatch(file, draft) < 0) return file;
-                file = wanted.resolveSibling(n + "-" + wanted.getFileName());
-            }
-            PrivateFiles.publish(draft, file);
-            return file;
+            return SavedFiles.save(draft, folder.resolve(name));
         } finally {
             Files.deleteIfExists(draft);
         }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,11 +39,6 @@ final class ThreadIndex {
             int attachments,
             int textLength,
             String preview) {
-        private static final Comparator<Entry> BY_NUMBER = Comparator.<Entry>comparingLong(
-                        entry -> (long) entry.number + entry.answers)
-                .thenComparing(entry -> !entry.reply)
-                .thenComparingLong(Entry::arrival);
-
         static Entry of(StoredLetter stored) {
             Letter letter = stored.letter();
             return new Entry(
@@ -71,27 +65,6 @@ final class ThreadIndex {
     private final Map<ThreadId, Labels> labels = new HashMap<>();
     private long lastArrival;
     private long changes;
-
-    /** One thread's letters, oldest first. Its numbers start again once a colleague has deleted it from the hosts. */
-    static List<Entry> inOrder(List<Entry> thread) {
-        var restarts = new HashMap<ItemId, Integer>();
-        var deleted = new HashSet<Integer>();
-        int count = 0;
-        for (Entry entry :
-                thread.stream().sorted(Comparator.comparingLong(Entry::arrival)).toList()) {
-            if (!entry.reply && deleted.contains(entry.number)) {
-                count++;
-                deleted.clear();
-            }
-            if (entry.has(Mark.DELETED_ELSEWHERE)) deleted.add(entry.number);
-            restarts.put(entry.id, count);
-        }
-        return thread.stream()
-                .sorted(Comparator.comparingInt(Entry::day)
-                        .thenComparing(entry -> requireNonNull(restarts.get(entry.id)))
-                        .thenComparing(Entry.BY_NUMBER))
-                .toList();
-    }
 
     /** Newest first. */
     List<ThreadSummary> threads() {
@@ -153,7 +126,7 @@ final class ThreadIndex {
     }
 
     private ThreadSummary summarise(ThreadId id, String name, List<Entry> entries) {
-        Entry last = inOrder(entries).getLast();
+        Entry last = LetterOrder.of(entries).getLast();
         List<Entry> tips = entries.stream().filter(entry -> !entry.reply).toList();
         // Not by their numbers, which start again once the hosts have none of the thread.
         Entry shown = tips.stream()

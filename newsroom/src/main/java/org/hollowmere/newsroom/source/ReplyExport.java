@@ -6,11 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import org.hollowmere.newsroom.attachment.FileNames;
+import org.hollowmere.newsroom.attachment.SavedFiles;
 import org.hollowmere.newsroom.format.Encoding;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
-import org.hollowmere.node.store.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code tip replies} does: it shows every reply, saves their files in a folder if there is one, and may then delete them. */
@@ -64,21 +63,22 @@ public record ReplyExport(SourceSession session, @Nullable Path folder, Display 
         String prefix = Encoding.hex(reply.id()).substring(0, 6) + "-";
         boolean all = true;
         for (int index = 0; index < count; index++) {
-            all &= save(reply, index, folder.resolve(prefix + FileNames.forSaving(reply.letter(), index)));
+            all &= save(reply, index, folder, prefix + FileNames.forSaving(reply.letter(), index));
         }
         return all;
     }
 
     /** False if no host has the file. A desk may yet send it again, or an older disk bring it back. */
-    private boolean save(SourceThread.Reply reply, int index, Path file) throws Problem {
+    private boolean save(SourceThread.Reply reply, int index, Path to, String name) throws Problem {
+        Path file = to.resolve(name);
         boolean found;
         try {
-            Path draft = PrivateFiles.newDraft(file);
+            Path draft = SavedFiles.newDraft(to);
             try {
                 try (OutputStream out = Files.newOutputStream(draft)) {
                     found = session.copyFile(reply, index, out);
                 }
-                if (found) Platform.current().disk().publish(draft, file);
+                if (found) file = SavedFiles.save(draft, file);
             } finally {
                 Files.deleteIfExists(draft);
             }
