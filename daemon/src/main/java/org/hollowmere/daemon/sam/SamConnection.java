@@ -136,8 +136,13 @@ final class SamConnection implements LocalSocket.Handler {
         String echo = " NAME=" + name.replaceAll("\\s", "_");
         Consumer<Address> found =
                 address -> answerLate("NAMING REPLY RESULT=OK" + echo + " VALUE=" + I2pKeys.revealDestination(address));
-        Consumer<Reason> failed = reason -> answerLate("NAMING REPLY RESULT="
-                + (reason == Reason.BAD_ADDRESS ? Result.INVALID_KEY : Result.KEY_NOT_FOUND) + echo);
+        Consumer<Reason> failed = reason -> answerLate(
+                switch (reason) {
+                    case BAD_ADDRESS -> "NAMING REPLY RESULT=" + Result.INVALID_KEY + echo;
+                    case NOT_FOUND -> "NAMING REPLY RESULT=" + Result.KEY_NOT_FOUND + echo;
+                    // SAM has no result for a lookup that did not end, and a client may remember a name as unknown.
+                    default -> "NAMING REPLY " + new SamError(reason.code()).fields() + echo;
+                });
         SamSession session = sessions.current();
         answering = true;
         if (session == null) bridge.names.find(name, found, failed);

@@ -25,7 +25,7 @@ final class SamSession implements ByteDestination.Listener {
     private static final long ALIAS_WITHIN_MILLIS = 10_000;
 
     private static final long LINGER_MILLIS = 15_000;
-    private static final long LINGER_CHECK_MILLIS = 100;
+    static final long LINGER_CHECK_MILLIS = 100;
 
     private final boolean primary;
     private final Reactor reactor;
@@ -34,7 +34,7 @@ final class SamSession implements ByteDestination.Listener {
     private final Timer starting;
     private final ByteDestination byteDestination;
     private final Map<Listening, Subsession> listeners = new HashMap<>();
-    private @Nullable Timer lingering;
+    private boolean closing;
     private boolean hasLeases;
     private boolean hasAlias;
 
@@ -81,18 +81,14 @@ final class SamSession implements ByteDestination.Listener {
 
     /** Clients write their last bytes and leave at once, so the destination stays until those have arrived. */
     void closeOnceFlushed(Runnable whenClosed) {
+        closing = true;
         starting.cancel();
         List.copyOf(listeners.values()).forEach(this::remove);
         linger(reactor.now() + LINGER_MILLIS, whenClosed);
     }
 
     boolean isClosing() {
-        return lingering != null;
-    }
-
-    void closeNow() {
-        if (lingering != null) lingering.cancel();
-        byteDestination.close();
+        return closing;
     }
 
     /** Clients share the name as soon as the session is ready, so the answer waits a little for the alias. */
@@ -133,7 +129,7 @@ final class SamSession implements ByteDestination.Listener {
     }
 
     private void linger(long deadline, Runnable whenClosed) {
-        lingering = reactor.after(LINGER_CHECK_MILLIS, () -> {
+        reactor.after(LINGER_CHECK_MILLIS, () -> {
             if (byteDestination.isFlushed() || reactor.now() >= deadline) {
                 byteDestination.close();
                 whenClosed.run();

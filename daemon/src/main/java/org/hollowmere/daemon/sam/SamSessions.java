@@ -26,14 +26,15 @@ final class SamSessions {
         this.reactor = reactor;
     }
 
+    /** Whether an earlier session with these keys is still sending what its client wrote. */
+    boolean isClosing(Seed keys) {
+        SamSession earlier = byAddress.get(keys.address(crypto));
+        return earlier != null && earlier.isClosing();
+    }
+
     SamSession open(String id, Seed keys, boolean primary, Runnable whenReady, Runnable whenFailed) throws SamError {
         requireUnused(id);
         Address address = keys.address(crypto);
-        SamSession earlier = byAddress.get(address);
-        if (earlier != null && earlier.isClosing()) {
-            byAddress.remove(address);
-            earlier.closeNow();
-        }
         if (byteDestinations.isOpen(keys)) throw new SamError(Result.DUPLICATED_DEST, "that destination is in use");
         try {
             var session = new SamSession(keys, primary, byteDestinations, reactor, whenReady, whenFailed);

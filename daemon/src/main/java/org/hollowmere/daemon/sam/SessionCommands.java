@@ -4,6 +4,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.bytes.I2pKeys;
 import org.hollowmere.daemon.bytes.LocalSocket;
@@ -18,6 +19,7 @@ final class SessionCommands {
     private final SamBridge bridge;
     private final Consumer<String> answerLate;
     private @Nullable SamSession session;
+    private @Nullable Timer waiting;
     private String id = "";
 
     SessionCommands(LocalSocket socket, SamBridge bridge, Consumer<String> answerLate) {
@@ -55,6 +57,7 @@ final class SessionCommands {
     }
 
     void close() {
+        if (waiting != null) waiting.cancel();
         if (session != null) bridge.sessions.close(session);
         session = null;
     }
@@ -65,10 +68,17 @@ final class SessionCommands {
         String key = given.equals("TRANSIENT")
                 ? I2pKeys.revealPrivateKey(bridge.byteDestinations.newKeys(), bridge.crypto)
                 : given;
+        Seed keys = parse(key);
+        if (bridge.sessions.isClosing(keys)) {
+            waiting = bridge.ports
+                    .reactor()
+                    .after(SamSession.LINGER_CHECK_MILLIS, () -> createLate(named, command, version));
+            return;
+        }
         boolean primary = style(command).equals("PRIMARY") || style(command).equals("MASTER");
         SamSession created = bridge.sessions.open(
                 named,
-                parse(key),
+                keys,
                 primary,
                 () -> answerLate.accept("SESSION STATUS RESULT=OK DESTINATION=" + key),
                 this::giveUp);
@@ -80,6 +90,14 @@ final class SessionCommands {
         }
         session = created;
         id = named;
+    }
+
+    private void createLate(String named, Command command, Version version) {
+        try {
+            create(named, command, version);
+        } catch (SamError error) {
+            answerLate.accept("SESSION STATUS " + error.fields());
+        }
     }
 
     private void giveUp() {

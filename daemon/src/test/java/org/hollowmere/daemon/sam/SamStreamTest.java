@@ -125,6 +125,22 @@ class SamStreamTest {
     }
 
     @Test
+    void alsoIfTheClientComesBackAtOnceWithTheSameKeys() throws IOException {
+        TcpApp acceptor = sam.hello().write("STREAM ACCEPT ID=bob SILENT=true\n");
+        TcpApp caller = sam.hello();
+        assertThat(caller.ask(connect(bob))).isEqualTo(OK);
+        TcpApp again = sam.hello();
+        acceptor.write(new byte[100_000]).close();
+        bob.control().close();
+        bench.reactor.runFor(1);
+        again.write("SESSION CREATE STYLE=STREAM ID=bob DESTINATION=" + bob.privateKey() + "\n");
+
+        assertThat(caller.ending()).isEqualTo(TcpApp.Ending.CLOSED);
+        assertThat(caller.poll()).isEqualTo(100_000);
+        assertThat(again.readLine()).startsWith("SESSION STATUS RESULT=OK");
+    }
+
+    @Test
     void theEndOfASessionResetsItsOpenStreams() throws IOException {
         TcpApp acceptor = sam.hello().write("STREAM ACCEPT ID=bob SILENT=true\n");
         TcpApp caller = sam.hello();

@@ -43,6 +43,7 @@ public final class FakeRouter implements Opener {
     public int maxDestinations = Integer.MAX_VALUE;
     public long buildMillis = BUILD_MILLIS;
     public boolean storesAliases = true;
+    public LookupClient.Failure failureOfAliases = LookupClient.Failure.NOT_FOUND;
 
     private final Reactor reactor;
     private final Map<Address, FakeDestination> destinations = new HashMap<>();
@@ -141,7 +142,7 @@ public final class FakeRouter implements Opener {
             send(() -> {
                 Address found = named.get(alias);
                 if (found != null && isNamed.test(found)) answer.onFound(found);
-                else answer.onFailed(LookupClient.Failure.NOT_FOUND);
+                else answer.onFailed(failureOfAliases);
             });
         }
 
