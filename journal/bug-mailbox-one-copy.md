@@ -36,4 +36,47 @@ Keep `mail/` on mirrored disks, and after going back to a snapshot, tell the sen
 
 **Attacked.** A second reader agreed that one router cannot do it, but thought that a second machine would mend it. A third agrees with the argument, but it shows less than that no fix is possible.
 In its first run the message is lost only because A holds no copy. If A did, the mailbox would catch up when A returned, and the fault would have cost time and order, but no mail.
-So the loss has a fix: keep each sealed message at several other destinations before confirming it, through tunnels, as a newsroom's hosts do. That is a new protocol, with holders to choose and quotas to defend, and was not built.
+So the loss has a fix: keep each sealed message at several other destinations before confirming it, through tunnels, as a newsroom's hosts do. That is a new protocol, with holders to choose and quotas to defend. Its smallest form was then tried.
+
+## An attempt that failed: a mirror on the owner's second machine
+
+The code is on the branch `mailbox-attempt`, and not in the product. It keeps the mail while the mirror can be reached. While it cannot, the mailbox must either confirm with one copy, which loses mail, or not confirm, which breaks promise 4. Both were run.
+
+**What was built,** in about 900 lines of the daemon:
+
+- `--mirrored-mailbox NAME` at the mailbox's router, and `--mirror-of NAME` at another that has its keys. The two talk over an ordinary stream, between two destinations whose keys are derived from the mailbox's.
+  So no stranger knows the mirror's address or can store anything there, and neither machine is told where the other is.
+- Both files log each message and each deletion, and merge as a two-phase set. The mirror remembers a random tag of the last row that it was sent. A mailbox that lacks that tag has lost something, even to a snapshot of the whole disk.
+  It then fetches the mirror's log, drops what it has since stored twice under one key, and puts newer mail behind the recovered mail.
+- The reader always waits for the mirror: to open, to be shown a message, and for the reply to `ack`.
+- A sender's receipt waits for the mirror for at most 10 s, and after that not at all until the mirror has caught up (*semi-synchronous*). In the second variant it waits without limit (*synchronous*): `Mailbox` gives `GroupCommit` `whenCopied` in place of `whenCopiedOrOverdue`.
+
+**What was measured,** on real processes, with that branch's `verify/promises/router/record --seed 31 --mirrors`. Each mailbox's mirror is on the next router with applications, and suffers that router's faults.
+Each cell is one run, with two or three at a time on three cores. A seed does not fix the scheduling, so the runs of one row did not have quite the same faults. The numbers for R30 count its violations. A dash was not run.
+
+| plan | no mirror | semi-synchronous | synchronous |
+| --- | --- | --- | --- |
+| `--nemesis wipe,rollback --seconds 100` | R30: 118 | all kept | - |
+| `nat` | - | all kept | - |
+| `storm` | R30: 65 | **R30: 44**, and R16 | all kept |
+| `--nemesis mirror-down-restart,mirror-down-wipe --seconds 1` | - | **R30: 46**, and R16 | **R38 and R40: reached after 117 s**, and R13 |
+| `--nemesis mirror-down-wipe,wipe-mirror-first --seconds 1` | - | **R30: 13**, all in the first fault, and R16 | - |
+
+The rows with `--nemesis` also had `--load 0.6 --delay 20`. An earlier run of the first row had the mirrors on relays. Twice it took a mailbox's disk and its mirror's at the same moment, and that mailbox alone broke R30, 184 times. It broke R57 too, since that relay held mail.
+
+**Why it failed.**
+
+- *Semi-synchronous, it still loses confirmed mail,* and in an ordinary plan. In `storm` one mirror was cut off for 65 s. Its mailbox confirmed 44 messages alone, and then got an old disk. One disk was lost, and the mirror's was whole.
+  The window opens easily: in the first row, mailboxes fell back to one copy four times. The sender's `delivered` looks the same either way.
+- *Synchronous, it lost nothing, but breaks promise 4* with one router of twelve down. The mailbox confirmed nothing until its mirror returned. A longer wait only moves between the two, and more mirrors only make both rarer: the half of the network that is down may hold them all.
+- *Both stop the reader while the mirror is away.* `open` gave `not_ready` after 55 s, though the semi-synchronous mailbox was taking mail (R16). So reading needs two machines to be up, where it needed one.
+
+**Its other costs and gaps.** The median receipt on a calm network took 0.8 to 1.3 s, against 0.3 s in the two runs without mirrors. The mailbox needs a second set of tunnels.
+The mirror holds the keys and the plain mail, and its traffic follows each message, so there is a second machine to seize or to find by timing.
+Deletions are remembered for eight days, so an older disk still repeats mail (`ChangeLogTest` on the branch shows it). An empty disk must get the option back along with the keys, or the mailbox does not know to wait.
+Nobody but its author has read the code.
+
+**What is left.** Promise 4 needs a receipt whichever half is up, so a second copy must be able to go to some router in any half. A fixed few holders cannot do that. Two kinds can, and neither was built:
+
+- *Whichever routers are up.* They would keep strangers' mail for as long as it is unread, which is a new way to fill their disks. The mailbox would have to find them all again from its keys alone.
+- *The sender.* It would keep what it has sent, which is evidence against a source, and would have to come back. That does nothing for lost acknowledgements.
