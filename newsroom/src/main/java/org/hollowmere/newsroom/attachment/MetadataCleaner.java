@@ -83,6 +83,7 @@ public final class MetadataCleaner implements AutoCloseable {
 
     private static Verdict tryToClean(Path copy, boolean risky, List<Finding> found) {
         try {
+            if (PrintDifferences.existIn(copy)) return Verdict.PRINTS_DIFFERENTLY;
             boolean links = found.stream().anyMatch(LinkSearch::finds);
             if (links && OfficeRepair.appliesTo(copy)) LinkRemoval.applyTo(copy);
             Contents before = Contents.of(copy);

@@ -29,6 +29,8 @@ public record Screening(Verdict verdict, List<Finding> findings, Optional<Cleane
         LINK_REMAINS,
         /** The cleaned copy lacks some of what the original shows, or has it in another order. */
         CONTENT_CHANGED,
+        /** It is a PDF whose cleaned copy, which is drawn as it would print, may not show what its owner sees. */
+        PRINTS_DIFFERENTLY,
         TOO_LARGE,
         NO_CLEANER
     }

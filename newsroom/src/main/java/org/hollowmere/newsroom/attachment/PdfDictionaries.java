@@ -1,0 +1,170 @@
+package org.hollowmere.newsroom.attachment;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PushbackInputStream;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * Reads every dictionary of a PDF in one pass, those in object streams and in earlier revisions too (ISO 32000, sections
+ * 7.2 to 7.5). It follows no reference. A value is given as its first tokens, such as "/Link", "5 0 R" or "[ ]".
+ */
+final class PdfDictionaries {
+    private static final int MAX_DEPTH = 100;
+    private static final int MAX_TEXT = 128;
+    private static final String SPACES = "\0\t\n\f\r ";
+    private static final String DELIMITERS = SPACES + "()<>[]{}/%";
+    private static final String END_OF_STREAM = "endstream";
+    private static final Pattern ESCAPE = Pattern.compile("#(\\p{XDigit}{2})");
+
+    /** One whose end has not been read yet. */
+    private static final class Dictionary {
+        final Map<String, String> entries = new HashMap<>();
+        String key = "";
+        int openArrays;
+
+        void add(String token) {
+            String value = entries.getOrDefault(key, "none");
+            if (token.startsWith("/") && openArrays == 0 && !value.isEmpty()) {
+                key = token;
+                entries.put(key, "");
+                return;
+            }
+            if (token.equals("[")) openArrays++;
+            if (token.equals("]")) openArrays--;
+            if (value.length() < MAX_TEXT) entries.put(key, value.isEmpty() ? token : value + " " + token);
+        }
+    }
+
+    private final PushbackInputStream in;
+    private final Consumer<Map<String, String>> visitor;
+
+    private PdfDictionaries(InputStream pdf, Consumer<Map<String, String>> visitor) {
+        in = new PushbackInputStream(new BufferedInputStream(pdf));
+        this.visitor = visitor;
+    }
+
+    /** It fails if some may have been missed, as they would be in an encrypted object stream. */
+    static void forEach(InputStream pdf, Consumer<Map<String, String>> visitor) throws IOException {
+        new PdfDictionaries(pdf, visitor).read(true);
+    }
+
+    private void read(boolean mayHaveStreams) throws IOException {
+        var open = new ArrayDeque<Dictionary>();
+        Map<String, String> latest = Map.of();
+        for (String token = nextToken(); !token.isEmpty(); token = nextToken()) {
+            if (token.equals("<<")) {
+                if (open.size() == MAX_DEPTH) throw malformed();
+                open.push(new Dictionary());
+            } else if (open.isEmpty()) {
+                if (mayHaveStreams && token.equals("stream")) readStream(latest);
+            } else if (token.equals(">>")) {
+                latest = open.pop().entries;
+                visitor.accept(latest);
+                if (!open.isEmpty()) open.element().add("<<>>");
+            } else {
+                open.element().add(token);
+            }
+        }
+        if (!open.isEmpty()) throw malformed();
+    }
+
+    private void readStream(Map<String, String> dictionary) throws IOException {
+        if (!"/ObjStm".equals(dictionary.get("/Type"))) {
+            copyStream(OutputStream.nullOutputStream());
+            return;
+        }
+        String filter = dictionary.getOrDefault("/Filter", "").replaceAll("[\\[ \\]]", "");
+        if (!filter.matches("(/FlateDecode)?") || dictionary.containsKey("/DecodeParms")) throw malformed();
+        skipLine();
+        var data = new ByteArrayOutputStream();
+        copyStream(data);
+        var raw = new ByteArrayInputStream(data.toByteArray());
+        try (InputStream objects = filter.isEmpty() ? raw : new InflaterInputStream(raw)) {
+            new PdfDictionaries(objects, visitor).read(false);
+        }
+    }
+
+    /** Up to and with its last keyword, since its length may be in an object that comes later. */
+    private void copyStream(OutputStream out) throws IOException {
+        for (int matched = 0; matched < END_OF_STREAM.length(); ) {
+            int next = nextByte();
+            out.write(next);
+            // The keyword's first letter comes again in it, as in Knuth, Morris and Pratt's search.
+            if (next != END_OF_STREAM.charAt(matched)) matched = matched == "endstre".length() && next == 'n' ? 1 : 0;
+            if (next == END_OF_STREAM.charAt(matched)) matched++;
+        }
+    }
+
+    /** Empty at the end. A string is given as "()". */
+    private String nextToken() throws IOException {
+        for (int first = in.read(); first >= 0; first = in.read()) {
+            if (first == '%') skipLine();
+            else if (first == '(') return skipString();
+            else if (first == '<') return take('<') ? "<<" : skipHexString();
+            else if (first == '>') return take('>') ? ">>" : ">";
+            else if (first == '/' || DELIMITERS.indexOf(first) < 0) return word(first);
+            else if (SPACES.indexOf(first) < 0) return Character.toString(first);
+        }
+        return "";
+    }
+
+    private String word(int first) throws IOException {
+        var word = new StringBuilder().append((char) first);
+        int next = in.read();
+        for (; next >= 0 && DELIMITERS.indexOf(next) < 0; next = in.read()) {
+            if (word.length() < MAX_TEXT) word.append((char) next);
+        }
+        if (next >= 0) in.unread(next);
+        return ESCAPE.matcher(word)
+                .replaceAll(
+                        escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))));
+    }
+
+    private String skipString() throws IOException {
+        for (int depth = 1; depth > 0; ) {
+            int next = nextByte();
+            if (next == '\\') nextByte();
+            else if (next == '(') depth++;
+            else if (next == ')') depth--;
+        }
+        return "()";
+    }
+
+    private String skipHexString() throws IOException {
+        while (!take('>')) nextByte();
+        return "()";
+    }
+
+    private void skipLine() throws IOException {
+        int next = in.read();
+        while (next >= 0 && next != '\n' && next != '\r') next = in.read();
+        if (next == '\r') take('\n');
+    }
+
+    private boolean take(char wanted) throws IOException {
+        int next = in.read();
+        if (next >= 0 && next != wanted) in.unread(next);
+        return next == wanted;
+    }
+
+    private int nextByte() throws IOException {
+        int next = in.read();
+        if (next < 0) throw malformed();
+        return next;
+    }
+
+    private static IOException malformed() {
+        return new IOException("a PDF's objects cannot all be read");
+    }
+}

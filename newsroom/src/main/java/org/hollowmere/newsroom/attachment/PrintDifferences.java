@@ -1,0 +1,64 @@
+package org.hollowmere.newsroom.attachment;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds what a PDF shows only on the screen, or only on paper. mat2 draws its pages for a printer, so the copy would lack
+ * a box that covers a name, and would show a watermark that its owner never saw.
+ */
+final class PrintDifferences {
+    /** An annotation's flags (ISO 32000, section 12.5.3). */
+    private static final int HIDDEN = 2;
+
+    private static final int PRINT = 4;
+    private static final int NO_VIEW = 32;
+
+    /** Without an appearance of their own, these cover nothing. */
+    private static final Set<String> OUTLINES = Set.of("/Link", "/Popup");
+
+    /** mat2 draws none of these, whatever their flags. */
+    private static final Set<String> NEVER_PRINTED = Set.of("/Link", "/Popup", "/Screen", "/Movie", "/Sound", "/3D");
+
+    private boolean found;
+    private boolean hasLayerStates;
+    private boolean hasLayersOff;
+
+    private PrintDifferences() {}
+
+    /** In the file, or in any PDF that it holds. It fails if one cannot be searched. */
+    static boolean existIn(Path file) throws IOException {
+        var search = new PrintDifferences();
+        Part.walk(file, part -> {
+            if (part.format() == FileFormat.PDF) PdfDictionaries.forEach(part.content(), search::inspect);
+        });
+        // A layer's state for the screen or for paper overrides its default, but only in some programs.
+        return search.found || (search.hasLayerStates && search.hasLayersOff);
+    }
+
+    private void inspect(Map<String, String> dictionary) {
+        if (dictionary.containsKey("/Rect")) found |= annotationDiffers(dictionary);
+        for (String use : Set.of("/ViewState", "/PrintState")) {
+            hasLayerStates |= dictionary.containsKey(use);
+            hasLayersOff |= !dictionary.getOrDefault(use, "/ON").equals("/ON");
+        }
+        hasLayersOff |= !dictionary.getOrDefault("/OFF", "[ ]").equals("[ ]")
+                || !dictionary.getOrDefault("/BaseState", "/ON").equals("/ON");
+    }
+
+    private static boolean annotationDiffers(Map<String, String> annotation) {
+        String kind = annotation.getOrDefault("/Subtype", "");
+        if (OUTLINES.contains(kind) && !annotation.containsKey("/AP")) return false;
+        // A redaction that was marked and never applied is drawn by its editor, and by few others.
+        if (kind.equals("/Redact")) return true;
+        String written = annotation.getOrDefault("/F", "0");
+        // Flags that are in another object may be any.
+        if (!written.matches("\\d{1,9}")) return true;
+        int flags = Integer.parseInt(written);
+        boolean seen = (flags & NO_VIEW) == 0;
+        boolean printed = (flags & PRINT) != 0 && !NEVER_PRINTED.contains(kind);
+        return (flags & HIDDEN) == 0 && seen != printed;
+    }
+}
