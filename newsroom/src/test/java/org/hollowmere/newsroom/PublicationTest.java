@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Publishing a roster undoes no other change, and loses no mail. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -564,7 +563,6 @@ class PublicationTest {
     }
 
     @Test
-    @ExpectedToFail("a new host's key holds the unpublished roster, with any removal that was signed before it")
     void norCanANewHostWithTheRosterInItsKey(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -586,6 +584,21 @@ class PublicationTest {
             if (!refused) newsroom.stop(2);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(file.bytes());
+        }
+    }
+
+    @Test
+    void aNewHostsKeyGivesItsRosterOnlyToWhoeverHasTheOneBefore(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Roster published = newsroom.admin.roster();
+            newsroom.admin.removeHost(2);
+            Roster removal = newsroom.admin.roster();
+            int added = newsroom.admin.addHost();
+            Roster roster = newsroom.admin.roster();
+            var key = newsroom.key(added);
+            assertThat(key.roster().signature()).containsOnly(0);
+            assertThat(key.rosterAfter(published)).isEmpty();
+            assertThat(key.rosterAfter(removal).orElseThrow().isSameAs(roster)).isTrue();
         }
     }
 

@@ -85,7 +85,7 @@ public final class Administration {
         var administration = new Administration(folder, root, RosterHistory.of(sign(root, terms)), today);
         try {
             for (int i = 0; i < seeds.size(); i++)
-                administration.writeHostKey(i + 1, seeds.get(i), administration.roster());
+                administration.writeHostKey(i + 1, HostKey.ofFirstHost(seeds.get(i), administration.roster()));
             administration.history.write(administration.rosterFile());
             administration.invite(List.of());
             PrivateFiles.createAnywhere(folder.resolve(ROOT_KEY), FileFormat.ROOT_KEY.wrap(root.reveal()));
@@ -167,7 +167,7 @@ public final class Administration {
         hosts.add(seed.address(Platform.current().crypto()));
         Roster next = next(hosts, roster().terms().journalists());
         try {
-            writeHostKey(number, seed, next);
+            writeHostKey(number, HostKey.ofAddedHost(seed, next, roster()));
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
@@ -334,8 +334,8 @@ public final class Administration {
         }
     }
 
-    private void writeHostKey(int number, Seed seed, Roster roster) throws IOException {
-        PrivateFiles.replace(hostFile(number), Bytes.ascii(new HostKey(seed, roster).revealText() + "\n"));
+    private void writeHostKey(int number, HostKey key) throws IOException {
+        PrivateFiles.replace(hostFile(number), Bytes.ascii(key.revealText() + "\n"));
     }
 
     private int nextHostNumber() throws Problem {

@@ -144,10 +144,10 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 || request instanceof Request.GetTombstones
                 || request instanceof Request.ListBoxes
                 || request instanceof Request.ListLetters;
-        // A desk would pass on the roster in an added host's key, past all the checks of `publish`.
+        // The roster in an added host's key may never be published, and has no signature to show.
         boolean isUnvouched = !storage.isRosterPublished()
                 && storage.directory().roster().terms().number() > 1;
-        if (reads && peer == null && (isUnvouched || isCatchingUp(network)))
+        if (reads && (isUnvouched || (peer == null && isCatchingUp(network))))
             return refused(Response.Refusal.CATCHING_UP);
         // A stale host's roster may still name someone who has left, and who can open a provisional letter.
         boolean showsProvisional = freshness != Freshness.STALE;

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.format.Days;
@@ -33,7 +32,7 @@ final class StoragePolicy {
     private static final Duration ARRIVALS_SPAN = Duration.ofHours(1);
 
     private final HostStore store;
-    private final Seed key;
+    private final HostKey key;
     private final long quota;
     private final long run;
     private final Runnable onChange;
@@ -45,7 +44,7 @@ final class StoragePolicy {
 
     StoragePolicy(HostStore store, HostKey key, long quota, long run, Runnable onChange) throws IOException {
         this.store = store;
-        this.key = key.seed();
+        this.key = key;
         this.quota = quota;
         this.run = run;
         this.onChange = onChange;
@@ -57,6 +56,10 @@ final class StoragePolicy {
 
     HostStore store() {
         return store;
+    }
+
+    HostKey key() {
+        return key;
     }
 
     KeyDirectory directory() {
@@ -185,7 +188,7 @@ final class StoragePolicy {
     Response progress(ItemId id) throws IOException {
         HostStore.State state = store.state(id).orElse(null);
         if (state == null || state.deleted()) return absent(id);
-        return new Response.Progress(state.chunks(), state.isWhole() ? Receipt.sign(key, id) : null, run);
+        return new Response.Progress(state.chunks(), state.isWhole() ? Receipt.sign(key.seed(), id) : null, run);
     }
 
     Response absent(ItemId id) throws IOException {
