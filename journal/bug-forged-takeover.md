@@ -17,5 +17,4 @@ The test failed with a token that host 3 had made.
 
 **Rerun.** See [the false warnings](bug-false-warning-to-sources.md).
 
-**Attacked.** By reading only: a forged or replayed handover, one signed from an old disk, crowding out, and catching up again gave nothing. One doubt was not tested. A host takes the handovers of the listing that ends its catching up,
-even if it had no room for a letter that is new in that listing. That would matter only if both hosts that have the letter then lost their disks.
+**Attacked.** By reading only: a forged or replayed handover, one signed from an old disk, crowding out, and catching up again gave nothing. A doubt about [a full host](bug-full-host-takes-over.md) proved true.

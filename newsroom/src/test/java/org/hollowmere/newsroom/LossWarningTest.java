@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Handover;
+import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
@@ -320,6 +321,68 @@ class LossWarningTest {
             claim(newsroom, 3, honest.takingOver(List.of(forged)));
             assertThat(newsroom.visit(source).read().warnings()).contains(Text.of("source_may_have_lost"));
         }
+    }
+
+    @Test
+    void aFullHostDoesNotVouchForAReplyThatItHadNoRoomFor(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            SourceKeys source = handOverAReplyLate(newsroom, 1);
+            loseDisks(newsroom, 1);
+            newsroom.publish();
+
+            SourceThread thread = newsroom.visit(source).read();
+            assertThat(thread.replies()).isEmpty();
+            assertThat(thread.warnings()).contains(Text.of("source_may_have_lost"));
+        }
+    }
+
+    @Test
+    void oneThatHadRoomDoes(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            SourceKeys source = handOverAReplyLate(newsroom, 1 << 30);
+            loseDisks(newsroom, 1);
+            newsroom.publish();
+            newsroom.awaitCaughtUp();
+
+            SourceThread thread = newsroom.visit(source).read();
+            assertThat(thread.replies()).hasSize(1);
+            assertThat(thread.warnings()).isEmpty();
+        }
+    }
+
+    /** Host 3 hears first that host 2 is removed, and catches up. Hosts 1 and 2 take a reply before they hear of it. */
+    private static SourceKeys handOverAReplyLate(FakeNewsroom newsroom, long quotaOfThird) throws Exception {
+        JournalistStore ada = newsroom.hire("Ada");
+        SourceKeys source = newsroom.newSource();
+        newsroom.send(source, "tip");
+        newsroom.sync(ada);
+        newsroom.awaitCaughtUp();
+        newsroom.stop(3);
+        newsroom.start(3, quotaOfThird);
+        newsroom.awaitCaughtUp();
+
+        Address first = newsroom.key(1).address();
+        Address third = newsroom.key(3).address();
+        newsroom.network.tap = (_, to, _) -> {
+            if (to.equals(third)) throw new IOException("nobody reaches host 3");
+        };
+        newsroom.admin.removeHost(2);
+        var removal = new KeyDirectory(newsroom.admin.roster(), List.of());
+        newsroom.host(3).answer(first, new Request.PutDirectory(removal).toBytes());
+        Polling.await("host 3", () -> newsroom.listingAt(3).freshness() == Freshness.CAUGHT_UP);
+        assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply")).isEqualTo(2);
+
+        newsroom.stop(2);
+        newsroom.publish();
+        var listings = new AtomicLong();
+        newsroom.network.tap = (from, _, request) -> {
+            if (from.equals(third) && newsroom.parse(request) instanceof Request.ListAll) listings.incrementAndGet();
+        };
+        Polling.await("host 3 to have read the handover twice", () -> {
+            newsroom.host(3).answer(first, new Request.Changed().toBytes());
+            return listings.get() > 2;
+        });
+        return source;
     }
 
     @Test

@@ -2,7 +2,6 @@ package org.hollowmere.newsroom.host;
 
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Changes;
@@ -10,7 +9,6 @@ import org.hollowmere.newsroom.format.Handover;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.protocol.Lineage;
-import org.jspecify.annotations.Nullable;
 
 /** Extends one run's {@link Lineage} as it copies from its peers. Any thread may use it. */
 final class LineageKeeper {
@@ -42,7 +40,7 @@ final class LineageKeeper {
     final class Peer {
         private final Address peer;
         private final List<Address> hosts;
-        private @Nullable Lineage copied;
+        private boolean inherited;
 
         Peer(Address peer, List<Address> hosts) {
             this.peer = peer;
@@ -51,28 +49,26 @@ final class LineageKeeper {
 
         /** For each listing from when this run has copied all that the peer had. */
         void onListing(Lineage theirs) {
-            Lineage first = copied;
-            if (first == null) {
-                copied = theirs;
-                extend(theirs.runsWith(address), theirs, _ -> true);
-            } else {
-                // A later run began after the one that was copied. And the peer may hear of a removal after we do.
-                extend(
-                        List.of(theirs.run()),
-                        theirs,
-                        it -> it.host().equals(peer)
-                                && first.runsWith(it.removed()).containsAll(it.runs()));
+            // A later run began after the one that was copied.
+            List<Long> runs = inherited ? List.of(theirs.run()) : theirs.runsWith(address);
+            inherited = true;
+            synchronized (LineageKeeper.this) {
+                lineage = lineage.inheriting(peer, runs);
             }
         }
 
-        private void extend(List<Long> runs, Lineage theirs, Predicate<Handover> wasCopied) {
+        boolean holds(Handover handover) {
+            return lineage.takenOver().stream().anyMatch(handover::saysSameAs);
+        }
+
+        /** Once this run has all that the peer had when it showed them. */
+        void takeOver(List<Handover> shown) {
             Roster.Terms now = roster.get();
-            List<Handover> handovers = theirs.takenOver().stream()
+            List<Handover> handovers = shown.stream()
                     .filter(it -> !hosts.contains(it.removed()) && isOrWasHost(it.host(), now))
-                    .filter(wasCopied)
                     .toList();
             synchronized (LineageKeeper.this) {
-                lineage = lineage.inheriting(peer, runs).takingOver(handovers);
+                lineage = lineage.takingOver(handovers);
             }
         }
     }

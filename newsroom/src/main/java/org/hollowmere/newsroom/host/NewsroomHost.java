@@ -334,8 +334,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             }
             for (Address peer : hosts) {
                 if (peer.equals(address) || peers.containsKey(peer)) continue;
-                var replicator = new Replicator(
-                        network, storage, peer, this::onProgress, lineages.new Peer(peer, hosts)::onListing);
+                var replicator =
+                        new Replicator(network, storage, peer, this::onProgress, lineages.new Peer(peer, hosts));
                 peers.put(peer, replicator);
                 replicator.start();
             }
