@@ -1,15 +1,13 @@
-# An old spare folder that shortens the retention can hide mail early
+# An old spare folder that shortens the retention could hide mail early
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: SpareFolderTest
 
-If an old spare folder shortens the retention, and is forced with `--abandon` some days after it signed, mail from those days can be hidden before its time. Sign on the day that you publish.
-
-**How it showed.** The spare's roster ran out on day 35, and the first folder has renewed it. Two hosts confirm a reply on day 60, for 30 days. The spare sets 7 days, and is forced on a host with an empty disk.
+**How it showed.** Found by the second reader of the cure for forks. The spare's roster ran out on day 35, and the first folder has renewed it. Two hosts confirm a reply on day 60, for 30 days. The spare sets 7 days, and is forced on a host with an empty disk.
 On day 90 the source was shown no reply, though it was stored. A desk erases its keys by the same date.
 
-**Cause.** The former retention was counted from the expiry of the signer's own last roster. A renewal is not a listed change, so the other folder's roster is not kept as [a fork](bug-fork-drops-retention.md).
+**Cause.** The former retention was counted from the expiry of the signer's own last roster. A renewal was not a listed change, so the other folder's roster was not kept as [a fork](bug-fork-drops-retention.md).
 
 **Partly mended.** It is counted from the day of signing, if that is later. That covers all mail that exists when the spare signs, and costs nothing while the roster is renewed in time.
 `anOldSpareThatShortens…` failed before.
@@ -17,9 +15,16 @@ On day 90 the source was shown no reply, though it was stored. A desk erases its
 **Mended further.** If the signer's own roster has run out, it is counted from the new roster's expiry, since that can be published until then. `norIfItWasSignedLongBefore…` failed before.
 After such a shortening desks keep keys, and sources ask for boxes, by the longer retention for as many more days as the new roster lasts. Nothing was run on real processes.
 
-**What is left.** The spare shortens while its own roster is in date, or renews the shortened roster later, and is then forced. `norIfTheShorteningRanOut…` shows it.
+**What was left.** The spare shortens while its own roster is in date, or renews the shortened roster later, and is then forced. The signer cannot know whether its shortening was published, so the cure belongs in the merge.
 
-**Tried.** Always counting from the new roster's expiry keeps keys longer after every shortening, and that test still fails. The signer cannot know whether its shortening was published, so the cure belongs in the merge.
+**Fix.** A roster that changes nothing else lists its renewal. So every roster that the winner does not descend from is a fork, and none that it does, with no clock. The former retention covers every fork's mail, and not only that of one which changed the retention.
+It also covers a roster whose successor expires sooner, since that may not be published before a shortening is signed. That needed no spare folder.
 
-**To try.** Keep a lower roster as a fork for as long as its mail can outlast the winner's former retention. The merge has no clock, so a winner's own ancestors must not become forks once it has dropped its former retention,
-and `publish` and `adopt` must know a fork that lists no missed change.
+**Options that lost.** Always counting from the new roster's expiry keeps keys longer after every shortening, and did not cure it. If sources always asked for 90 days of boxes, a host could link visits that far apart.
+
+**Cost.** A sixth kind of change, which earlier programs refuse, and 45 bytes for each renewal. The list of 128 fills sooner, after ten years of monthly renewals, and shows when each was signed.
+A forced spare that has missed only a renewal now makes the hosts warn, and needs `adopt`. Renewals that earlier programs signed are not listed.
+
+**Rerun.** `norIfTheShorteningRanOut…` and the three tests after it, which failed before.
+
+**Attacked.** By its author. A fork that only renews does not undo a longer retention, and no roster of a folder's own past becomes a fork, not even a step of `adopt`. Both have tests.

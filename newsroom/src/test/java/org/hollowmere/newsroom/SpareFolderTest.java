@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When two copies of the folder have signed rosters, nothing that either did is dropped unnoticed. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -154,9 +153,76 @@ class SpareFolderTest {
     }
 
     @Test
-    @ExpectedToFail("a renewal carries the former retention over, though the shortening was never published")
     void norIfTheShorteningRanOutUnpublishedAndWasRenewed(@TempDir Path root) throws Exception {
         assertThat(repliesAfterAShorterRetentionIsForced(root, 0, true)).containsExactly("Ada: reply");
+    }
+
+    @Test
+    void norIfTheOtherCopyRenewedItByAddingAHost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Administration spare = spare(newsroom, root);
+            for (int renewals = 0; renewals < 2; renewals++) spare.renew(90, 7);
+            Administration first = Administration.open(root.resolve("admin"), Days.of(newsroom.network.now()) + 30);
+            first.addHost();
+            assertLastItemIsLookedFor(first.roster(), spare.roster().merge(first.roster()));
+        }
+    }
+
+    @Test
+    void norAfterAnAdoptionOfARosterThatExpiresSooner(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Administration spare = spare(newsroom, root);
+            newsroom.admin.renew(90, 30);
+            Roster inUse = newsroom.admin.roster();
+            spare.renew(35, 30);
+            newsroom.admin.adopt(spare.roster());
+            newsroom.admin.renew(90, 7);
+            assertLastItemIsLookedFor(inUse, newsroom.admin.roster().merge(inUse));
+        }
+    }
+
+    @Test
+    void norAfterARenewalThatBroughtTheExpiryForward(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.admin.renew(90, 30);
+            Roster inUse = newsroom.admin.roster();
+            newsroom.admin.renew(10, 30);
+            newsroom.admin.renew(90, 7);
+            assertLastItemIsLookedFor(inUse, newsroom.admin.roster().merge(inUse));
+        }
+    }
+
+    @Test
+    void aRenewalInTheOtherCopyDoesNotUndoALongerRetention(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Administration spare = spare(newsroom, root);
+            spare.renew(35, 30);
+            for (int renewals = 0; renewals < 2; renewals++) newsroom.admin.renew(35, 90);
+            assertThat(newsroom.admin.roster().merge(spare.roster()).terms().retentionDays())
+                    .isEqualTo(90);
+        }
+    }
+
+    @Test
+    void noRosterOfAFoldersOwnPastBecomesAFork(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Administration spare = spare(newsroom, root);
+            for (int days : List.of(30, 7, 7)) newsroom.admin.renew(35, days);
+            spare.renew(35, 30);
+            var past = new ArrayList<>(newsroom.admin.history().newestFirst());
+            newsroom.admin.adopt(spare.roster());
+            past.addAll(newsroom.admin.history().newestFirst());
+            Administration later = Administration.open(root.resolve("admin"), Days.of(newsroom.network.now()) + 400);
+            later.renew(35, 7);
+
+            assertThat(later.roster().terms().former()).isEqualTo(Roster.FormerRetention.NONE);
+            assertThat(past).allMatch(old -> later.roster().merge(old).forks().isEmpty());
+        }
+    }
+
+    private static void assertLastItemIsLookedFor(Roster sealedUnder, Roster now) {
+        int lastDay = sealedUnder.terms().expires() - 1;
+        assertThat(now.latestExpiryOfItem(lastDay)).isEqualTo(sealedUnder.expiryOfItem(lastDay));
     }
 
     private static List<String> repliesAfterAShorterRetentionIsForced(Path root, int signedDaysBefore)

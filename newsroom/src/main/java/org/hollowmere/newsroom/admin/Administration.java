@@ -203,13 +203,11 @@ public final class Administration {
 
     public void renew(int days, int retentionDays) throws Problem {
         Roster.Terms old = roster().terms();
-        List<Change> changes = retentionDays == old.retentionDays()
-                ? List.of()
-                : List.of(new Change(
-                        Kind.RETENTION_CHANGED,
-                        roster().newsroom(),
-                        old.number() + 1,
-                        Platform.current().wallClock()));
+        var change = new Change(
+                retentionDays == old.retentionDays() ? Kind.RENEWED : Kind.RETENTION_CHANGED,
+                roster().newsroom(),
+                old.number() + 1,
+                Platform.current().wallClock());
         save(sign(
                 root,
                 new Roster.Terms(
@@ -220,7 +218,7 @@ public final class Administration {
                         old.name(),
                         old.hosts(),
                         old.journalists(),
-                        old.changes().and(changes))));
+                        old.changes().and(List.of(change)))));
     }
 
     /** Writes the invitation for the present hosts, as a link and as a QR code. */
@@ -269,6 +267,7 @@ public final class Administration {
             Roster.Terms all = terms.withChangesOf(step.terms());
             terms = retained.with(all.number(), all.expires(), all.hosts(), all.journalists(), all.changes());
             adopted = adopted.then(next(terms, number++, terms.hosts(), terms.journalists()));
+            terms = adopted.newest().terms();
         }
         Roster last = next(terms, number, terms.hosts(), terms.journalists());
         history = adopted;
@@ -308,6 +307,7 @@ public final class Administration {
             changes.add(new Change(Kind.JOURNALIST_REMOVED, each.id(), number, now));
         for (Journalist each : without(journalists, old.journalists()))
             changes.add(new Change(Kind.JOURNALIST_ADDED, each.id(), number, now));
+        if (changes.isEmpty()) changes.add(new Change(Kind.RENEWED, roster().newsroom(), number, now));
         return sign(
                 root,
                 old.with(number, expires, hosts, journalists, old.changes().and(changes)));

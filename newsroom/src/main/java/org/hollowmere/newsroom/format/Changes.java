@@ -25,7 +25,9 @@ public record Changes(int since, List<Change> oldestFirst) {
         JOURNALIST_REMOVED,
         JOURNALIST_ADDED,
         /** Its subject is the newsroom. */
-        RETENTION_CHANGED
+        RETENTION_CHANGED,
+        /** Listed by a roster that changes nothing else, since mail may be sealed under it. Its subject is the newsroom. */
+        RENEWED
     }
 
     /** The {@code roster} that made it was signed {@code at} these Unix milliseconds, by the signer's clock. */
@@ -36,7 +38,7 @@ public record Changes(int since, List<Change> oldestFirst) {
             Id subject = switch (kind) {
                 case HOST_ADDED, HOST_REMOVED -> new Address(id);
                 case JOURNALIST_REMOVED, JOURNALIST_ADDED -> new JournalistId(id);
-                case RETENTION_CHANGED -> new NewsroomId(id);
+                case RETENTION_CHANGED, RENEWED -> new NewsroomId(id);
             };
             return new Change(kind, subject, Encoding.number(in), in.i64());
         }

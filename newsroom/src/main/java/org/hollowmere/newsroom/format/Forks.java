@@ -52,15 +52,16 @@ final class Forks {
         var journalists = new ArrayList<>(winner.journalists());
         List<Change> missed = winner.changes().missedOf(fork.changes());
         Changes changes = winner.changes().and(missed);
-        Roster.Terms terms = winner;
+        int days = winner.retentionDays();
         for (Change change : missed) {
             if (change.kind() == Kind.HOST_ADDED) hosts.add((Address) change.subject());
-            if (change.kind() == Kind.RETENTION_CHANGED) terms = withShorterRetention(winner, fork);
+            if (change.kind() == Kind.RETENTION_CHANGED) days = Math.min(days, fork.retentionDays());
             // The fork may have added the journalist again.
             if (change.kind() == Kind.JOURNALIST_REMOVED && !fork.names(change.subject()))
                 journalists.removeIf(each -> each.id().equals(change.subject()));
         }
         changes.of(Kind.HOST_REMOVED).forEach(change -> hosts.removeIf(change.subject()::equals));
+        Roster.Terms terms = missed.isEmpty() ? winner : withRetention(days, winner, fork);
         return terms.with(
                 winner.number(),
                 winner.expires(),
@@ -71,11 +72,10 @@ final class Forks {
                 changes);
     }
 
-    /** Mail that was sealed under the longer one is still looked for, and its keys are kept. */
-    private static Roster.Terms withShorterRetention(Roster.Terms winner, Roster.Terms fork) {
-        int days = Math.min(winner.retentionDays(), fork.retentionDays());
-        Roster.FormerRetention one = winner.formerFor(days, 0, 0);
-        Roster.FormerRetention other = fork.formerFor(days, 0, 0);
+    /** Mail that was sealed under either is still looked for, and its keys are kept. */
+    private static Roster.Terms withRetention(int days, Roster.Terms winner, Roster.Terms fork) {
+        Roster.FormerRetention one = winner.formerFor(days, winner.expires(), 0);
+        Roster.FormerRetention other = fork.formerFor(days, winner.expires(), 0);
         return new Roster.Terms(
                 winner.number(),
                 winner.expires(),

@@ -96,10 +96,10 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
                     .orElse(0);
         }
 
-        /** What a successor with that retention must say of the longer ones before it. */
+        /** What a successor must say of the mail that can outlast its own. It may never be published, or only late. */
         public FormerRetention formerFor(int nextRetentionDays, int nextExpires, int today) {
             FormerRetention earlier = former.until > today ? former : FormerRetention.NONE;
-            if (nextRetentionDays >= retentionDays) return earlier;
+            if (nextRetentionDays >= retentionDays && nextExpires >= expires) return earlier;
             // If this one is out of date, another copy of the folder may be renewing it until the successor is
             // published.
             int sealedBefore = expires > today ? expires : nextExpires;
