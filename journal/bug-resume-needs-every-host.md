@@ -13,8 +13,8 @@ With one host down, or if the program had stopped between the last chunk and the
 
 A visit that cannot see its first letter seals a second. Both have the same number, text and item of files, which no two different tips have, so a desk shows one and keeps the other's tombstone for the thread's deletion.
 
-**Cost.** None beyond the notice. The source's count of stored messages includes both letters. If no answering host has any of the upload, it begins again, since there is nothing to resume. Should the silent host have the letter too, that is [a second tip](bug-upload-on-silent-host-doubles.md).
+**Cost.** None beyond the notice. The source's count of stored messages includes both letters. If no answering host has any of the upload, it begins again, since there is nothing to resume. Should the silent host have the letter too, that was [a second tip](bug-upload-on-silent-host-doubles.md).
 
 **Rerun.** See [the notice](bug-two-programs-share-files.md). Resuming with a silent host, and after three days, was not run on real processes.
 
-**Attacked.** By reading. A desk hides only a letter whose text and item of files it already has, so no confirmed tip is lost that way, and the hidden one is deleted with its thread. The doubling that remains has its own file.
+**Attacked.** By reading. A desk hides only a letter whose text and item of files it already has, so no confirmed tip is lost that way, and the hidden one is deleted with its thread. The doubling that remained has its own file.

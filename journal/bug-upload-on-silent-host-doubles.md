@@ -1,18 +1,23 @@
-# A tip that is sent again arrives twice if its upload is only on a silent host
+# A tip that was sent again arrived twice if its upload was only on a silent host
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: SendingAgainTest
 
-If a source's program stops before it says "Sent", and all that it sent is on a host that is silent when they send it again, journalists get the tip twice. Nothing is lost, and the source is told beforehand that a server did not answer.
+**How it showed.** Found by the author of [resuming without every host](bug-resume-needs-every-host.md), as a cost of that, against T22. It takes two faults: one host is away at the first visit, and the other at the second.
+The tip also doubled if the source wrote something else before resuming, since the two letters then had different numbers.
 
-**How it showed.** As a stated cost of [resuming without every host](bug-resume-needs-every-host.md), against T22. It takes two faults: one host is away at the first visit, and the other at the second.
-The tip also doubles if only its letter is on the silent host, and the source writes something else before resuming, since the two letters then have different numbers.
+**Cause.** The source keeps nothing, so the second upload has a new key, and a desk knew a repeat only by its number, text and item of files.
 
-**Cause.** The source keeps nothing, so the second upload has a new key, and a desk knows a repeat only by its number, text and item of files.
+**Fix.** Half of the files' secret is now a keyed digest of their contents. A desk keeps a repeat as a whole letter, and only shows it as one with the first: see `Repeats`.
+So nothing is dropped, either upload can supply the files, no gap is shown, and both are deleted together. A tip is a repeat only if its source cannot have seen the first, which the numbers show.
 
-**Considered, and not built.** Equal names and lengths do not make equal files, so a desk that went by those could hide a corrected document. A key that is derived from the files would let whoever takes the phrase test guesses at them.
-Refusing files while a host is silent breaks T19.
+**Options that lost.** Equal names and lengths do not make equal files. A key that is all derived from the files would let whoever takes the phrase test guesses at them. Refusing files while a host is silent breaks T19.
+A new field in the letter would make stored letters unreadable. Comparing the files on the desk would show both tips until both were fetched.
 
-**To try.** Put a keyed digest of the files in the letter. The desk must then keep both links until it has one copy, since the first upload had a single host and may be lost, and must remember the hidden letter's number, or it shows a gap.
-A mistake there loses a confirmed tip, which is worse than this bug.
+**Cost.** A source reads the files once more, and hashes them twice. Against someone who has the phrase and a guess at the files, their secret has 128 bits, and not 256. A desk may fetch both uploads until it has one.
+If the numbers do not show that a source saw the first, an identical tip that they mean to send within three days is taken for a repeat. One is shown as new if the desk knows by then that the first was deleted, or its files lost.
+
+**Rerun.** `aTipArrivesOnceThoughAllOfItsUploadIsOnASilentHost`, which failed before.
+
+**Attacked.** By its author, with the five tests after that one: another tip in between, a corrected file of the same name and length, a tip that is meant twice, a file that changes between the two readings, and the loss of the first upload.

@@ -23,6 +23,7 @@ import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.Tombstone;
+import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;
@@ -41,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source who does as a failure advises has the tip arrive once, with its files. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -432,7 +432,6 @@ class SendingAgainTest {
     }
 
     @Test
-    @ExpectedToFail("A visit that can see nothing of an upload begins another, and a desk shows both")
     void aTipArrivesOnceThoughAllOfItsUploadIsOnASilentHost(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -448,7 +447,109 @@ class SendingAgainTest {
             newsroom.awaitCaughtUp();
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+            assertThat(ada.inbox().threads().getFirst().unread()).isOne();
+
+            assertThat(newsroom.connect(ada).delete(List.of(source.thread().id())))
+                    .isTrue();
+            assertThat(newsroom.visit(source).read().tipsStored()).isZero();
         }
+    }
+
+    @Test
+    void alsoIfTheSourceWroteSomethingElseInBetween(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = sendOnlyToTheFirstHost(newsroom);
+            newsroom.send(source, "something else");
+            newsroom.send(source, "tip", FILE);
+            newsroom.send(source, "last");
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+
+            assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("tip", "something else", "last");
+            assertThat(Export.write(ada, source.thread().id(), root.resolve("saved")))
+                    .noneMatch(Export.Saved::afterGap);
+            assertThat(ada.inbox().threads().getFirst().unread()).isZero();
+        }
+    }
+
+    @Test
+    void aCorrectedFileOfTheSameNameAndLengthIsNoRepeat(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = sendOnlyToTheFirstHost(newsroom);
+            byte[] corrected = FILE.bytes().clone();
+            corrected[0]++;
+            newsroom.send(source, "tip", new InMemory(FILE.name(), corrected));
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "tip");
+        }
+    }
+
+    @Test
+    void norIsATipThatIsMeantToBeSentTwice(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            for (int times = 0; times < 2; times++) newsroom.send(source, "tip", FILE);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "tip");
+        }
+    }
+
+    @Test
+    void aFileThatChangesBeforeItIsEncryptedIsNotSentAsWhatItWas(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            var file = new InMemory("a", FILE.bytes().clone());
+            var changed = new AtomicBoolean();
+            Upload.ProgressListener editor = (stage, bytes, _) -> {
+                if (stage == Upload.Stage.PREPARING && bytes > 0 && !changed.getAndSet(true)) file.bytes()[0]++;
+            };
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            assertThatThrownBy(() -> visit.send("tip", List.of(file), editor))
+                    .hasMessageStartingWith(Text.of("problem_changed"));
+        }
+    }
+
+    @Test
+    void theFilesOfARepeatServeIfTheFirstAreLost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            cutOff(newsroom, 2);
+            sendAndDie(newsroom, source, "tip");
+            newsroom.connect(ada).sync();
+            newsroom.stop(1);
+            Disks.wipe(newsroom.disk(1));
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.start(1);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.send(source, "tip", FILE)).isEqualTo(2);
+
+            assertThat(newsroom.sync(ada)).isEmpty();
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+        }
+    }
+
+    /** The program is stopped, and then that host is cut off. */
+    private static SourceKeys sendOnlyToTheFirstHost(FakeNewsroom newsroom) throws Exception {
+        SourceKeys source = newsroom.newSource();
+        cutOff(newsroom, 2);
+        sendAndDie(newsroom, source, "tip");
+        cutOff(newsroom, 1);
+        return source;
+    }
+
+    private static void cutOff(FakeNewsroom newsroom, int host) throws Exception {
+        Address silent = newsroom.key(host).address();
+        newsroom.network.tap = (from, to, _) -> {
+            if (from.equals(silent) || to.equals(silent)) throw new IOException("cut");
+        };
     }
 
     private static void loseDiskAndCopyFromTheThird(FakeNewsroom newsroom, int host) throws Exception {

@@ -1,10 +1,13 @@
 package org.hollowmere.newsroom.attachment;
 
 import java.io.IOException;
+import org.hollowmere.newsroom.format.FilesDigest;
 import org.hollowmere.newsroom.format.FilesKey;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
@@ -19,6 +22,32 @@ public record EncryptedFiles(FilesLink link, Item item, JoinedFiles plaintext) {
                 listener.on(Upload.Stage.PREPARING, offset, key.length());
                 return files.read(offset, length);
             });
+            return new EncryptedFiles(FilesLink.of(key, item), item, files);
+        } catch (IOException _) {
+            throw Text.problem("unreadable");
+        }
+    }
+
+    /** Under a new key, which says what they contain. So they are read twice, and must not change in between. */
+    public static EncryptedFiles encryptForTip(
+            JoinedFiles files, SourceKeys source, int day, int expires, Upload.ProgressListener listener)
+            throws Problem {
+        long total = files.length();
+        try {
+            FilesDigest first = FilesDigest.ofAll(
+                    (offset, length) -> {
+                        listener.on(Upload.Stage.PREPARING, offset / 2, total);
+                        return files.read(offset, length);
+                    },
+                    total);
+            var key = new FilesKey(
+                    FilesKey.secretFor(first, source, Platform.current().random()), day, expires, total);
+            var second = new FilesDigest(files);
+            Item item = key.describe(source.newsroom(), (offset, length) -> {
+                listener.on(Upload.Stage.PREPARING, (total + offset) / 2, total);
+                return second.read(offset, length);
+            });
+            if (!second.isSameAs(first)) throw Text.problem("changed");
             return new EncryptedFiles(FilesLink.of(key, item), item, files);
         } catch (IOException _) {
             throw Text.problem("unreadable");

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
@@ -19,10 +20,23 @@ import org.hollowmere.core.wire.WireWriter;
 public record FilesKey(Seed secret, int day, int expires, long length) {
     private static final int MIN_PADDED = 64 << 10;
 
+    /** Where the content tag begins in the secret of a tip's files. */
+    private static final int TAG_AT = Seed.SIZE / 2;
+
     /** Reads the joined files at any place. */
     @FunctionalInterface
     public interface Plaintext {
         byte[] read(long offset, int length) throws IOException;
+    }
+
+    /**
+     * Half of it is random, and half is the same whenever this source sends these files, so that a desk can recognise a
+     * repeat without fetching it. Only those who can open the files see that half, so nobody can test a guess with it.
+     */
+    public static Seed secretFor(FilesDigest files, SourceKeys source, RandomGenerator random) {
+        byte[] secret = Seed.generate(random).reveal();
+        System.arraycopy(files.keyedBy(source), 0, secret, TAG_AT, Seed.SIZE - TAG_AT);
+        return new Seed(secret);
     }
 
     static FilesKey read(WireReader in) throws Malformed {
@@ -71,10 +85,19 @@ public record FilesKey(Seed secret, int day, int expires, long length) {
      * gone, someone who has the phrase cannot test a guess at the text.
      */
     public long tagOf(String text, List<Letter.Attachment> attachments) {
+        return tag(secret.reveal(), "text tag", text, attachments);
+    }
+
+    /** The same for two tips of one source that have the same text and files, though under different keys. */
+    public long fingerprintOf(String text, List<Letter.Attachment> attachments) {
+        return tag(Arrays.copyOfRange(secret.reveal(), TAG_AT, Seed.SIZE), "fingerprint", text, attachments);
+    }
+
+    private static long tag(byte[] key, String label, String text, List<Letter.Attachment> attachments) {
         var said = new WireWriter();
         Encoding.writeText(said, text);
         Encoding.writeList(said, attachments, Letter.Attachment::write);
-        return Bytes.i64(Suite.derive(secret.reveal(), "text tag", said.toBytes()), 0);
+        return Bytes.i64(Suite.derive(key, label, said.toBytes()), 0);
     }
 
     Item.Header header() {

@@ -15,18 +15,26 @@ final class Contents {
     /** What a letter's heading, or a file's row, counts for. */
     private static final int ROW_LENGTH = 500;
 
+    private final List<Entry> all;
     private final List<Entry> entries;
     private final Set<Integer> tipNumbers = new HashSet<>();
     private final Set<Integer> replyNumbers = new HashSet<>();
 
-    Contents(List<Entry> unordered) {
-        entries = LetterOrder.of(unordered);
-        for (Entry entry : entries) (entry.reply() ? replyNumbers : tipNumbers).add(entry.number());
+    /** The numbers of {@code all} are used up, though their {@link Repeats} are not {@code shown}. */
+    Contents(List<Entry> all, List<Entry> shown) {
+        this.all = all;
+        entries = LetterOrder.of(shown);
+        for (Entry entry : all) (entry.reply() ? replyNumbers : tipNumbers).add(entry.number());
     }
 
     /** Oldest first. */
     List<Entry> entries() {
         return entries;
+    }
+
+    /** In no order. Which of a tip and its repeats is shown can change as their files arrive. */
+    List<Entry> withRepeats() {
+        return all;
     }
 
     /** Oldest first. They are filled from the end, since the last is the one that is shown first. */
@@ -52,7 +60,7 @@ final class Contents {
 
     /** How many replies, or tips, the thread has had. The letters' numbers show this even if some have expired. */
     int countOf(boolean replies) {
-        return entries.stream()
+        return all.stream()
                 .mapToInt(entry -> entry.reply() == replies ? Letter.after(entry.number()) : entry.answers())
                 .max()
                 .orElse(0);

@@ -1,11 +1,11 @@
 package org.hollowmere.newsroom.journalist;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +116,16 @@ public final class Inbox {
     }
 
     synchronized Contents contents(ThreadId thread) {
-        return new Contents(index.entriesOf(thread));
+        List<Entry> all = index.entriesOf(thread);
+        return new Contents(all, Repeats.once(all, this::bytesFetched));
+    }
+
+    private long bytesFetched(Entry tip) {
+        try {
+            return attachments.bytesFetched(requireNonNull(tip.files()));
+        } catch (IOException _) {
+            return 0;
+        }
     }
 
     /** Call this once a terminal has printed the threads. */
@@ -140,13 +149,11 @@ public final class Inbox {
 
     /** Marks each thread's latest letter as unread. */
     synchronized void markUnread(Collection<ThreadId> threads) throws IOException {
-        mark(
+        setUnread(
                 threads.stream()
                         .flatMap(thread ->
                                 contents(thread).entries().reversed().stream().limit(1))
-                        .map(Entry::id)
                         .toList(),
-                Mark.UNREAD,
                 true);
     }
 
@@ -158,7 +165,19 @@ public final class Inbox {
     }
 
     synchronized void markRead(List<Entry> entries) throws IOException {
-        mark(entries.stream().map(Entry::id).toList(), Mark.UNREAD, false);
+        setUnread(entries, false);
+    }
+
+    /** Of their repeats too. */
+    private void setUnread(List<Entry> entries, boolean unread) throws IOException {
+        Set<Object> letters = entries.stream().map(Repeats::keyOf).collect(Collectors.toSet());
+        mark(
+                index.entries()
+                        .filter(entry -> letters.contains(Repeats.keyOf(entry)))
+                        .map(Entry::id)
+                        .toList(),
+                Mark.UNREAD,
+                unread);
     }
 
     /** Sets or clears a mark on those of the letters that are on the desk. */
@@ -261,29 +280,8 @@ public final class Inbox {
     }
 
     /** An item that is not for this journalist has no letter. */
-    synchronized void add(Item item, @Nullable StoredLetter arrived) throws IOException {
-        if (arrived == null || !isRepeat(arrived.letter())) {
-            add(item, arrived, () -> {});
-            return;
-        }
-        var repeat = new Deferred(item.id(), arrived.letter().thread().id(), List.of(arrived.tombstone()));
-        add(item, null, () -> vault.put(Vault.Kind.DEFERRED, item.id(), repeat::write));
-    }
-
-    /** A source who resumes an upload seals its tip again, if the first is only on hosts that do not answer. */
-    private boolean isRepeat(Letter tip) throws IOException {
-        FilesLink files = tip.files();
-        if (tip.isReply() || files == null) return false;
-        ThreadId thread = tip.thread().id();
-        // Only the latest, so that a stranger's letters cannot each have many others read.
-        Entry twin = index.entries()
-                .filter(entry -> entry.thread().equals(thread) && !entry.reply() && entry.number() == tip.number())
-                .max(Comparator.comparingLong(Entry::arrival))
-                .orElse(null);
-        FilesLink earlier = twin == null ? null : twin.files();
-        if (twin == null || earlier == null || !earlier.item(newsroom).equals(files.item(newsroom))) return false;
-        Letter first = letter(twin.id()).letter();
-        return first.text().equals(tip.text()) && first.attachments().equals(tip.attachments());
+    void add(Item item, @Nullable StoredLetter arrived) throws IOException {
+        add(item, arrived, () -> {});
     }
 
     /** One of ours is also put in the outbox. */
@@ -296,7 +294,7 @@ public final class Inbox {
         ItemId id = item.id();
         var mark = new Seen(item.header().expires(), Integer.MAX_VALUE);
         if (hasSeen(id)) return;
-        StoredLetter letter = arrived == null ? null : arrived.withArrival(index.nextArrival());
+        StoredLetter letter = arrived == null ? null : place(arrived);
         vault.transaction(() -> {
             save(id, mark);
             if (letter != null) {
@@ -307,6 +305,14 @@ public final class Inbox {
         });
         seen.put(id, mark);
         if (letter != null) index.put(Entry.of(letter));
+    }
+
+    /** A repeat is not news. */
+    private StoredLetter place(StoredLetter arrived) {
+        Entry entry = Entry.of(arrived);
+        return Repeats.originalOf(entry, index)
+                .map(first -> arrived.withArrival(first.arrival()).with(Mark.UNREAD, first.has(Mark.UNREAD)))
+                .orElseGet(() -> arrived.withArrival(index.nextArrival()));
     }
 
     /** Passes over a reply whose author is not in this roster, until there is a newer one. */
@@ -357,13 +363,18 @@ public final class Inbox {
         return index.entries().map(Entry::files).filter(Objects::nonNull).toList();
     }
 
-    /** The tips whose files have not expired, and are not all here. */
-    synchronized List<ItemId> tipsLackingFiles(int today) {
-        return index.entries()
-                .filter(entry -> {
-                    FilesLink files = entry.files();
-                    return !entry.reply() && files != null && files.key().expires() > today && !attachments.has(files);
-                })
+    /** The letters whose files have not expired, and are not all here, nor are a repeat's. */
+    synchronized List<Entry> lackingFiles(int today) {
+        return Repeats.grouped(index.entries().filter(entry -> entry.files() != null)).stream()
+                .filter(group -> group.stream().noneMatch(entry -> attachments.has(requireNonNull(entry.files()))))
+                .flatMap(List::stream)
+                .filter(entry -> requireNonNull(entry.files()).key().expires() > today)
+                .toList();
+    }
+
+    List<ItemId> tipsLackingFiles(int today) {
+        return lackingFiles(today).stream()
+                .filter(entry -> !entry.reply())
                 .map(Entry::id)
                 .toList();
     }

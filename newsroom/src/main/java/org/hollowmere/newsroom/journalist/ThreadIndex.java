@@ -25,7 +25,11 @@ final class ThreadIndex {
     private static final int TWIN_DIGITS = 12;
     private static final int PREVIEW_LENGTH = 160;
 
-    /** A letter's place in the index. */
+    /**
+     * A letter's place in the index.
+     *
+     * @param fingerprint 0 unless it is a tip with files
+     */
     record Entry(
             ItemId id,
             ThreadId thread,
@@ -36,11 +40,13 @@ final class ThreadIndex {
             boolean reply,
             Set<Mark> marks,
             @Nullable FilesLink files,
+            long fingerprint,
             int attachments,
             int textLength,
             String preview) {
         static Entry of(StoredLetter stored) {
             Letter letter = stored.letter();
+            FilesLink files = letter.files();
             return new Entry(
                     stored.id(),
                     letter.thread().id(),
@@ -50,7 +56,10 @@ final class ThreadIndex {
                     stored.arrival(),
                     letter.isReply(),
                     stored.marks(),
-                    letter.files(),
+                    files,
+                    files == null || letter.isReply()
+                            ? 0
+                            : files.key().fingerprintOf(letter.text(), letter.attachments()),
                     letter.attachments().size(),
                     letter.text().length(),
                     Text.firstLine(letter.text(), PREVIEW_LENGTH));
@@ -125,9 +134,10 @@ final class ThreadIndex {
         changes++;
     }
 
-    private ThreadSummary summarise(ThreadId id, String name, List<Entry> entries) {
+    private ThreadSummary summarise(ThreadId id, String name, List<Entry> all) {
+        List<Entry> entries = Repeats.once(all, _ -> 0);
         Entry last = LetterOrder.of(entries).getLast();
-        List<Entry> tips = entries.stream().filter(entry -> !entry.reply).toList();
+        List<Entry> tips = all.stream().filter(entry -> !entry.reply).toList();
         // Not by their numbers, which start again once the hosts have none of the thread.
         Entry shown = tips.stream()
                 .max(Comparator.comparingInt(Entry::day).thenComparingLong(Entry::arrival))

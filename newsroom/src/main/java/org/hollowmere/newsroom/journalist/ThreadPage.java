@@ -114,7 +114,7 @@ final class ThreadPage implements AutoCloseable {
     /** Under a neutral name, because the browser keeps a list of what it has saved. */
     private void save(WebRequest request) throws IOException, Problem {
         long number = request.number("number");
-        for (Entry entry : inbox.contents(thread).entries()) {
+        for (Entry entry : inbox.contents(thread).withRepeats()) {
             if (!Encoding.hex(entry.id()).equals(request.field("letter"))) continue;
             Letter letter = inbox.letter(entry.id()).letter();
             if (number < 0 || number >= letter.attachments().size()) break;
