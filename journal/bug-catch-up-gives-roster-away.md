@@ -19,4 +19,4 @@ Requests stay at version 3, which had not been released.
 
 **Rerun.** `aHostileHostCannotHastenARemoval`, whose host now publishes a roster from anywhere in the request's bytes. It fails so without the cure. Nothing was run on real processes.
 
-**Attacked.** A permit with another number, or for a roster that is published, is refused. [A new host's key](bug-host-key-gives-roster-away.md) still gives a roster away.
+**Attacked.** A permit with another number, or for a roster that is published, is refused. [A new host's key](bug-host-key-gives-roster-away.md) also gave a roster away.

@@ -1,13 +1,21 @@
-# A new host's key can put a removal into effect before the mail is copied
+# A new host's key could put a removal into effect before the mail was copied
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: PublicationTest
 
-If a host is added while the removal of another is signed but not published, a hostile new host can put that removal into effect too early, and mail can be lost. Publish a removal before you add a host.
+**How it showed.** Found in an attack on the cure for [the request to catch up](bug-catch-up-gives-roster-away.md). As there, but host 4 is added after host 2 is removed, and gives host 1 the roster from its key.
 
-**How it showed.** As with [the request to catch up](bug-catch-up-gives-roster-away.md), but host 4 is added after host 2 is removed, and gives host 1 the roster from its key. `norCanANewHostWithTheRosterInItsKey` shows it.
+**Cause.** A host key held the signed roster that added the host, and whoever has that can publish it.
 
-**Cause.** A host key holds the signed roster that added the host, and whoever has that can publish it.
+**Fix.** The key holds the terms, and the signature sealed under that of the roster before. The host learns that one only when it has been published, and can then publish nothing but its own addition.
+This replaces the rule by which an honest host checked that its roster only adds hosts. Until it has a roster, it shows none to other hosts either.
 
-**To try.** A host takes the roster in its key to be unpublished anyway, so the key could hold the terms without the signature. That changes the key's format, and what a new host can show before it is given a roster.
+**Options that lost.** With no signature at all, a host that has lost its disk could not introduce itself to others that have forgotten it, and desks would not be warned of what it lost.
+
+**Cost.** An added host's key has version 3, which earlier programs refuse. A key that was made earlier still works and still gives its roster away, but its host no longer introduces itself.
+A host introduces itself only to one that has the very roster before its own. If a renewal or another new host lies in between, it waits for `publish`.
+
+**Rerun.** `norCanANewHostWithTheRosterInItsKey`, which failed before.
+
+**Attacked.** By its author, by reading. Two new hosts that work together need the roster before the first of them. A new host has no signed roster that names it, so it cannot mislead `publish` about the one in use.
