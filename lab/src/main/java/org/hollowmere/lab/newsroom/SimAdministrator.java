@@ -259,11 +259,14 @@ final class SimAdministrator extends Person {
         onSigned(folder);
     }
 
-    /** They have lost its removal with their disks, after it was switched off. */
+    /** They have lost its removal with their disks, and perhaps its addition too, after it was switched off. */
     private boolean allWaitForAHostThatIsGone() {
         List<Address> existing =
                 world.hosts.stream().map(host -> host.key.address()).toList();
-        Predicate<SimHost> waits = host -> !existing.containsAll(host.roster().hosts());
+        Predicate<SimHost> waits = host -> !existing.containsAll(host.roster().hosts())
+                || host.roster().changes().missedOf(roster().terms().changes()).stream()
+                        .anyMatch(missed ->
+                                missed.kind() == Changes.Kind.HOST_ADDED && !existing.contains(missed.subject()));
         return world.hosts.stream().anyMatch(waits)
                 && world.hosts.stream()
                         .allMatch(waits.or(host -> host.contents().directory() == null));
