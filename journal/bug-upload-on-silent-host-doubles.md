@@ -15,6 +15,8 @@ So nothing is dropped, either upload can supply the files, no gap is shown, and 
 **Options that lost.** Equal names and lengths do not make equal files. A key that is all derived from the files would let whoever takes the phrase test guesses at them. Refusing files while a host is silent breaks T19.
 A new field in the letter would make stored letters unreadable. Comparing the files on the desk would show both tips until both were fetched.
 
+**A wrong guess.** Tips with one text and one item of files were at first tied whatever their numbers. `HiddenTipsTest` has ten such, which must stay ten.
+
 **Cost.** A source reads the files once more, and hashes them twice. Against someone who has the phrase and a guess at the files, their secret has 128 bits, and not 256. A desk may fetch both uploads until it has one.
 If the numbers do not show that a source saw the first, an identical tip that they mean to send within three days is taken for a repeat. One is shown as new if the desk knows by then that the first was deleted, or its files lost.
 

@@ -32,7 +32,7 @@ final class Repeats {
         return thread.stream()
                 .filter(first -> first.fingerprint() == tip.fingerprint())
                 .max(Comparator.comparingLong(Entry::arrival).thenComparing(Entry::id))
-                .filter(first -> sharesFiles(first, tip) || isSentAgain(first, tip, thread));
+                .filter(first -> isResumed(first, tip) || isSentAgain(first, tip, thread));
     }
 
     /** Each letter with its repeats. */
@@ -58,10 +58,11 @@ final class Repeats {
         return entry.fingerprint() == 0 ? entry.id() : new Tip(entry.arrival(), entry.fingerprint());
     }
 
-    private static boolean sharesFiles(Entry one, Entry other) {
-        return Arrays.equals(
-                requireNonNull(one.files()).payloadDigest(),
-                requireNonNull(other.files()).payloadDigest());
+    private static boolean isResumed(Entry one, Entry other) {
+        return one.number() == other.number()
+                && Arrays.equals(
+                        requireNonNull(one.files()).payloadDigest(),
+                        requireNonNull(other.files()).payloadDigest());
     }
 
     /**
