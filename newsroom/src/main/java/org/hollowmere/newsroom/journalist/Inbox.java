@@ -54,7 +54,6 @@ public final class Inbox {
     private static final ItemId FORGOTTEN = new ItemId(new byte[Id.SIZE]);
 
     private final Vault vault;
-    private final NewsroomId newsroom;
     private final AttachmentStore attachments;
     private final Outbox outbox;
     private final ThreadIndex index = new ThreadIndex();
@@ -64,7 +63,6 @@ public final class Inbox {
 
     Inbox(Vault vault, NewsroomId newsroom, AttachmentStore attachments) throws IOException {
         this.vault = vault;
-        this.newsroom = newsroom;
         this.attachments = attachments;
         outbox = new Outbox(vault, newsroom);
         vault.forEach(Vault.Kind.LETTER, record -> index.put(Entry.of(StoredLetter.read(record))));
