@@ -263,7 +263,8 @@ public final class Administration {
         Roster.Terms retained = terms.withChangesOf(own.terms());
         // One roster for each, so that `publish` can remove hosts one at a time.
         for (Roster step : history.newestFirst().reversed()) {
-            if (terms.follows(step.terms())) continue;
+            if (terms.follows(step.terms())
+                    || isReplacedAndUnlisted(step.terms().changes(), own.terms().changes())) continue;
             Roster.Terms all = terms.withChangesOf(step.terms());
             terms = retained.with(all.number(), all.expires(), all.hosts(), all.journalists(), all.changes());
             adopted = adopted.then(next(terms, number++, terms.hosts(), terms.journalists()));
@@ -278,11 +279,16 @@ public final class Administration {
                 .toList();
     }
 
+    /** A roster of version 2 that another replaced. A host that it added may have been removed again, and no list says so. */
+    private static boolean isReplacedAndUnlisted(Changes step, Changes newest) {
+        return step.oldestFirst().isEmpty() && step.since() < newest.since();
+    }
+
     /** Not those whom another copy has removed. */
     private Stream<Journalist> hiresLeftOut(Roster.Terms fork) {
         Roster.Terms now = roster().terms();
         List<Id> hired =
-                fork.changes().of(Kind.JOURNALIST_ADDED).map(Change::subject).toList();
+                now.changes().of(Kind.JOURNALIST_ADDED).map(Change::subject).toList();
         List<Id> removed = fork.changes().missedOf(now.changes()).stream()
                 .filter(change -> change.kind() == Kind.JOURNALIST_REMOVED)
                 .map(Change::subject)

@@ -184,8 +184,8 @@ public final class Publication {
         int replacedBelow =
                 survey.inUse().map(roster -> roster.terms().number()).orElse(0);
         Optional<Roster> foreign = survey.rosters().stream()
-                .filter(shown -> !newest.terms().follows(shown.terms())
-                        || (shown.terms().number() >= replacedBelow && !history.includes(shown)))
+                .filter(shown ->
+                        !newest.follows(shown) || (shown.terms().number() >= replacedBelow && !history.includes(shown)))
                 .reduce(Roster::merge);
         if (foreign.isEmpty()) return;
         Roster theirs = survey.inUse().map(foreign.get()::merge).orElse(foreign.get());

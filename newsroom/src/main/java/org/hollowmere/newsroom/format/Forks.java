@@ -32,15 +32,22 @@ final class Forks {
                 .sorted(HIGHEST_FIRST)
                 .toList();
         Roster winner = all.getFirst();
-        Changes known = winner.signed().changes();
+        Roster.Terms known = winner.signed();
         var forks = new ArrayList<Roster>();
         for (Roster other : all) {
-            List<Change> missed = known.missedOf(other.signed().changes());
-            if (missed.isEmpty() || forks.size() == MAX) continue;
+            if (known.follows(other.signed()) || forks.size() == MAX) continue;
             forks.add(other);
-            known = known.and(missed);
+            known = apply(known, other.signed());
         }
         return new Roster(winner.newsroom(), winner.signed(), winner.signature(), List.copyOf(forks));
+    }
+
+    /** The changes of the other's that the winner does not list, and has not merely forgotten. */
+    static List<Change> missed(Roster.Terms winner, Roster.Terms other) {
+        List<Change> listed = winner.changes().missedOf(other.changes());
+        if (other.changes().since() <= winner.changes().since()) return listed;
+        return Stream.concat(UnlistedChanges.between(winner, other).stream(), listed.stream())
+                .toList();
     }
 
     /**
@@ -50,8 +57,9 @@ final class Forks {
     static Roster.Terms apply(Roster.Terms winner, Roster.Terms fork) {
         var hosts = new ArrayList<>(winner.hosts());
         var journalists = new ArrayList<>(winner.journalists());
-        List<Change> missed = winner.changes().missedOf(fork.changes());
-        Changes changes = winner.changes().and(missed);
+        List<Change> missed = missed(winner, fork);
+        int since = Math.max(winner.changes().since(), fork.changes().since());
+        Changes changes = new Changes(since, winner.changes().oldestFirst()).and(missed);
         int days = winner.retentionDays();
         for (Change change : missed) {
             if (change.kind() == Kind.HOST_ADDED) hosts.add((Address) change.subject());

@@ -72,7 +72,7 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
 
         /** Whether these have missed none of the other's changes. */
         public boolean follows(Terms other) {
-            return changes.missedOf(other.changes).isEmpty();
+            return Forks.missed(this, other).isEmpty();
         }
 
         /** These, with the changes of the other's that they have missed. */
@@ -164,6 +164,12 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
     /** The higher of the two, which undoes none of the other's {@link Changes}. */
     public Roster merge(Roster other) {
         return Forks.merge(List.of(this, other));
+    }
+
+    /** Whether this has missed no change of the other's, or of its forks'. */
+    public boolean follows(Roster other) {
+        Terms terms = terms();
+        return terms.follows(other.signed) && other.forks.stream().allMatch(fork -> terms.follows(fork.signed));
     }
 
     /** Whether both are one signed roster, with the same forks. */

@@ -7,6 +7,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Changes.Change;
 import org.hollowmere.newsroom.format.Changes.Kind;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ForksTest {
     private final Journalist ada = Example.ada();
@@ -51,6 +52,43 @@ class ForksTest {
         assertThat(bytes[0]).isEqualTo((byte) 2);
         assertThat(Encoding.bytesOf(Encoding.whole(bytes, Roster::read)::write)).isEqualTo(bytes);
         assertThat(Encoding.bytesOf(next(first, ada)::write)[0]).isEqualTo((byte) 3);
+    }
+
+    @Test
+    void aRemovalThatVersion2DidNotListOutlastsAnOlderCopy() throws Malformed {
+        Roster removal = Example.roster(2, ada);
+        Roster spare = next(next(next(first, ada, ben), ada, ben), ada, ben);
+        for (Roster lower : List.of(removal, next(removal, ada))) {
+            Roster merged = Encoding.whole(Encoding.bytesOf(spare.merge(lower)::write), Roster::read);
+            assertThat(merged.terms().journalists()).containsExactly(ada);
+            assertThat(merged.forks()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aSuccessorOfBothEndsThatForkAndMayHireAgain() throws Malformed {
+        Roster removal = Example.roster(2, ada);
+        Roster later = Example.roster(3, ada);
+        Roster spare = next(next(next(first, ada, ben), ada, ben), ada, ben);
+        Roster adopted = next(spare.merge(later), ada, ben);
+        for (Roster old : List.of(first, removal, later, spare.merge(removal), spare.merge(later))) {
+            assertThat(adopted.merge(old).isSameAs(adopted)).isTrue();
+            assertThat(adopted.follows(old)).isTrue();
+        }
+    }
+
+    @Test
+    void anAncestorOfVersion2RemovesNobody() throws Malformed {
+        Roster newest = next(Example.roster(3, ada, ben), ada, ben);
+        assertThat(newest.merge(Example.roster(2, ada)).isSameAs(newest)).isTrue();
+    }
+
+    /** The same bytes as above, but here both were signed on top of the first, and the lower removed Ben. */
+    @Test
+    @ExpectedToFail("two rosters of version 2 do not show whether one follows from the other")
+    void aRemovalOutlastsACopyThatOutnumberedItUnderVersion2() throws Malformed {
+        Roster spare = next(Example.roster(3, ada, ben), ada, ben);
+        assertThat(spare.merge(Example.roster(2, ada)).terms().journalists()).containsExactly(ada);
     }
 
     private static Roster next(Roster roster, Journalist... journalists) throws Malformed {
