@@ -3,14 +3,18 @@ package org.hollowmere.newsroom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.format.Days;
+import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AdministrationTest {
+    private static final int TODAY = 20_000;
+
     @Test
     void aRosterSignedByAComputerWhoseClockIsBehindIsNotPublished(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
@@ -20,5 +24,55 @@ class AdministrationTest {
                     .hasMessageContaining("not published");
             assertThat(newsroom.dial().directory(0).roster().terms().number()).isOne();
         }
+    }
+
+    @Test
+    void adoptedHostsKeepTheNumbersThatTheOtherCopyGaveThem(@TempDir Path root) throws Exception {
+        Administration stick = Administration.create(root.resolve("stick"), "The Courier", 3, 30, TODAY);
+        Administration spare = copy(root);
+        for (int old = 2; old <= 4; old++) {
+            stick.addHost();
+            stick.removeHost(old);
+        }
+        spare.adopt(stick.roster());
+
+        assertThat(spare.hosts()).containsOnlyKeys(1, 5, 6).isEqualTo(stick.hosts());
+        assertThat(spare.addHost()).isEqualTo(7);
+    }
+
+    @Test
+    void anAdoptedHostWhoseNumberIsTakenGetsNoOtherHostsNumber(@TempDir Path root) throws Exception {
+        Administration stick = Administration.create(root.resolve("stick"), "The Courier", 1, 30, TODAY);
+        Administration spare = copy(root);
+        spare.addHost();
+        stick.addHost();
+        stick.addHost();
+        spare.adopt(stick.roster());
+
+        assertThat(spare.hosts())
+                .containsOnlyKeys(1, 2, 3, 101)
+                .containsEntry(3, stick.hosts().get(3))
+                .containsEntry(101, stick.hosts().get(2));
+
+        Files.copy(stick.hostFile(2), spare.hostFile(4));
+        assertThat(spare.hosts()).containsOnlyKeys(1, 2, 3, 4);
+    }
+
+    @Test
+    void ofTwoCommandsAtOnceTheSecondIsRefused(@TempDir Path folder) throws Exception {
+        Administration.create(folder, "The Courier", 3, 30, TODAY);
+        Administration.edit(folder, TODAY, first -> {
+            assertThatThrownBy(() -> Administration.edit(folder, TODAY, second -> second.removeHost(2)))
+                    .hasMessageContaining("Another command");
+            first.removeHost(3);
+        });
+        Administration.edit(folder, TODAY, second -> second.removeHost(2));
+
+        assertThat(Administration.open(folder, TODAY).hosts()).containsOnlyKeys(1);
+    }
+
+    private static Administration copy(Path root) throws Exception {
+        Disks.copy(root.resolve("stick"), root.resolve("spare"));
+        return Administration.open(root.resolve("spare"), TODAY);
     }
 }

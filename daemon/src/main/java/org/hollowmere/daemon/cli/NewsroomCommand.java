@@ -72,20 +72,22 @@ final class NewsroomCommand {
 
     @Command(name = "show", description = "Show the roster.")
     void show() throws Problem {
-        describe(open());
+        describe(Administration.open(folder, today()));
     }
 
     @Command(name = "add-journalist", description = "Add the journalist whose card this is.")
     void addJournalist(@Parameters(paramLabel = "CARD", description = "From `hollowmere desk init`.") String card)
             throws Problem {
-        Administration admin = open();
-        try {
-            admin.addJournalist(Journalist.parse(card));
-        } catch (Malformed e) {
-            throw new Problem(
-                    "That is not a journalist's card: " + e.getMessage() + ".", Encoding.advice(e, "Copy it again."));
-        }
-        signed(admin);
+        change(admin -> {
+            try {
+                admin.addJournalist(Journalist.parse(card));
+            } catch (Malformed e) {
+                throw new Problem(
+                        "That is not a journalist's card: " + e.getMessage() + ".",
+                        Encoding.advice(e, "Copy it again."));
+            }
+            signed(admin);
+        });
     }
 
     @Command(
@@ -93,28 +95,31 @@ final class NewsroomCommand {
             description =
                     "Remove a journalist: new tips are not encrypted to them, and sources no longer see their replies.")
     void removeJournalist(@Parameters(paramLabel = "NAME") String name) throws Problem {
-        Administration admin = open();
-        admin.removeJournalist(name);
-        signed(admin);
-        System.out.println("Sources will then no longer see replies by " + name
-                + ", even earlier ones. Have a colleague repeat any that matter.");
+        change(admin -> {
+            admin.removeJournalist(name);
+            signed(admin);
+            System.out.println("Sources will then no longer see replies by " + name
+                    + ", even earlier ones. Have a colleague repeat any that matter.");
+        });
     }
 
     @Command(name = "add-host", description = "Make a key for one more host.")
     void addHost() throws Problem {
-        Administration admin = open();
-        int number = admin.addHost();
-        signed(admin);
-        System.out.println("Start the new host with --newsroom-host " + admin.hostFile(number) + ".");
+        change(admin -> {
+            int number = admin.addHost();
+            signed(admin);
+            System.out.println("Start the new host with --newsroom-host " + admin.hostFile(number) + ".");
+        });
     }
 
     @Command(name = "remove-host", description = "Stop using a host.")
     void removeHost(@Parameters(paramLabel = "NUMBER") int number) throws Problem {
-        Administration admin = open();
-        admin.removeHost(number);
-        signed(admin);
-        System.out.println(
-                "Invitations work while one of their hosts remains. `newsroom invite` makes a new one, and `newsroom page` its page.");
+        change(admin -> {
+            admin.removeHost(number);
+            signed(admin);
+            System.out.println(
+                    "Invitations work while one of their hosts remains. `newsroom invite` makes a new one, and `newsroom page` its page.");
+        });
     }
 
     @Command(name = "renew", description = "Sign the roster again, before it expires.")
@@ -130,12 +135,13 @@ final class NewsroomCommand {
                     @Nullable
                     Integer retentionDays)
             throws Problem {
-        Administration admin = open();
-        admin.renew(
-                days,
-                checkRetention(
-                        requireNonNullElse(retentionDays, admin.roster().terms().retentionDays())));
-        signed(admin);
+        change(admin -> {
+            admin.renew(
+                    days,
+                    checkRetention(requireNonNullElse(
+                            retentionDays, admin.roster().terms().retentionDays())));
+            signed(admin);
+        });
     }
 
     @Command(name = "invite", description = "Write the invitation for the present hosts, and print its link.")
@@ -148,9 +154,11 @@ final class NewsroomCommand {
                     @Nullable
                     Path routers)
             throws Problem {
-        Invitation invitation = open().invite(routers == null ? List.of() : BootstrapOptions.cardsFrom(routers));
-        System.out.println(invitation.link());
-        System.err.println("It works once roster " + invitation.roster() + " has been published.");
+        change(admin -> {
+            Invitation invitation = admin.invite(routers == null ? List.of() : BootstrapOptions.cardsFrom(routers));
+            System.out.println(invitation.link());
+            System.err.println("It works once roster " + invitation.roster() + " has been published.");
+        });
     }
 
     @Command(
@@ -166,9 +174,10 @@ final class NewsroomCommand {
             throws Problem {
         if (!download.matches("(https?://\\S+)?"))
             throw new Problem("That is not a web address.", "Start --download with https://.");
-        Administration admin = open();
-        admin.writePage(download);
-        System.out.println(admin.pageFile());
+        change(admin -> {
+            admin.writePage(download);
+            System.out.println(admin.pageFile());
+        });
     }
 
     @Command(name = "publish", description = "Give a signed roster to the hosts.")
@@ -208,14 +217,15 @@ final class NewsroomCommand {
     @Command(name = "adopt", description = "Take over the hosts' roster, when another copy of this folder signed it.")
     void adopt(@Parameters(paramLabel = "ROSTER", description = "The file that `publish` saved.") Path file)
             throws Problem {
-        Administration admin = open();
-        List<Journalist> leftOut = admin.adopt(RosterHistory.read(file).newest());
-        signed(admin);
-        for (Journalist each : leftOut) {
-            System.out.println("Only one copy of the folder had added " + each.name()
-                    + ", who is left out. Until they are added again, sources do not see their replies.");
-        }
-        System.out.println("Check that list first, and make again any change that is missing.");
+        change(admin -> {
+            List<Journalist> leftOut = admin.adopt(RosterHistory.read(file).newest());
+            signed(admin);
+            for (Journalist each : leftOut) {
+                System.out.println("Only one copy of the folder had added " + each.name()
+                        + ", who is left out. Until they are added again, sources do not see their replies.");
+            }
+            System.out.println("Check that list first, and make again any change that is missing.");
+        });
     }
 
     private static String offerToAdopt(Roster theirs, Path own) throws Problem {
@@ -232,8 +242,8 @@ final class NewsroomCommand {
                 + "`, and check the result.";
     }
 
-    private Administration open() throws Problem {
-        return Administration.open(folder, today());
+    private void change(Administration.Edit edit) throws Problem {
+        Administration.edit(folder, today(), edit);
     }
 
     private static int today() {
@@ -264,7 +274,8 @@ final class NewsroomCommand {
                 terms.number(),
                 LocalDate.ofEpochDay(terms.expires()),
                 terms.retentionDays());
-        for (int number : admin.hosts().keySet()) System.out.printf("  host %-7d %s%n", number, admin.hostFile(number));
+        for (int number : admin.hosts().keySet())
+            System.out.printf("  host %-7d %s%n", number, admin.describeHost(number));
         for (Journalist journalist : terms.journalists()) System.out.println("  journalist   " + journalist.name());
     }
 }

@@ -1,18 +1,15 @@
 package org.hollowmere.newsroom.admin;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
@@ -33,6 +30,7 @@ import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.FileFormat;
+import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
 
 /**
@@ -44,16 +42,21 @@ public final class Administration {
     public static final int DEFAULT_ROSTER_DAYS = 35;
 
     private static final String ROOT_KEY = "root.key";
-    private static final String ADDRESS_ONLY = ".address";
-    private static final Pattern HOST_FILE = Pattern.compile("host-(\\d+)(\\.key|" + Pattern.quote(ADDRESS_ONLY) + ")");
+
+    @FunctionalInterface
+    public interface Edit {
+        void apply(Administration administration) throws Problem;
+    }
 
     private final Path folder;
+    private final HostFiles hostFiles;
     private final Seed root;
     private final int today;
     private RosterHistory history;
 
     private Administration(Path folder, Seed root, RosterHistory history, int today) {
         this.folder = folder;
+        hostFiles = new HostFiles(folder);
         this.root = root;
         this.history = history;
         this.today = today;
@@ -61,6 +64,18 @@ public final class Administration {
 
     /** Makes a root key, and keys for some hosts. */
     public static Administration create(Path folder, String name, int hosts, int retentionDays, int today)
+            throws Problem {
+        try {
+            PrivateFiles.createDirectories(folder);
+            try (Closeable _ = lock(folder)) {
+                return createAlone(folder, name, hosts, retentionDays, today);
+            }
+        } catch (IOException e) {
+            throw cannotUse(folder, e);
+        }
+    }
+
+    private static Administration createAlone(Path folder, String name, int hosts, int retentionDays, int today)
             throws Problem {
         if (Files.exists(folder.resolve(ROOT_KEY))) {
             throw new Problem("There is a newsroom in " + folder + " already.", "Choose another --dir.");
@@ -85,7 +100,7 @@ public final class Administration {
         var administration = new Administration(folder, root, RosterHistory.of(sign(root, terms)), today);
         try {
             for (int i = 0; i < seeds.size(); i++)
-                administration.writeHostKey(i + 1, HostKey.ofFirstHost(seeds.get(i), administration.roster()));
+                administration.hostFiles.writeKey(i + 1, HostKey.ofFirstHost(seeds.get(i), administration.roster()));
             administration.history.write(administration.rosterFile());
             administration.invite(List.of());
             PrivateFiles.createAnywhere(folder.resolve(ROOT_KEY), FileFormat.ROOT_KEY.wrap(root.reveal()));
@@ -93,6 +108,16 @@ public final class Administration {
             throw cannotUse(folder, e);
         }
         return administration;
+    }
+
+    /** Opens the folder for one command at a time, since each would otherwise sign over what the other has changed. */
+    public static void edit(Path folder, int today, Edit edit) throws Problem {
+        open(folder, today); // A folder that is not a newsroom's gets no lock file.
+        try (Closeable _ = lock(folder)) {
+            edit.apply(open(folder, today));
+        } catch (IOException e) {
+            throw cannotUse(folder, e);
+        }
     }
 
     public static Administration open(Path folder, int today) throws Problem {
@@ -149,25 +174,34 @@ public final class Administration {
     }
 
     public Path hostFile(int number) {
-        return folder.resolve("host-" + number + ".key");
+        return hostFiles.keyFile(number);
     }
 
     /** The addresses of the roster's hosts, by their numbers. */
     public Map<Integer, Address> hosts() throws Problem {
-        var hosts = new TreeMap<>(allHosts());
-        hosts.values().retainAll(roster().terms().hosts());
+        var hosts = new TreeMap<Integer, Address>();
+        hostFiles.all().forEach((number, host) -> {
+            if (roster().terms().hosts().contains(host) && !hosts.containsValue(host)) hosts.put(number, host);
+        });
         return hosts;
+    }
+
+    /** Where this host's key is, for a person. */
+    public String describeHost(int number) {
+        if (Files.exists(hostFile(number))) return hostFile(number).toString();
+        return "its key is in another copy of this folder"
+                + (number < HostFiles.FIRST_MADE_UP ? "" : ", under a number that is not known here");
     }
 
     /** Returns the new host's number. A number is never used twice, so an old key is never mistaken for a new. */
     public int addHost() throws Problem {
-        int number = nextHostNumber();
+        int number = hostFiles.nextNumber();
         Seed seed = Seed.generate(Platform.current().random());
         var hosts = new ArrayList<>(roster().terms().hosts());
         hosts.add(seed.address(Platform.current().crypto()));
         Roster next = next(hosts, roster().terms().journalists());
         try {
-            writeHostKey(number, HostKey.ofAddedHost(seed, next, roster()));
+            hostFiles.writeKey(number, HostKey.ofAddedHost(seed, next, roster()));
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
@@ -177,7 +211,7 @@ public final class Administration {
 
     public void removeHost(int number) throws Problem {
         var hosts = new ArrayList<>(roster().terms().hosts());
-        if (!hosts.remove(allHosts().get(number))) {
+        if (!hosts.remove(hostFiles.all().get(number))) {
             throw new Problem("There is no host " + number + ".", "`hollowmere newsroom show` lists them.");
         }
         save(next(hosts, roster().terms().journalists()));
@@ -248,11 +282,7 @@ public final class Administration {
         }
         Roster.Terms terms = theirs.terms();
         try {
-            // Their keys are in the other folder, but they need numbers here in order to be removed.
-            for (Address host : terms.hosts()) {
-                if (allHosts().containsValue(host)) continue;
-                PrivateFiles.replace(folder.resolve("host-" + nextHostNumber() + ADDRESS_ONLY), host.reveal());
-            }
+            hostFiles.adopt(roster().terms(), terms);
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
@@ -340,37 +370,13 @@ public final class Administration {
         }
     }
 
-    private void writeHostKey(int number, HostKey key) throws IOException {
-        PrivateFiles.replace(hostFile(number), Bytes.ascii(key.revealText() + "\n"));
+    private static Closeable lock(Path folder) throws IOException, Problem {
+        return LockFile.tryLock(folder.resolve("lock"))
+                .orElseThrow(() ->
+                        new Problem("Another command is changing " + folder + ".", "Nothing was changed. Try again."));
     }
 
-    private int nextHostNumber() throws Problem {
-        return allHosts().keySet().stream().reduce(0, Math::max) + 1;
-    }
-
-    private Map<Integer, Address> allHosts() throws Problem {
-        var hosts = new HashMap<Integer, Address>();
-        try (var files = Files.list(folder)) {
-            for (Path file : files.toList()) {
-                Matcher name = HOST_FILE.matcher(String.valueOf(file.getFileName()));
-                if (!name.matches()) continue;
-                hosts.put(
-                        Integer.parseInt(name.group(1)),
-                        name.group(2).equals(ADDRESS_ONLY)
-                                ? Encoding.whole(Files.readAllBytes(file), in -> new Address(in.bytes(Id.SIZE)))
-                                : HostKey.parse(Files.readString(file, ISO_8859_1))
-                                        .address());
-            }
-            return hosts;
-        } catch (IOException e) {
-            throw cannotUse(folder, e);
-        } catch (Malformed e) {
-            throw new Problem(
-                    "A host key in " + folder + " is damaged: " + e.getMessage() + ".", "Restore it from a backup.");
-        }
-    }
-
-    private static Problem cannotUse(Path folder, IOException cause) {
+    static Problem cannotUse(Path folder, IOException cause) {
         return Problem.cannot(
                 "use the newsroom's folder " + folder,
                 cause,

@@ -2,11 +2,8 @@ package org.hollowmere.newsroom.journalist;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +22,7 @@ import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.sql.Database;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
 
 /** A journalist's folder, unlocked. It needs no network; {@link HostSync} connects it to the hosts. */
@@ -236,15 +234,7 @@ public final class JournalistStore implements AutoCloseable {
 
     static Closeable lock(Path folder) throws IOException, Problem {
         PrivateFiles.createDirectories(folder);
-        var options = Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        var channel = FileChannel.open(folder.resolve("desk.lock"), options, PrivateFiles.OWNER_ONLY);
-        try {
-            if (channel.tryLock() != null) return channel;
-        } catch (OverlappingFileLockException _) {
-            // It is open in this very process.
-        }
-        channel.close();
-        throw Text.problem("desk_in_use", folder);
+        return LockFile.tryLock(folder.resolve("desk.lock")).orElseThrow(() -> Text.problem("desk_in_use", folder));
     }
 
     static void checkVacant(Path folder) throws Problem {

@@ -2,17 +2,13 @@ package org.hollowmere.node.store;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
@@ -36,14 +32,13 @@ public record DataDirectory(Path root) {
     public Closeable lock() throws Problem {
         try {
             PrivateFiles.createDirectories(root);
-            var options = Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-            var channel = FileChannel.open(root.resolve("lock"), options, PrivateFiles.OWNER_ONLY);
-            if (tryLock(channel)) return channel;
-            channel.close();
+            return LockFile.tryLock(root.resolve("lock"))
+                    .orElseThrow(() -> new Problem(
+                            "Another router is already running on " + root + ".",
+                            "Stop it, or choose another --data."));
         } catch (IOException e) {
             throw Problem.cannot("use the data directory " + root, e, CHECK_DISK);
         }
-        throw new Problem("Another router is already running on " + root + ".", "Stop it, or choose another --data.");
     }
 
     /** Loads the router's identity, creating it at first use. Needs no lock. */
@@ -187,14 +182,6 @@ public record DataDirectory(Path root) {
             return List.of();
         } catch (IOException e) {
             throw Problem.cannot("list " + root.resolve(folder), e, CHECK_DISK);
-        }
-    }
-
-    private static boolean tryLock(FileChannel channel) throws IOException {
-        try {
-            return channel.tryLock() != null;
-        } catch (OverlappingFileLockException _) {
-            return false;
         }
     }
 

@@ -1,0 +1,106 @@
+package org.hollowmere.newsroom.admin;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.format.Changes;
+import org.hollowmere.newsroom.format.Changes.Change;
+import org.hollowmere.newsroom.format.Changes.Kind;
+import org.hollowmere.newsroom.format.Encoding;
+import org.hollowmere.newsroom.format.HostKey;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.PrivateFiles;
+
+/**
+ * Every host that an administrator's folder knows, by its number: a file with its key, or with its address if another
+ * copy of the folder added it. People know a machine by that number, so it must never come to mean another.
+ */
+record HostFiles(Path folder) {
+    /** A host whose number in the other copy is unknown, or is taken here, gets one that no machine is known by. */
+    static final int FIRST_MADE_UP = 101;
+
+    private static final String ADDRESS_ONLY = ".address";
+    private static final Pattern NAME = Pattern.compile("host-(\\d+)(\\.key|" + Pattern.quote(ADDRESS_ONLY) + ")");
+
+    Path keyFile(int number) {
+        return folder.resolve("host-" + number + ".key");
+    }
+
+    void writeKey(int number, HostKey key) throws IOException {
+        PrivateFiles.replace(keyFile(number), Bytes.ascii(key.revealText() + "\n"));
+    }
+
+    int nextNumber() throws Problem {
+        return after(all());
+    }
+
+    /** Numbers the hosts that only the other copy has added, as it did: in the order in which it added them. */
+    void adopt(Roster.Terms own, Roster.Terms theirs) throws IOException, Problem {
+        NavigableMap<Integer, Address> hosts = all();
+        if (listsAllSinceTheFork(own.changes(), theirs.changes())) {
+            List<Id> onlyHere = theirs.changes().missedOf(own.changes()).stream()
+                    .filter(change -> change.kind() == Kind.HOST_ADDED)
+                    .map(Change::subject)
+                    .toList();
+            var shared = new TreeMap<>(hosts);
+            shared.values().removeIf(onlyHere::contains);
+            int number = after(shared);
+            for (Change added : theirs.changes().of(Kind.HOST_ADDED).toList()) {
+                if (!(added.subject() instanceof Address host) || hosts.containsValue(host)) continue;
+                if (!hosts.containsKey(number)) writeAddress(hosts, number, host);
+                number++;
+            }
+        }
+        for (Address host : theirs.hosts()) {
+            if (!hosts.containsValue(host)) writeAddress(hosts, Math.max(FIRST_MADE_UP, after(hosts)), host);
+        }
+    }
+
+    /** Those that have been removed too. */
+    NavigableMap<Integer, Address> all() throws Problem {
+        var hosts = new TreeMap<Integer, Address>();
+        try (var files = Files.list(folder)) {
+            for (Path file : files.toList()) {
+                Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
+                if (!name.matches()) continue;
+                hosts.put(
+                        Integer.parseInt(name.group(1)),
+                        name.group(2).equals(ADDRESS_ONLY)
+                                ? Encoding.whole(Files.readAllBytes(file), in -> new Address(in.bytes(Id.SIZE)))
+                                : HostKey.parse(Files.readString(file, ISO_8859_1))
+                                        .address());
+            }
+            return hosts;
+        } catch (IOException e) {
+            throw Administration.cannotUse(folder, e);
+        } catch (Malformed e) {
+            throw new Problem(
+                    "A host key in " + folder + " is damaged: " + e.getMessage() + ".", "Restore it from a backup.");
+        }
+    }
+
+    private static boolean listsAllSinceTheFork(Changes own, Changes theirs) {
+        return theirs.since() <= own.since() || own.oldestFirst().stream().anyMatch(theirs.oldestFirst()::contains);
+    }
+
+    private void writeAddress(NavigableMap<Integer, Address> hosts, int number, Address host) throws IOException {
+        PrivateFiles.replace(folder.resolve("host-" + number + ADDRESS_ONLY), host.reveal());
+        hosts.put(number, host);
+    }
+
+    private static int after(NavigableMap<Integer, Address> hosts) {
+        return hosts.isEmpty() ? 1 : hosts.lastKey() + 1;
+    }
+}
