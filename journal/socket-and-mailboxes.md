@@ -16,7 +16,7 @@ the time can run out when half of a line has gone.
 | Write only what fits whole | A large message never would |
 
 So `event` is the last field of a message's line, and a late one is cut short and ends as `withdrawn`. Only when the write
-stopped within its last nine bytes is the connection closed. `OutboxTest` stops a write at every offset, and `DeadlineIT`
+stopped within its last nine bytes is the connection closed ([it no longer stops there](bug-slow-reader-hung-up-on.md)). `OutboxTest` stops a write at every offset, and `DeadlineIT`
 does it to a real reader. What remains is a freeze between reading the clock and the `write` call just after it.
 
 ## Syncs

@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.api;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -36,9 +37,9 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
     /** The stream label exactly as the application wrote it, so that it can be echoed unchanged. */
     Object label() throws Rejection {
         return switch (fields.get("stream")) {
-            case String text when text.length() <= MAX_LABEL -> text;
+            case String text when text.length() <= MAX_LABEL && isWellFormed(text) -> text;
             case Long number -> number;
-            case null, default -> throw expected("stream", "a label of up to " + MAX_LABEL + " characters");
+            case null, default -> throw expected("stream", "a label of up to " + MAX_LABEL + " whole characters");
         };
     }
 
@@ -63,10 +64,22 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
 
     private static byte[] sha256(String text) {
         try {
-            return MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8));
+            return MessageDigest.getInstance("SHA-256").digest(encode(text));
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK has SHA-256", e);
         }
+    }
+
+    /** UTF-8 has no unpaired surrogates, so a text with one is kept as UTF-16, behind a byte that UTF-8 never uses. */
+    private static byte[] encode(String text) {
+        if (isWellFormed(text)) return text.getBytes(StandardCharsets.UTF_8);
+        ByteBuffer bytes = ByteBuffer.allocate(1 + 2 * text.length()).put((byte) 0xff);
+        bytes.asCharBuffer().put(text);
+        return bytes.array();
+    }
+
+    private static boolean isWellFormed(String text) {
+        return StandardCharsets.UTF_8.newEncoder().canEncode(text);
     }
 
     private static Rejection expected(String name, String kind) {

@@ -23,6 +23,7 @@ public final class Mailbox implements Destination.Listener {
     record Contents(String name, Seed keys, MailStore store, long newestId) {}
 
     private final String name;
+    private final RouterLoop loop;
     private final Worker diskWorker;
     private final MailStore store;
     private final Consumer<Exception> onTrouble;
@@ -35,6 +36,7 @@ public final class Mailbox implements Destination.Listener {
     Mailbox(RouterLoop loop, Worker diskWorker, Contents contents, Budget budget, Consumer<Exception> onTrouble)
             throws Refused {
         this.name = contents.name;
+        this.loop = loop;
         this.diskWorker = diskWorker;
         this.store = contents.store;
         this.onTrouble = onTrouble;
@@ -64,7 +66,7 @@ public final class Mailbox implements Destination.Listener {
     }
 
     public MailboxCursor attach(Reader reader) {
-        cursor = new MailboxCursor(reader, diskWorker, store, shownUpTo, onTrouble);
+        cursor = new MailboxCursor(reader, loop, diskWorker, store, shownUpTo, onTrouble);
         return cursor;
     }
 

@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.node.Reactor;
 import org.hollowmere.node.Worker;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
 public final class MailboxCursor {
     private static final int MAX_WAITING_ACKS = 65_536;
+    private static final long RETRY_MILLIS = 1_000;
 
     /** Told that an acknowledgement is on disk, or why it is not. */
     @FunctionalInterface
@@ -18,6 +21,7 @@ public final class MailboxCursor {
     }
 
     private final Reader reader;
+    private final Timer retry;
     private final Worker diskWorker;
     private final MailStore store;
     private final Consumer<Exception> onTrouble;
@@ -32,8 +36,15 @@ public final class MailboxCursor {
     private boolean removing;
     private boolean ended;
 
-    MailboxCursor(Reader reader, Worker diskWorker, MailStore store, long shownBefore, Consumer<Exception> onTrouble) {
+    MailboxCursor(
+            Reader reader,
+            Reactor reactor,
+            Worker diskWorker,
+            MailStore store,
+            long shownBefore,
+            Consumer<Exception> onTrouble) {
         this.reader = reader;
+        retry = reactor.timer(this::proceed);
         this.diskWorker = diskWorker;
         this.store = store;
         this.shownBefore = shownBefore;
@@ -49,6 +60,7 @@ public final class MailboxCursor {
         diskWorker.run(() -> store.read(after), this::show, failure -> {
             fetching = false;
             unread = true;
+            retry.after(RETRY_MILLIS);
             onTrouble.accept(failure);
         });
     }

@@ -24,10 +24,12 @@ class OutputQueueTest {
     private static final class SlowSocket implements WritableByteChannel {
         final ByteArrayOutputStream read = new ByteArrayOutputStream();
         int room;
+        /** If a Unix socket has any room, it takes at least the first two kilobytes of a write. */
+        int atLeast;
 
         @Override
         public int write(ByteBuffer bytes) {
-            int count = Math.min(room, bytes.remaining());
+            int count = room <= 0 ? 0 : Math.min(Math.max(room, atLeast), bytes.remaining());
             for (int i = 0; i < count; i++) read.write(bytes.get());
             room -= count;
             return count;
@@ -115,6 +117,27 @@ class OutputQueueTest {
         }
         assertThat(hungUp).isEqualTo("message\"}".length());
         assertThat(withdrawn).isEqualTo(length - 1 - hungUp);
+    }
+
+    @Test
+    void neverHasToHangUpIfTheSocketTakesTheStartOfEachWrite() throws IOException {
+        for (int room = 0; room < 400; room++) {
+            var outputQueue = new OutputQueue(new Budget(1 << 20), () -> {});
+            var socket = new SlowSocket();
+            var fate = new Fate();
+            for (int seq = 0; seq < 3; seq++) outputQueue.addMessage("s", "x", seq, DATA, fate);
+            socket.atLeast = 16;
+            socket.room = room;
+            outputQueue.flush(socket, scratch);
+            int inTime = fate.heard.size();
+
+            fate.allowed = false;
+            socket.room = Integer.MAX_VALUE;
+            assertThat(outputQueue.flush(socket, scratch)).isTrue();
+            assertThat(socket.lines())
+                    .filteredOn(line -> "message".equals(line.get("event")))
+                    .hasSize(inTime);
+        }
     }
 
     @Test

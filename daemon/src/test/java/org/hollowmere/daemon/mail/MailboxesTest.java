@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.AppSettings;
@@ -85,6 +86,21 @@ class MailboxesTest {
         Files.writeString(file, backup, ISO_8859_1);
 
         assertThat(openNow().store().read(0)).hasSize(1);
+    }
+
+    @Test
+    void aReaderIsShownItsMailOnceAFailedReadWorksAgain() throws Exception {
+        Mailbox mailbox = openNow();
+        mailbox.store().store(List.of(arrival(0, "confirmed")), 0);
+        var reader = new FakeReader();
+        String lock = "import sqlite3, sys, time; db = sqlite3.connect(sys.argv[1]); db.execute('BEGIN EXCLUSIVE');"
+                + " print('locked', flush=True); time.sleep(7)";
+        try (Run outsider = Run.program("python3", "-c", lock, file)) {
+            outsider.awaitLine("locked");
+            daemon.loop().execute(() -> mailbox.attach(reader).proceed());
+
+            assertThat(reader.shown.poll(1, TimeUnit.MINUTES)).isNotNull();
+        }
     }
 
     @Test
