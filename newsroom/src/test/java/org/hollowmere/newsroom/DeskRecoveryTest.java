@@ -4,17 +4,23 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
+import org.hollowmere.newsroom.journalist.Export;
+import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.text.Text;
 import org.junit.jupiter.api.Tag;
@@ -22,12 +28,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A desk that is lost, copied or damaged. */
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
 class DeskRecoveryTest {
     private static final InMemory FILE = InMemory.random("ledger", 1000);
+    private static final InMemory LARGE = InMemory.random("film", 900_000);
 
     @Test
     void aBackupOpensTipsForWhichNoPrekeyHadBeenMadeYet(@TempDir Path root) throws Exception {
@@ -125,6 +134,138 @@ class DeskRecoveryTest {
         }
     }
 
+    /** SQLite has each record's tag twice. No host is asked, since they may have erased the letter. */
+    @ParameterizedTest
+    @ValueSource(strings = {"index", "table"})
+    void aWrongBitInOneCopyOfALettersTagLosesNothing(String where, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip", FILE);
+            newsroom.sync(ada);
+            ada.close();
+            Path vault = root.resolve("Ada/desk.db");
+            String row = text(vault, "SELECT hex(kind) || hex(tag) || hex(value) FROM records WHERE kind = 'LETTER'");
+            String record = new String(HexFormat.of().parseHex(row), ISO_8859_1);
+            String key = record.substring(0, "LETTER".length() + 32);
+            byte[] bytes = Files.readAllBytes(vault);
+            String file = new String(bytes, ISO_8859_1);
+            for (int at = file.indexOf(key); at >= 0; at = file.indexOf(key, at + 1)) {
+                boolean inTable = file.regionMatches(at, record, 0, key.length() + 8);
+                if (inTable == where.equals("table")) bytes[at + key.length() - 1] ^= 1;
+            }
+            Files.write(vault, bytes);
+
+            JournalistStore damaged = newsroom.unlock(root.resolve("Ada"));
+            assertThat(damaged.warnings().texts()).containsExactly(Text.of("warning_damaged", 1));
+            assertThat(FakeNewsroom.texts(damaged)).containsExactly("tip");
+            JournalistStore restored = backUpAndRestore(newsroom, damaged, root);
+            assertThat(FakeNewsroom.attachment(restored, source)).isEqualTo(FILE.bytes());
+            damaged.close();
+            assertThat(newsroom.unlock(root.resolve("Ada")).warnings().texts()).isEmpty();
+        }
+    }
+
+    @Test
+    void aLetterWhoseRecordHasVanishedIsFetchedAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip");
+            newsroom.sync(ada);
+            ada.close();
+            change(root.resolve("Ada/desk.db"), "UPDATE records SET kind = 'LETTES' WHERE kind = 'LETTER'");
+
+            JournalistStore damaged = newsroom.unlock(root.resolve("Ada"));
+            assertThat(damaged.warnings().texts()).containsExactly(Text.of("warning_damaged", 1));
+            newsroom.sync(damaged);
+            assertThat(FakeNewsroom.texts(damaged)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    void aBackupHasTheFilesThatArrivedBeforeADownloadStopped(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip", FILE, LARGE);
+            HostSync sync = newsroom.connect(ada);
+            sync.sync();
+            assertThatThrownBy(() -> sync.download((_, _, _) -> {
+                        throw new CancellationException();
+                    }))
+                    .isInstanceOf(CancellationException.class);
+
+            JournalistStore restored = backUpAndRestore(newsroom, ada, root);
+            assertThat(saved(restored, source, root)).containsExactly(FILE.bytes());
+            newsroom.sync(restored);
+            assertThat(saved(restored, source, root)).containsExactly(FILE.bytes(), LARGE.bytes());
+        }
+    }
+
+    @Test
+    void aDamagedFileCostsNoOtherAndIsFetchedAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            var medium = InMemory.random("scan", 600_000);
+            newsroom.send(source, "tip", FILE, medium, LARGE);
+            newsroom.sync(ada);
+            flipBitOfFiles(root.resolve("Ada"), 300_000);
+
+            for (int i = 0; i < 2; i++)
+                assertThat(saved(ada, source, root)).containsExactly(FILE.bytes(), LARGE.bytes());
+            assertThat(ada.warnings().texts()).singleElement().asString().contains("is damaged");
+            newsroom.sync(ada);
+            assertThat(saved(ada, source, root)).containsExactly(FILE.bytes(), medium.bytes(), LARGE.bytes());
+            try (var files = Files.list(root.resolve("Ada/attachments"))) {
+                assertThat(files).hasSize(1);
+            }
+        }
+    }
+
+    @Test
+    void aBackupNoticesADamagedFileAndKeepsWhatIsSound(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip", FILE, LARGE);
+            newsroom.sync(ada);
+            flipBitOfFiles(root.resolve("Ada"), 300_000);
+
+            JournalistStore restored = backUpAndRestore(newsroom, ada, root);
+            assertThat(ada.warnings().texts()).singleElement().asString().contains("is damaged");
+            assertThat(saved(restored, source, root)).containsExactly(FILE.bytes());
+            for (JournalistStore desk : List.of(ada, restored)) {
+                newsroom.sync(desk);
+                assertThat(saved(desk, source, root)).containsExactly(FILE.bytes(), LARGE.bytes());
+            }
+        }
+    }
+
+    /** SQLite would play the journal into the new vault, and the first unlock would erase the old desk's later files. */
+    @Test
+    void noDeskIsMadeInTheFolderOfOneWhoseVaultWasMovedAway(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            Backup.write(ada, root.resolve("backup"));
+            ada.close();
+            Files.move(root.resolve("Ada/desk.db"), root.resolve("old.db"));
+            assertThatThrownBy(() -> Backup.restore(root.resolve("backup"), root.resolve("Ada")))
+                    .hasMessageContaining("part of another desk");
+            assertThatThrownBy(() -> newsroom.hire("Ada")).hasMessageContaining("part of another desk");
+        }
+    }
+
+    @Test
+    void aBackupThatFailsInTheDesksFolderNamesThatFolder(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            Files.createDirectories(root.resolve("Ada/desk.db.backup/in the way"));
+            assertThatThrownBy(() -> Backup.write(ada, root.resolve("backup")))
+                    .hasMessageStartingWith("Cannot use " + root.resolve("Ada") + ":");
+        }
+    }
+
     @Test
     void aBackupWithOneWrongBitIsRefused(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
@@ -183,6 +324,40 @@ class DeskRecoveryTest {
             var other = Administration.create(root.resolve("other"), "The Other", 2, 30, 20_000)
                     .invite(List.of());
             assertThatThrownBy(() -> ada.follow(other)).hasMessageStartingWith(Text.of("problem_other_newsroom"));
+        }
+    }
+
+    private static JournalistStore backUpAndRestore(FakeNewsroom newsroom, JournalistStore desk, Path root)
+            throws Exception {
+        Backup.write(desk, root.resolve("backup"));
+        Backup.restore(root.resolve("backup"), root.resolve("restored"));
+        return newsroom.unlock(root.resolve("restored"));
+    }
+
+    /** What {@code desk read} saves of the thread's first letter. */
+    private static List<byte[]> saved(JournalistStore desk, SourceKeys source, Path root) throws Exception {
+        var contents = new ArrayList<byte[]>();
+        Path folder = Files.createTempDirectory(root, "saved");
+        for (Path file :
+                Export.write(desk, source.thread().id(), folder).getFirst().files())
+            contents.add(Files.readAllBytes(file));
+        return contents;
+    }
+
+    private static void flipBitOfFiles(Path desk, int place) throws IOException {
+        try (var files = Files.list(desk.resolve("attachments"))) {
+            Path file = files.findFirst().orElseThrow();
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[place] ^= 1;
+            Files.write(file, bytes);
+        }
+    }
+
+    private static String text(Path vault, String sql) throws SQLException {
+        try (var disk = DriverManager.getConnection("jdbc:sqlite:" + vault);
+                var statement = disk.createStatement();
+                var row = statement.executeQuery(sql)) {
+            return row.getString(1);
         }
     }
 

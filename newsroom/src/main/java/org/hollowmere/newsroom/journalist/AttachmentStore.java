@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -18,22 +19,40 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.node.store.PrivateFiles;
 
-/** The files of a journalist's letters, encrypted as their sources sent them. The keys are in the letters. */
+/**
+ * The files of a journalist's letters, encrypted as their sources sent them. The keys are in the letters. A letter's files
+ * are joined in one, which is partial, whole or damaged. A damaged one is fetched again, and is kept until then, since its
+ * sound chunks may be the last copy.
+ */
 public final class AttachmentStore {
     private static final String PARTIAL = ".part";
+    private static final String DAMAGED = ".damaged";
+
+    static final Pattern NAMES = Pattern.compile("[0-9a-f]{64}(\\" + PARTIAL + "|\\" + DAMAGED + ")?");
 
     /** Downloads leave this much of the disk free, so that a stranger's files cannot crowd out letters. */
     private static final long DISK_TO_SPARE = 256 << 20;
+
+    /** It cannot be read, through a fault of this disk or of its sender. The desk's other files can. */
+    static final class Damaged extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Damaged() {
+            super("the attachment is damaged");
+        }
+    }
 
     @FunctionalInterface
     private interface DiskAccess<T> {
@@ -43,12 +62,14 @@ public final class AttachmentStore {
     private final Path folder;
     private final Vault vault;
     private final NewsroomId newsroom;
+    private final StoredWarnings warnings;
     private boolean closed;
 
-    AttachmentStore(Path folder, Vault vault, NewsroomId newsroom) throws IOException {
+    AttachmentStore(Path folder, Vault vault, NewsroomId newsroom, StoredWarnings warnings) throws IOException {
         this.folder = folder;
         this.vault = vault;
         this.newsroom = newsroom;
+        this.warnings = warnings;
         PrivateFiles.createDirectories(folder);
     }
 
@@ -60,7 +81,9 @@ public final class AttachmentStore {
     public boolean has(Letter letter, int number) throws IOException {
         FilesLink files = requireNonNull(letter.files());
         // An empty file needs no bytes, but cannot be read before there is a file to read it from.
-        return has(files) || bytesFetched(files) >= Math.max(1, letter.offsetOf(number + 1));
+        return has(files)
+                || Files.exists(damagedOf(files))
+                || bytesFetched(files) >= Math.max(1, letter.offsetOf(number + 1));
     }
 
     /** How much of a letter's joined files can be read. */
@@ -76,21 +99,62 @@ public final class AttachmentStore {
     /** Decrypts an attachment that it {@link #has(Letter, int)}. */
     public void copy(Letter letter, int number, OutputStream out) throws IOException {
         FilesLink files = requireNonNull(letter.files());
-        long from = letter.offsetOf(number);
-        long to = letter.offsetOf(number + 1);
-        try (var channel = openToRead(files)) {
-            while (from < to) {
-                int index = (int) (from / Manifest.CHUNK);
-                byte[] chunk = files.key().open(index, readChunk(channel, index));
-                int start = (int) (from % Manifest.CHUNK);
-                int count = (int) Math.min(chunk.length - start, to - from);
-                if (count <= 0) throw new Malformed("it is shorter than its letter says");
-                out.write(chunk, start, count);
-                from += count;
-            }
-        } catch (Malformed e) {
-            throw new IOException("the attachment is damaged: " + e.getMessage(), e);
+        copy(letter.thread().id(), files, letter.offsetOf(number), letter.offsetOf(number + 1), out);
+    }
+
+    /** Reads all that has arrived of a letter's files, so that damage is noticed. */
+    void verify(ThreadId thread, FilesLink files) throws IOException {
+        long length = Files.exists(damagedOf(files)) ? files.key().length() : bytesFetched(files);
+        try {
+            copy(thread, files, 0, length, OutputStream.nullOutputStream());
+        } catch (Damaged _) {
+            // The journalist has been warned, if fetching it again can help.
         }
+    }
+
+    /** Also those whose letter is damaged. */
+    List<Path> list() throws IOException {
+        try (var all = Files.list(folder)) {
+            return all.filter(file ->
+                            NAMES.matcher(String.valueOf(file.getFileName())).matches())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private void copy(ThreadId thread, FilesLink files, long start, long end, OutputStream out) throws IOException {
+        for (long from = start; from < end; ) {
+            byte[] chunk = openChunk(thread, files, (int) (from / Manifest.CHUNK));
+            int offset = (int) (from % Manifest.CHUNK);
+            int count = (int) Math.min(chunk.length - offset, end - from);
+            if (count <= 0) throw new Damaged();
+            out.write(chunk, offset, count);
+            from += count;
+        }
+    }
+
+    /** From any copy in which it is sound. They are tried in the order in which one is renamed to the next. */
+    private byte[] openChunk(ThreadId thread, FilesLink files, int index) throws IOException {
+        var unsound = new HashSet<Path>();
+        for (Path copy : copiesOf(files)) {
+            try (var channel = FileChannel.open(copy)) {
+                return files.key().open(index, readChunk(channel, index));
+            } catch (Malformed _) {
+                unsound.add(copy);
+            } catch (NoSuchFileException _) {
+                // Usually there is only one.
+            }
+        }
+        if (unsound.isEmpty()) throw new IOException("the attachment has been erased");
+        warnings.raiseIfPossible(StoredWarnings.Topic.FILES_DAMAGED, thread.name());
+        // A partial file is checked when its download goes on.
+        if (unsound.contains(fileOf(files))) setAside(files);
+        throw new Damaged();
+    }
+
+    /** Not while files are being erased, which keeps only the names that it has seen. */
+    private synchronized void setAside(FilesLink files) throws IOException {
+        if (!closed && has(files)) Files.move(fileOf(files), damagedOf(files), StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** How many more bytes may be downloaded. */
@@ -149,25 +213,21 @@ public final class AttachmentStore {
 
     void delete(List<FilesLink> doomed, List<FilesLink> kept) throws IOException {
         var names = new HashSet<Path>();
-        for (FilesLink files : doomed) names.addAll(List.of(fileOf(files), partOf(files)));
+        for (FilesLink files : doomed) names.addAll(copiesOf(files));
         delete(names::contains, kept);
     }
 
     private synchronized void delete(Predicate<Path> doomed, List<FilesLink> kept) throws IOException {
         if (closed) return;
         var names = new HashSet<Path>();
-        for (FilesLink files : kept) {
-            names.add(fileOf(files));
-            // Beside a whole file, a partial one would hide it.
-            if (!has(files)) names.add(partOf(files));
-        }
+        for (FilesLink files : kept) names.addAll(has(files) ? List.of(fileOf(files)) : copiesOf(files));
         try (var all = Files.list(folder)) {
             for (Path file :
                     all.filter(doomed).filter(file -> !names.contains(file)).toList()) Files.deleteIfExists(file);
         }
     }
 
-    Path fileOf(FilesLink files) {
+    private Path fileOf(FilesLink files) {
         return folder.resolve(HexFormat.of().formatHex(vault.tag(files.item(newsroom))));
     }
 
@@ -175,13 +235,12 @@ public final class AttachmentStore {
         return Path.of(fileOf(files) + PARTIAL);
     }
 
-    /** The partial file is tried first, because a download may rename it at any moment. */
-    private FileChannel openToRead(FilesLink files) throws IOException {
-        try {
-            return FileChannel.open(partOf(files));
-        } catch (NoSuchFileException _) {
-            return FileChannel.open(fileOf(files));
-        }
+    private Path damagedOf(FilesLink files) {
+        return Path.of(fileOf(files) + DAMAGED);
+    }
+
+    private List<Path> copiesOf(FilesLink files) {
+        return List.of(partOf(files), fileOf(files), damagedOf(files));
     }
 
     private static byte[] readChunk(FileChannel channel, int index) throws IOException {

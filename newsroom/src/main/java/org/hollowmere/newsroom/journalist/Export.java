@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.attachment.SavedFiles;
 import org.hollowmere.newsroom.format.Encoding;
@@ -26,8 +28,12 @@ import org.hollowmere.node.problem.Problem;
 public final class Export {
     public static final String TRANSCRIPT = "messages.txt";
 
-    /** {@code files} has the attachments that were written, which are the first of them if not all have been fetched. */
-    public record Saved(ItemId letter, boolean afterGap, List<Path> files) {}
+    /** {@code byNumber} has the attachments that were written: not those that are damaged, or have not been fetched. */
+    public record Saved(ItemId letter, boolean afterGap, SortedMap<Integer, Path> byNumber) {
+        public List<Path> files() {
+            return List.copyOf(byNumber.values());
+        }
+    }
 
     private Export() {}
 
@@ -44,7 +50,7 @@ public final class Export {
                     transcript.write(heading);
                     for (Entry entry : contents.entries()) {
                         StoredLetter stored = desk.inbox().letter(entry.id());
-                        List<Path> files = saveFiles(desk, stored.letter(), folder, uses);
+                        SortedMap<Integer, Path> files = saveFiles(desk, stored.letter(), folder, uses);
                         if (!saved.isEmpty()) transcript.write('\n');
                         saved.add(new Saved(stored.id(), contents.hasGapBefore(stored.letter()), files));
                         transcript.write(describe(stored, saved.getLast()));
@@ -68,14 +74,12 @@ public final class Export {
         if (saved.afterGap) text.append(Text.of("desk_gap")).append('\n');
         text.append(stored.heading()).append('\n');
         text.append(Text.printable(letter.text()).indent(2));
-        for (int i = 0; i < saved.files.size(); i++) {
+        saved.byNumber.forEach((i, file) -> {
             String cleaned = letter.attachments().get(i).cleaned() ? " (" + Text.of("desk_cleaned") + ")" : "";
-            text.append(Text.of("desk_saved_file", saved.files.get(i)))
-                    .append(cleaned)
-                    .append('\n');
-        }
+            text.append(Text.of("desk_saved_file", file)).append(cleaned).append('\n');
+        });
         FilesLink link = letter.files();
-        if (link != null && saved.files.size() < letter.attachments().size()) {
+        if (link != null && saved.byNumber.size() < letter.attachments().size()) {
             boolean lost = stored.marks().contains(Mark.FILES_LOST);
             text.append(Text.of(
                             lost ? "desk_files_lost" : "desk_files_pending",
@@ -88,15 +92,19 @@ public final class Export {
     }
 
     /** Equal names are numbered by {@code uses}, and not by trying each number, since a stranger can send very many. */
-    private static List<Path> saveFiles(JournalistStore desk, Letter letter, Path folder, Map<String, Integer> uses)
-            throws IOException {
-        var files = new ArrayList<Path>();
+    private static SortedMap<Integer, Path> saveFiles(
+            JournalistStore desk, Letter letter, Path folder, Map<String, Integer> uses) throws IOException {
+        var files = new TreeMap<Integer, Path>();
         for (int i = 0; i < letter.attachments().size(); i++) {
             String name = FileNames.harmless(List.of(letter.attachments().get(i).name()))
                     .getFirst();
             int use = uses.merge(name.toLowerCase(Locale.ROOT), 1, Integer::sum);
             String numbered = use == 1 ? name : use + "-" + name;
-            if (desk.attachments().has(letter, i)) files.add(save(desk, letter, i, folder, numbered));
+            try {
+                if (desk.attachments().has(letter, i)) files.put(i, save(desk, letter, i, folder, numbered));
+            } catch (AttachmentStore.Damaged _) {
+                // It now counts as not fetched, and must not cost the rest of the thread.
+            }
         }
         return files;
     }

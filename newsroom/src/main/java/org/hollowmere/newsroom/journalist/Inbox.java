@@ -71,6 +71,12 @@ public final class Inbox {
                 record -> seen.put(ItemId.read(record), new Seen(Encoding.number(record), Encoding.number(record))));
         vault.forEach(
                 Vault.Kind.LABELS, record -> index.label(new ThreadId(record.bytes(Id.SIZE)), Labels.read(record)));
+        // Damage to a record's kind or tag hides whose it was, but a letter's words come and go with it.
+        for (ItemId id : seen.keySet()) {
+            if (index.get(id).isEmpty()
+                    && vault.get(Vault.Kind.WORDS, id, WireReader::rest).isPresent())
+                vault.onMissing(Vault.Kind.LETTER, id);
+        }
         // So that the hosts' copies can take their place.
         seen.keySet().removeIf(id -> vault.isDamaged(Vault.Kind.LETTER, id));
         eraseUnlinkedFiles(List.of());

@@ -48,7 +48,7 @@ public final class JournalistStore implements AutoCloseable {
         NewsroomId newsroom = profile.invitation().newsroom();
         warnings = new StoredWarnings(vault);
         keyring = new Keyring(vault, warnings);
-        attachments = new AttachmentStore(folder.resolve(FILES), vault, newsroom);
+        attachments = new AttachmentStore(folder.resolve(FILES), vault, newsroom, warnings);
         inbox = new Inbox(vault, newsroom, attachments);
     }
 
@@ -239,6 +239,8 @@ public final class JournalistStore implements AutoCloseable {
 
     static void checkVacant(Path folder) throws Problem {
         if (Files.exists(folder.resolve(VAULT))) throw Text.problem("desk_exists", folder);
+        // SQLite may play a journal into the new vault, and the new desk would erase the files that it does not know.
+        if (Files.exists(folder.resolve(VAULT + "-journal"))) throw Text.problem("desk_remains", folder);
     }
 
     /** The vault is the last thing to appear, so a folder that has one is a whole desk. */

@@ -26,7 +26,8 @@ public final class StoredWarnings {
         UNOPENED,
         NEVER_CONFIRMED,
         REPLY_NOT_KEPT,
-        FILES_LOST
+        FILES_LOST,
+        FILES_DAMAGED
     }
 
     private record Warning(Topic topic, int times, String detail) {
@@ -82,9 +83,9 @@ public final class StoredWarnings {
     }
 
     /** For a warning about the disk itself. If that refuses this too, it lasts until the desk is locked. */
-    void raiseIfPossible(Topic topic) {
+    void raiseIfPossible(Topic topic, String detail) {
         try {
-            raise(topic);
+            raise(topic, detail);
         } catch (IOException _) {
             // It is in memory.
         }

@@ -1,11 +1,14 @@
 package org.hollowmere.newsroom.journalist;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -75,6 +78,16 @@ final class Vault implements Closeable {
 
     private record Row(byte[] tag, byte[] value) {}
 
+    private record NumberedRow(long number, String kind, Row row) {
+        /** Damage may have made any column NULL. */
+        static NumberedRow read(ResultSet columns) throws SQLException {
+            byte[] none = new byte[0];
+            var row = new Row(
+                    requireNonNullElse(columns.getBytes(3), none), requireNonNullElse(columns.getBytes(4), none));
+            return new NumberedRow(columns.getLong(1), String.valueOf(columns.getString(2)), row);
+        }
+    }
+
     private record Place(Kind kind, String tag) {
         Place(Kind kind, byte[] tag) {
             this(kind, HexFormat.of().formatHex(tag));
@@ -111,7 +124,10 @@ final class Vault implements Closeable {
                     .orElseThrow(() -> new IOException("it has no key"));
             var vault = new Vault(database, master, decrypt(stretch(passphrase, master.salt), master.wrapped));
             // A damaged index hides records without an error, and any of them may be a letter.
-            if (!database.isSound()) vault.damaged.add(new Place(Kind.LETTER, ""));
+            if (!database.isSound()) {
+                vault.damaged.add(new Place(Kind.LETTER, ""));
+                vault.tryRebuildIndex();
+            }
             return Optional.of(vault);
         } catch (Malformed _) {
             database.close();
@@ -146,7 +162,7 @@ final class Vault implements Closeable {
     synchronized void put(Kind kind, @Nullable Id id, Consumer<WireWriter> record) throws IOException {
         byte[] tag = tag(id);
         byte[] nonce = Bytes.random(random, NONCE);
-        byte[] sealed = encrypt(recordKey(kind, tag, nonce), Encoding.bytesOf(record));
+        byte[] sealed = encrypt(recordKey(kind.name(), tag, nonce), Encoding.bytesOf(record));
         write(kind, new Row(tag, new WireWriter().bytes(nonce).bytes(sealed).toBytes()));
     }
 
@@ -196,6 +212,11 @@ final class Vault implements Closeable {
         return !damaged.isEmpty() && damaged.contains(new Place(kind, tag(id)));
     }
 
+    /** Counts as damaged a record that should be there, and is not. */
+    synchronized void onMissing(Kind kind, Id id) {
+        damaged.add(new Place(kind, tag(id)));
+    }
+
     synchronized boolean hasAny(Kind kind) throws IOException {
         return database.number("SELECT EXISTS (SELECT 1 FROM records WHERE kind = ?)", kind.name()) == 1;
     }
@@ -225,9 +246,9 @@ final class Vault implements Closeable {
         try (Vault copy = create(file, master, key)) {
             copy.transaction(() -> {
                 for (Kind kind : kinds) {
-                    List<Row> page = page(kind, new byte[0]);
-                    for (; !page.isEmpty(); page = page(kind, page.getLast().tag)) {
-                        for (Row row : page) copy.write(kind, row);
+                    List<NumberedRow> page = pageOfTable(kind, Long.MIN_VALUE);
+                    for (; !page.isEmpty(); page = pageOfTable(kind, page.getLast().number)) {
+                        for (NumberedRow each : page) copy.write(kind, each.row);
                     }
                 }
             });
@@ -255,24 +276,66 @@ final class Vault implements Closeable {
                 PAGE);
     }
 
+    /** Without the index, which may be damaged past mending. */
+    private List<NumberedRow> pageOfTable(Kind kind, long after) throws IOException {
+        return database.query(
+                "SELECT rowid, kind, tag, value FROM records NOT INDEXED WHERE kind = ? AND rowid > ? ORDER BY rowid LIMIT ?",
+                NumberedRow::read,
+                kind.name(),
+                after,
+                PAGE);
+    }
+
+    /**
+     * A record's kind and tag are both in its row and in the index. Where they differ, the right ones are those under which
+     * it opens. If whole pages are damaged nothing is changed, since rebuilding could hide that rows have been lost.
+     */
+    private void tryRebuildIndex() {
+        try {
+            if (!database.hasSoundPages()) return;
+            List<NumberedRow> asIndexed = database.query("""
+                    SELECT i.rowid, i.kind, i.tag, t.value
+                    FROM records i INDEXED BY sqlite_autoindex_records_1 CROSS JOIN records t NOT INDEXED ON t.rowid = i.rowid
+                    WHERE +i.kind IS NOT +t.kind OR +i.tag IS NOT +t.tag ORDER BY i.kind, i.tag""", NumberedRow::read);
+            database.transaction(() -> {
+                database.update("REINDEX");
+                for (NumberedRow each : asIndexed) {
+                    if (tryDecrypt(each.kind, each.row).isEmpty()) continue;
+                    database.update(
+                            "UPDATE records SET kind = ?, tag = ? WHERE rowid = ?",
+                            each.kind,
+                            each.row.tag,
+                            each.number);
+                }
+            });
+        } catch (IOException _) {
+            // The desk warns of the damage at each unlock, and a backup does not copy the index.
+        }
+    }
+
     private void write(Kind kind, Row row) throws IOException {
         database.update("REPLACE INTO records VALUES (?, ?, ?)", kind.name(), row.tag, row.value);
         damaged.remove(new Place(kind, row.tag));
     }
 
     private Optional<byte[]> open(Kind kind, Row row) {
+        Optional<byte[]> record = tryDecrypt(kind.name(), row);
+        if (record.isEmpty()) damaged.add(new Place(kind, row.tag));
+        return record;
+    }
+
+    private Optional<byte[]> tryDecrypt(String kind, Row row) {
         try {
             var in = new WireReader(row.value);
             return Optional.of(decrypt(recordKey(kind, row.tag, in.bytes(NONCE)), in.rest()));
         } catch (Malformed _) {
-            damaged.add(new Place(kind, row.tag));
             return Optional.empty();
         }
     }
 
     /** Used once, and only for this place in the vault. */
-    private byte[] recordKey(Kind kind, byte[] tag, byte[] nonce) {
-        return Platform.current().crypto().hmac(key, Bytes.ascii("record "), tag, nonce, Bytes.ascii(kind.name()));
+    private byte[] recordKey(String kind, byte[] tag, byte[] nonce) {
+        return Platform.current().crypto().hmac(key, Bytes.ascii("record "), tag, nonce, Bytes.ascii(kind));
     }
 
     private static byte[] stretch(String passphrase, byte[] salt) {

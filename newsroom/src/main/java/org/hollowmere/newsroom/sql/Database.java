@@ -126,8 +126,17 @@ public final class Database implements Closeable {
 
     /** Whether SQLite's own structures are intact. It reads the whole file. */
     public boolean isSound() {
+        return passes("integrity_check");
+    }
+
+    /** Like {@link #isSound}, but it does not compare the indexes with their tables. */
+    public boolean hasSoundPages() {
+        return passes("quick_check");
+    }
+
+    private boolean passes(String check) {
         try {
-            return query("PRAGMA integrity_check(1)", row -> row.getString(1)).equals(List.of("ok"));
+            return query("PRAGMA " + check + "(1)", row -> row.getString(1)).equals(List.of("ok"));
         } catch (IOException _) {
             return false;
         }
