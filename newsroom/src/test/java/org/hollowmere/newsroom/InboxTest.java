@@ -126,6 +126,19 @@ class InboxTest {
     }
 
     @Test
+    void aDeskThatCannotOpenATipDoesNotEndItsNotice(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "Before Ben joined");
+            newsroom.hire("Ben").close();
+            newsroom.sync(newsroom.unlock(root.resolve("Ben")));
+            assertThat(statusAfterRestart(newsroom).daysToFirstUnseenExpiry()).hasValue(31);
+            newsroom.sync(ada);
+            assertThat(statusAfterRestart(newsroom).daysToFirstUnseenExpiry()).isEmpty();
+        }
+    }
+
+    @Test
     void aSmallFilePreemptsALargeOneThatIsBeingFetched(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");

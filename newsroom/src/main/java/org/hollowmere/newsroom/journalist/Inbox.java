@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -31,12 +32,24 @@ import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.hollowmere.newsroom.sql.Database;
-import org.jspecify.annotations.Nullable;
 
 /** A journalist's threads, and which items have been dealt with. Only an index is in memory. */
 public final class Inbox {
     /** An item is not fetched again before it {@code expires}, unless a roster after {@code lastRoster} comes. */
-    private record Seen(int expires, int lastRoster) {}
+    private record Seen(int expires, int lastRoster, boolean unopened) {
+        Seen(int expires, int lastRoster) {
+            this(expires, lastRoster, false);
+        }
+
+        /** Earlier versions wrote no flag. */
+        static Seen read(WireReader in) throws Malformed {
+            return new Seen(Encoding.number(in), Encoding.number(in), in.remaining() > 0 && in.flag());
+        }
+
+        void write(WireWriter out) {
+            out.u32(expires).u32(lastRoster).flag(unopened);
+        }
+    }
 
     /** What it takes to delete a letter that is not shown, such as a former colleague's reply, together with its thread. */
     private record Deferred(ItemId id, ThreadId thread, List<Tombstone> tombstones) {
@@ -66,9 +79,7 @@ public final class Inbox {
         this.attachments = attachments;
         outbox = new Outbox(vault, newsroom);
         vault.forEach(Vault.Kind.LETTER, record -> index.put(Entry.of(StoredLetter.read(record))));
-        vault.forEach(
-                Vault.Kind.SEEN,
-                record -> seen.put(ItemId.read(record), new Seen(Encoding.number(record), Encoding.number(record))));
+        vault.forEach(Vault.Kind.SEEN, record -> seen.put(ItemId.read(record), Seen.read(record)));
         vault.forEach(
                 Vault.Kind.LABELS, record -> index.label(new ThreadId(record.bytes(Id.SIZE)), Labels.read(record)));
         // Damage to a record's kind or tag hides whose it was, but a letter's words come and go with it.
@@ -283,8 +294,15 @@ public final class Inbox {
         return latest != null && expires <= latest.expires;
     }
 
-    /** An item that is not for this journalist has no letter. */
-    void add(Item item, @Nullable StoredLetter arrived) throws IOException {
+    /** Passes over an item that is junk, or is only for colleagues. A desk cannot tell which. */
+    synchronized void addUnopened(Item item) throws IOException {
+        if (hasSeen(item.id())) return;
+        var mark = new Seen(item.header().expires(), Integer.MAX_VALUE, true);
+        save(item.id(), mark);
+        seen.put(item.id(), mark);
+    }
+
+    void add(Item item, StoredLetter arrived) throws IOException {
         add(item, arrived, () -> {});
     }
 
@@ -293,22 +311,19 @@ public final class Inbox {
         add(reply.item(), letter, () -> outbox.add(reply));
     }
 
-    private synchronized void add(Item item, @Nullable StoredLetter arrived, Database.Changes alongside)
-            throws IOException {
+    private synchronized void add(Item item, StoredLetter arrived, Database.Changes alongside) throws IOException {
         ItemId id = item.id();
         var mark = new Seen(item.header().expires(), Integer.MAX_VALUE);
         if (hasSeen(id)) return;
-        StoredLetter letter = arrived == null ? null : place(arrived);
+        StoredLetter letter = place(arrived);
         vault.transaction(() -> {
             save(id, mark);
-            if (letter != null) {
-                vault.put(Vault.Kind.LETTER, id, letter::write);
-                saveWords(id, letter.letter());
-            }
+            vault.put(Vault.Kind.LETTER, id, letter::write);
+            saveWords(id, letter.letter());
             alongside.make();
         });
         seen.put(id, mark);
-        if (letter != null) index.put(Entry.of(letter));
+        index.put(Entry.of(letter));
     }
 
     /** A repeat is not news. */
@@ -376,11 +391,14 @@ public final class Inbox {
                 .toList();
     }
 
-    List<ItemId> tipsLackingFiles(int today) {
-        return lackingFiles(today).stream()
-                .filter(entry -> !entry.reply())
-                .map(Entry::id)
-                .toList();
+    /** What has been dealt with and is not here: items that did not open, and tips that lack files. */
+    List<ItemId> lacking(int today) {
+        Stream<ItemId> unopened = seen.entrySet().stream()
+                .filter(item -> item.getValue().unopened)
+                .map(Map.Entry::getKey);
+        Stream<ItemId> withoutFiles =
+                lackingFiles(today).stream().filter(entry -> !entry.reply()).map(Entry::id);
+        return Stream.concat(unopened, withoutFiles).toList();
     }
 
     /**
@@ -409,9 +427,6 @@ public final class Inbox {
     }
 
     private void save(ItemId id, Seen mark) throws IOException {
-        vault.put(
-                Vault.Kind.SEEN,
-                id,
-                out -> out.bytes(id.reveal()).u32(mark.expires).u32(mark.lastRoster));
+        vault.put(Vault.Kind.SEEN, id, out -> mark.write(out.bytes(id.reveal())));
     }
 }

@@ -122,7 +122,7 @@ final class LetterReader implements LogFetcher.Reader {
         SealedLetter.Opened opened = desk.keyring().open(item).orElse(null);
         if (opened == null) {
             desk.warnings().raise(StoredWarnings.Topic.UNOPENED);
-            inbox.add(item, null);
+            inbox.addUnopened(item);
             return;
         }
         Letter letter = opened.letter();
