@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
@@ -53,6 +55,46 @@ class ConversationTest {
             };
 
             newsroom.connect(ada).reply(source.thread().id(), "reply");
+            newsroom.sync(ben);
+            assertThat(FakeNewsroom.texts(ben)).containsExactly("tip", "reply");
+        }
+    }
+
+    @Test
+    void aReplyThatTheSourceDeletedShowsAsMissingOnlyOnDesksThatNeverHadIt(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            JournalistStore cy = newsroom.hire("Cy");
+            SourceKeys source = newsroom.newSource();
+            SourceKeys other = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.send(other, "unanswered");
+            newsroom.sync(cy);
+            replyAndHaveItDeleted(newsroom, ada, source);
+
+            for (JournalistStore desk : List.of(ada, ben, cy)) {
+                newsroom.sync(desk);
+                assertThat(notesOfMissingReplies(desk, source, root)).isEqualTo(desk.equals(ada) ? 0 : 1);
+                assertThat(notesOfMissingReplies(desk, other, root)).isZero();
+            }
+            // A new roster has the logs read again.
+            newsroom.send(source, "agreed");
+            newsroom.hire("Di");
+            newsroom.sync(ben);
+            assertThat(notesOfMissingReplies(ben, source, root)).isOne();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("one item serves the source and the colleagues, so the source's deletion erases it for all")
+    void aColleagueCanReadAReplyThatTheSourceHasDeleted(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            replyAndHaveItDeleted(newsroom, ada, source);
             newsroom.sync(ben);
             assertThat(FakeNewsroom.texts(ben)).containsExactly("tip", "reply");
         }
@@ -253,5 +295,21 @@ class ConversationTest {
                             "SELECT substr(value, 1, 48) FROM records WHERE kind = 'LETTER'", row -> row.getBytes(1))
                     .orElseThrow();
         }
+    }
+
+    private static void replyAndHaveItDeleted(FakeNewsroom newsroom, JournalistStore author, SourceKeys source)
+            throws Exception {
+        newsroom.sync(author);
+        newsroom.connect(author).reply(source.thread().id(), "reply");
+        SourceSession visit = newsroom.visit(source);
+        visit.delete(visit.read().replies().getFirst());
+    }
+
+    private static long notesOfMissingReplies(JournalistStore desk, SourceKeys source, Path root) throws Exception {
+        Path folder = Files.createTempDirectory(root, "saved");
+        Export.write(desk, source.thread().id(), folder);
+        return Files.readAllLines(folder.resolve(Export.TRANSCRIPT)).stream()
+                .filter(line -> line.equals(Text.of("desk_reply_missing")))
+                .count();
     }
 }

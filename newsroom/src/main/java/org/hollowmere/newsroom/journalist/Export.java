@@ -88,6 +88,8 @@ public final class Export {
         }
         if (stored.marks().contains(Mark.NEVER_CONFIRMED))
             text.append(Text.of("desk_never_confirmed")).append('\n');
+        if (stored.marks().contains(Mark.REPLY_MISSING))
+            text.append(Text.of("desk_reply_missing")).append('\n');
         return text.toString();
     }
 

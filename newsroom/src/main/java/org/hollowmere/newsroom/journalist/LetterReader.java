@@ -2,6 +2,7 @@ package org.hollowmere.newsroom.journalist;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
@@ -17,6 +18,7 @@ import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.Today;
+import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.rpc.LogFetcher;
@@ -39,6 +41,7 @@ final class LetterReader implements LogFetcher.Reader {
     private final Address self;
     private final Roster roster;
     private final Today today;
+    private final MissingReplies missingReplies;
 
     LetterReader(JournalistStore desk, Address self, Roster roster, Today today) {
         this.desk = desk;
@@ -46,6 +49,7 @@ final class LetterReader implements LogFetcher.Reader {
         this.roster = roster;
         this.today = today;
         inbox = desk.inbox();
+        missingReplies = new MissingReplies(inbox);
     }
 
     /** How far the desk has dealt with a host's log, under whichever roster. */
@@ -88,6 +92,24 @@ final class LetterReader implements LogFetcher.Reader {
             if (inbox.hasSeen(item) && inbox.outbox().isUnconfirmed(item))
                 inbox.outbox().onSent(item);
             inbox.onDeletedElsewhere(item);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void onTombstones(List<Tombstone> tombstones) {
+        List<Item.Header> neverFetched = tombstones.stream()
+                .filter(tombstone -> !inbox.hasSeen(tombstone.item(roster.newsroom())))
+                .map(Tombstone::header)
+                .filter(header -> header.kind() == Item.Kind.LETTER && !inbox.mayHaveForgotten(header.expires()))
+                .filter(header -> header.day() >= roster.oldestStoredDay(today.network()) && !today.isInFuture(header))
+                .toList();
+        try {
+            // So that no thread is deleted meanwhile.
+            synchronized (inbox) {
+                missingReplies.markThreadsOf(neverFetched);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

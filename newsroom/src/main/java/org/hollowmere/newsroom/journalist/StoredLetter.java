@@ -28,7 +28,9 @@ public record StoredLetter(
         /** A reply of ours that was given up before two hosts had confirmed it. */
         NEVER_CONFIRMED(4),
         /** Every host has answered, and none had all of its files, or their tombstone. */
-        FILES_LOST(8);
+        FILES_LOST(8),
+        /** A reply that came after this letter, or about then, was deleted from the hosts before this desk had fetched it. */
+        REPLY_MISSING(16);
 
         private final int bit;
 

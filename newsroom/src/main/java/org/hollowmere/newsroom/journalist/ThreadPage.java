@@ -190,6 +190,7 @@ final class ThreadPage implements AutoCloseable {
                 "any_cleaned",
                 !letter.isReply() && letter.attachments().stream().anyMatch(Letter.Attachment::cleaned));
         values.put("never_confirmed", stored.marks().contains(Mark.NEVER_CONFIRMED));
+        values.put("reply_missing", stored.marks().contains(Mark.REPLY_MISSING));
         values.put("unconfirmed", inbox.outbox().isUnconfirmed(stored.id()));
         return values;
     }

@@ -14,6 +14,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.ProofOfWork;
+import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.protocol.Cursor;
@@ -53,6 +54,9 @@ public final class LogFetcher {
 
         default void onDeleted(ItemId item) {}
 
+        /** Of one batch of a host's log, once its items have been accepted, and before {@link #onReadUpTo}. */
+        default void onTombstones(List<Tombstone> tombstones) {}
+
         /** Everything in the host's log up to there has been accepted or was not wanted. */
         default void onReadUpTo(Address host, Cursor cursor) {}
 
@@ -86,11 +90,12 @@ public final class LogFetcher {
         }
     }
 
-    private record Batch(Set<ItemId> items, Set<ItemId> deleted, Response.Listing lastPage) {}
+    private record Batch(Set<ItemId> items, List<Tombstone> tombstones, Response.Listing lastPage) {}
 
     /** Where we are in one host's log. */
     private static final class Position {
         final Set<ItemId> pending = new LinkedHashSet<>();
+        List<Tombstone> tombstones = List.of();
         Cursor cursor;
         boolean more = true;
 
@@ -161,7 +166,7 @@ public final class LogFetcher {
     private Batch list(HostClient host, Cursor from) throws IOException {
         long startedAt = Platform.current().nanoTime();
         var items = new LinkedHashSet<ItemId>();
-        var deleted = new LinkedHashSet<ItemId>();
+        var tombstones = new ArrayList<Tombstone>();
         Cursor cursor = from;
         for (int pages = 1; ; pages++) {
             Response.Listing page = host.ask(reader.list(host.address(), cursor), Response.Listing.class);
@@ -170,12 +175,11 @@ public final class LogFetcher {
                     .map(Response.Listing.Entry::item)
                     .filter(reader::wants)
                     .forEach(items::add);
-            page.deletions()
-                    .forEach(deletion -> deleted.add(deletion.tombstone().item(hosts.newsroom())));
+            page.deletions().forEach(deletion -> tombstones.add(deletion.tombstone()));
             boolean enough = pages == MAX_PAGES
                     || items.size() >= Response.Listing.PAGE
                     || Futures.hasPassed(timeouts.straggler().dividedBy(2), startedAt);
-            if (enough || !page.more()) return new Batch(items, deleted, page);
+            if (enough || !page.more()) return new Batch(items, tombstones, page);
             cursor = page.next();
         }
     }
@@ -192,7 +196,8 @@ public final class LogFetcher {
     }
 
     private void take(Batch batch, Set<ItemId> deleted, Position position) {
-        batch.deleted.forEach(reader::onDeleted);
+        batch.tombstones.forEach(tombstone -> reader.onDeleted(tombstone.item(hosts.newsroom())));
+        position.tombstones = batch.tombstones;
         batch.items.stream().filter(item -> !deleted.contains(item)).forEach(position.pending::add);
         position.cursor = batch.lastPage.next();
         position.more = batch.lastPage.more();
@@ -231,6 +236,7 @@ public final class LogFetcher {
         // The host no longer has the rest. A stranger can cause that by deleting junk, so it must not end the fetch.
         readAll &= position.pending.isEmpty();
         position.pending.clear();
+        reader.onTombstones(position.tombstones);
         reader.onReadUpTo(address, position.cursor);
         if (!position.more) busy.remove(address);
     }
