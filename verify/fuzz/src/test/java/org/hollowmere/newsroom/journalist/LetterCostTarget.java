@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.fuzz.Input;
@@ -61,7 +61,7 @@ public final class LetterCostTarget implements Target {
         long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         var stored = new StoredLetter(new ItemId(new byte[Id.SIZE]), "", Set.of(), FILES.tombstone(), letter);
         var _ = ThreadIndex.Entry.of(stored);
-        var _ = Export.describe(stored, new Export.Saved(stored.id(), false, List.of()));
+        var _ = Export.describe(stored, new Export.Saved(stored.id(), false, new TreeMap<>()));
         for (int i = 0; i < letter.attachments().size(); i++) FileNames.forSaving(letter, i);
         int longest = Letter.MAX_TEXT_BYTES + Letter.MAX_ATTACHMENTS * (Letter.MAX_FILE_NAME_BYTES + 1);
         if (Search.wordsOf(letter).getBytes(UTF_8).length > MAX_GROWTH_ON_DISK * longest)
