@@ -478,3 +478,51 @@ async def the_largest_letter(room):
         tip.err[-300:],
         over,
     )
+
+
+@story("desks")
+async def a_wrong_bit_in_a_desks_file(room):
+    await room.open()
+    tip, text = await room.sent("s", file_of(700_000)), await room.sent("s")
+    thread = (await room.desk("list", "Ada")).rows[0]["id"]
+    file = next(room.home("Ada").glob("attachments/*"))
+    damaged = bytearray(file.read_bytes())
+    damaged[300_000] ^= 1
+    file.write_bytes(damaged)
+    backup = await room.desk("backup", "Ada", room.dir / "backup", json=False)
+    room.claim("T31", backup.says("is damaged"), "a backup tells of a damaged file", backup)
+    first = await room.read("Ada", thread)
+    room.claim("T29", whole(first, text), "the rest of its thread can be read", first)
+    room.claim("T2", whole(inbox := await room.inbox("Ada"), tip), "and the file is fetched again", inbox)
+
+
+@story("desks")
+async def a_backup_during_a_download(room):
+    await room.open(desks=("Ada", "Ben"))
+    tip = await room.sent("s", file_of(20_000, "small"), file_of(20_000_000, "large"))
+
+    def has_begun():
+        with contextlib.suppress(OSError):
+            return any(f.stat().st_size > 1 << 20 for f in room.home("Ada").glob("attachments/*.part"))
+
+    await room.desk("list", "Ada", kill=has_begun)
+    await room.desk("delete", "Ben", (await room.desk("list", "Ben")).rows[0]["id"])
+    before = await room.inbox("Ada")
+    await room.desk("backup", "Ada", room.dir / "backup", json=False)
+    room.homes["Ada"] = room.dir / "restored"
+    await room.desk("restore", "Ada", room.dir / "backup", json=False)
+    after = await room.inbox("Ada")
+    files = before.row(tip.msg)["files"]
+    room.claim("T31", files and after.row(tip.msg)["files"] == files, "it has the files that had come", before, after)
+
+
+@story("desks")
+async def a_reply_is_deleted_before_a_colleague_has_it(room):
+    await room.open(desks=("Ada", "Ben"))
+    await room.sent("s")
+    await room.reply("Ada", first_thread(await room.inbox("Ada")))
+    await room.replies("s", delete=True)
+    await room.sent("s")
+    ada, ben = await room.inbox("Ada"), await room.inbox("Ben")
+    missing = [any(row["reply_missing"] for row in inbox.rows) for inbox in (ada, ben)]
+    room.claim("T7", missing == [False, True], "only the colleague is shown that a reply is missing", ada, ben)
