@@ -3,10 +3,14 @@ package org.hollowmere.daemon.bytes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.garlic.LeaseSet;
+import org.hollowmere.core.netdb.client.Aliases;
+import org.hollowmere.core.netdb.client.LookupClient;
+import org.hollowmere.core.netdb.record.Alias;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
@@ -43,6 +47,7 @@ public final class ByteDestination {
     private final Map<Stream, ByteStream> streams = new HashMap<>();
     private final Destination destination;
     private final Datagrams datagrams;
+    private int pendingLookups;
     private boolean closed;
 
     ByteDestination(
@@ -84,6 +89,30 @@ public final class ByteDestination {
         });
     }
 
+    /** As {@link HostName#find}. */
+    void lookUp(Alias alias, Consumer<Address> found, Consumer<Reason> failed) {
+        var answer = new Aliases.Answer() {
+            @Override
+            public void onFound(Address address) {
+                pendingLookups--;
+                found.accept(address);
+            }
+
+            @Override
+            public void onFailed(LookupClient.Failure failure) {
+                pendingLookups--;
+                failed.accept(
+                        switch (failure) {
+                            case NOT_FOUND -> Reason.NOT_FOUND;
+                            case LAPSED, TIMEOUT -> Reason.TIMEOUT;
+                            case NOT_READY -> Reason.NOT_READY;
+                        });
+            }
+        };
+        pendingLookups++;
+        destination.aliases().lookUp(alias, address -> I2pKeys.aliasOf(address).equals(alias), answer);
+    }
+
     /** Drops the datagram if the stream to that peer has no room. */
     public void sendDatagram(Address peer, StreamHeader header, byte[] payload) {
         datagrams.send(peer, header, payload);
@@ -98,9 +127,11 @@ public final class ByteDestination {
         return !streams.values().stream().allMatch(ByteStream::isOverForWriting);
     }
 
-    /** Whether peers have received everything that local applications have written. */
+    /** Whether peers have received everything that local applications have written. Some may be waiting for a name. */
     public boolean isFlushed() {
-        return datagrams.isFlushed() && streams.values().stream().allMatch(ByteStream::isFlushed);
+        return pendingLookups == 0
+                && datagrams.isFlushed()
+                && streams.values().stream().allMatch(ByteStream::isFlushed);
     }
 
     /** Goes offline, which resets every unfinished stream. */

@@ -3,8 +3,6 @@ package org.hollowmere.daemon.bytes;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.netdb.client.Aliases;
-import org.hollowmere.core.netdb.client.LookupClient;
 import org.hollowmere.core.netdb.record.Alias;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.wire.Base32;
@@ -32,29 +30,8 @@ public record HostName(Id id) {
 
     /** Resolves the name. Calls one of the two callbacks once, possibly before it returns. */
     public void find(ByteDestination through, Consumer<Address> found, Consumer<Reason> failed) {
-        if (!(id instanceof Alias alias)) {
-            found.accept((Address) id);
-            return;
-        }
-        var answer = new Aliases.Answer() {
-            @Override
-            public void onFound(Address address) {
-                found.accept(address);
-            }
-
-            @Override
-            public void onFailed(LookupClient.Failure failure) {
-                failed.accept(
-                        switch (failure) {
-                            case NOT_FOUND -> Reason.NOT_FOUND;
-                            case LAPSED, TIMEOUT -> Reason.TIMEOUT;
-                            case NOT_READY -> Reason.NOT_READY;
-                        });
-            }
-        };
-        through.destination()
-                .aliases()
-                .lookUp(alias, address -> I2pKeys.aliasOf(address).equals(alias), answer);
+        if (id instanceof Alias alias) through.lookUp(alias, found, failed);
+        else found.accept((Address) id);
     }
 
     private static String lastLabel(String name, String suffix) throws Malformed {

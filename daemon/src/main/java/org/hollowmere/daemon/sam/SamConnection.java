@@ -59,7 +59,7 @@ final class SamConnection implements LocalSocket.Handler {
         if (over) return;
         socket.watchInput(input.length < MAX_INPUT);
         // A client may shut its output and still wait for a name. One that waits for a session has given up.
-        if (socket.hasInputEnded() && (!answering || sessions.current() != null)) socket.closeWith(new byte[0]);
+        if (socket.hasInputEnded() && (!answering || sessions.isInUse())) socket.closeWith(new byte[0]);
     }
 
     @Override

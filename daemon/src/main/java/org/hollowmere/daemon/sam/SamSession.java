@@ -24,7 +24,7 @@ final class SamSession implements ByteDestination.Listener {
     /** Anyone who knows the name can keep it from being stored, and the destination works without it. */
     private static final long ALIAS_WITHIN_MILLIS = 10_000;
 
-    private static final long LINGER_MILLIS = 15_000;
+    static final long LINGER_MILLIS = 15_000;
     static final long LINGER_CHECK_MILLIS = 100;
 
     private final boolean primary;

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.bytes.ByteDestinations;
 import org.hollowmere.daemon.sam.SamError.Result;
@@ -26,15 +27,18 @@ final class SamSessions {
         this.reactor = reactor;
     }
 
-    /** Whether an earlier session with these keys is still sending what its client wrote. */
-    boolean isClosing(Seed keys) {
-        SamSession earlier = byAddress.get(keys.address(crypto));
-        return earlier != null && earlier.isClosing();
-    }
-
-    SamSession open(String id, Seed keys, boolean primary, Runnable whenReady, Runnable whenFailed) throws SamError {
+    /**
+     * Returns null while the keys are held by a session that is closing, or if {@code mayWaitForRoom} and such a session
+     * may make room.
+     */
+    @Nullable
+    SamSession open(
+            String id, Seed keys, boolean primary, boolean mayWaitForRoom, Runnable whenReady, Runnable whenFailed)
+            throws SamError {
         requireUnused(id);
         Address address = keys.address(crypto);
+        SamSession earlier = byAddress.get(address);
+        if (earlier != null && earlier.isClosing()) return null;
         if (byteDestinations.isOpen(keys)) throw new SamError(Result.DUPLICATED_DEST, "that destination is in use");
         try {
             var session = new SamSession(keys, primary, byteDestinations, reactor, whenReady, whenFailed);
@@ -42,6 +46,9 @@ final class SamSessions {
             if (primary) owners.put(id, session);
             return session;
         } catch (Refused refused) {
+            boolean roomMayCome = refused.reason() == Reason.NO_CAPACITY
+                    && byAddress.values().stream().anyMatch(SamSession::isClosing);
+            if (mayWaitForRoom && roomMayCome) return null;
             throw SamError.of(refused.reason());
         }
     }

@@ -8,6 +8,7 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.bytes.I2pKeys;
 import org.hollowmere.daemon.bytes.LocalSocket;
+import org.hollowmere.node.Reactor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * never read, so none can shorten a tunnel.
  */
 final class SessionCommands {
+    /** By then, every session that was closing when the command came has gone. */
+    private static final long LONGEST_WAIT_MILLIS = SamSession.LINGER_MILLIS + 1_000;
+
     private final LocalSocket socket;
     private final SamBridge bridge;
     private final Consumer<String> answerLate;
@@ -33,12 +37,17 @@ final class SessionCommands {
         return session;
     }
 
+    /** Whether the connection has a session, or waits to create one. */
+    boolean isInUse() {
+        return session != null || (waiting != null && waiting.isSet());
+    }
+
     /** True if the answer is still to come. */
     boolean execute(Command command, Version version) throws SamError {
         String named = command.required("ID");
         switch (command.verb()) {
             case "SESSION CREATE" -> {
-                create(named, command, version);
+                create(named, command, version, bridge.ports.reactor().now() + LONGEST_WAIT_MILLIS);
                 return true;
             }
             case "SESSION ADD" -> bridge.sessions.add(named, subsession(primary(), command, version));
@@ -62,26 +71,27 @@ final class SessionCommands {
         session = null;
     }
 
-    private void create(String named, Command command, Version version) throws SamError {
+    private void create(String named, Command command, Version version, long waitUntil) throws SamError {
         if (session != null) throw new SamError("this connection has a session already");
         String given = command.required("DESTINATION");
         String key = given.equals("TRANSIENT")
                 ? I2pKeys.revealPrivateKey(bridge.byteDestinations.newKeys(), bridge.crypto)
                 : given;
         Seed keys = parse(key);
-        if (bridge.sessions.isClosing(keys)) {
-            waiting = bridge.ports
-                    .reactor()
-                    .after(SamSession.LINGER_CHECK_MILLIS, () -> createLate(named, command, version));
-            return;
-        }
+        Reactor reactor = bridge.ports.reactor();
         boolean primary = style(command).equals("PRIMARY") || style(command).equals("MASTER");
         SamSession created = bridge.sessions.open(
                 named,
                 keys,
                 primary,
+                reactor.now() < waitUntil,
                 () -> answerLate.accept("SESSION STATUS RESULT=OK DESTINATION=" + key),
                 this::giveUp);
+        if (created == null) {
+            waiting =
+                    reactor.after(SamSession.LINGER_CHECK_MILLIS, () -> createLate(named, command, version, waitUntil));
+            return;
+        }
         try {
             if (!primary) bridge.sessions.add(named, subsession(created, command, version));
         } catch (SamError error) {
@@ -92,9 +102,9 @@ final class SessionCommands {
         id = named;
     }
 
-    private void createLate(String named, Command command, Version version) {
+    private void createLate(String named, Command command, Version version, long waitUntil) {
         try {
-            create(named, command, version);
+            create(named, command, version, waitUntil);
         } catch (SamError error) {
             answerLate.accept("SESSION STATUS " + error.fields());
         }

@@ -81,6 +81,18 @@ class SamDatagramTest {
         assertThat(receive()).isEqualTo("fine");
     }
 
+    @Test
+    void aDatagramToANameArrivesThoughItsSenderLeavesAtOnce() throws Exception {
+        var alice = sam.create("STYLE=DATAGRAM ID=alice");
+        var bob = sam.create("STYLE=DATAGRAM ID=bob");
+        alice.control()
+                .write("DATAGRAM SEND SIZE=3 DESTINATION=" + bob.name() + "\nhi\n")
+                .close();
+
+        assertThat(bob.control().readLine()).startsWith("DATAGRAM RECEIVED");
+        assertThat(bob.control().readLine()).isEqualTo("hi");
+    }
+
     private static void add(TcpApp control, String options) {
         assertThat(control.ask("SESSION ADD " + options)).startsWith("SESSION STATUS RESULT=OK");
     }

@@ -120,6 +120,32 @@ class SamSessionTest {
                 .isEqualTo(me);
     }
 
+    @Test
+    void aNewSessionWaitsForThePlaceOfOneThatIsClosing() throws IOException {
+        bench.network.maxDestinations = 1;
+        var first = sam.create("STYLE=STREAM ID=a");
+        String create = "SESSION CREATE STYLE=STREAM ID=b DESTINATION=TRANSIENT";
+        TcpApp again = sam.hello();
+        assertThat(again.ask(create)).contains("no_capacity");
+
+        first.control().close();
+        bench.reactor.runFor(1);
+        assertThat(again.ask(create)).contains("RESULT=OK");
+    }
+
+    @Test
+    void aClientThatLeavesWhileItWaitsGetsNoSession() throws IOException {
+        var first = sam.create("STYLE=STREAM ID=a");
+        TcpApp again = sam.hello();
+        first.control().close();
+        bench.reactor.runFor(1);
+        again.write("SESSION CREATE STYLE=STREAM ID=a DESTINATION=" + first.privateKey() + "\n")
+                .close();
+
+        bench.reactor.runFor(500);
+        assertThat(bench.network.online()).isEmpty();
+    }
+
     private static byte[] decode(String text) {
         return Base64.getDecoder().decode(text.replace('-', '+').replace('~', '/'));
     }

@@ -141,6 +141,21 @@ class SamStreamTest {
     }
 
     @Test
+    void alsoIfTheClientLeavesWhileTheNameIsLookedUp() throws Exception {
+        TcpApp acceptor = sam.hello().write("STREAM ACCEPT ID=bob SILENT=true\n");
+        sam.hello()
+                .write("STREAM CONNECT ID=alice SILENT=true DESTINATION=" + bob.name() + "\nhello\n")
+                .close();
+        bench.reactor.runFor(20);
+        alice.control().close();
+
+        assertThat(acceptor.readLine()).isEqualTo("hello");
+        assertThat(acceptor.ending()).isEqualTo(TcpApp.Ending.CLOSED);
+        bench.reactor.runFor(2_000);
+        assertThat(bench.network.online()).hasSize(1);
+    }
+
+    @Test
     void theEndOfASessionResetsItsOpenStreams() throws IOException {
         TcpApp acceptor = sam.hello().write("STREAM ACCEPT ID=bob SILENT=true\n");
         TcpApp caller = sam.hello();

@@ -141,7 +141,8 @@ public final class FakeRouter implements Opener {
         public void lookUp(Alias alias, Predicate<Address> isNamed, Aliases.Answer answer) {
             send(() -> {
                 Address found = named.get(alias);
-                if (found != null && isNamed.test(found)) answer.onFound(found);
+                if (destinations.get(address) != this) answer.onFailed(LookupClient.Failure.NOT_READY);
+                else if (found != null && isNamed.test(found)) answer.onFound(found);
                 else answer.onFailed(failureOfAliases);
             });
         }

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Objects;
+import org.hollowmere.core.wire.Base32;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.bytes.Bench;
+import org.hollowmere.daemon.bytes.I2pKeys;
 import org.hollowmere.daemon.bytes.TcpApp;
 import org.hollowmere.daemon.fixture.FreePorts;
 
@@ -18,7 +21,12 @@ final class SamClient {
         SamBridge.start(port, bench.ports, bench.byteDestinations, bench.network.crypto);
     }
 
-    record Created(TcpApp control, String privateKey, String destination) {}
+    record Created(TcpApp control, String privateKey, String destination) {
+        String name() throws Malformed {
+            return Base32.encode(I2pKeys.aliasOf(I2pKeys.parseDestination(destination))
+                            .reveal()) + ".b32.i2p";
+        }
+    }
 
     static String field(String reply, String key) {
         return Objects.requireNonNull(new Command(reply).option(key), reply);
