@@ -18,6 +18,12 @@ final class ReceiveWindow {
 
     private static final long RECENT_HALF_LIFE_MILLIS = 4_000;
 
+    /**
+     * A blocked peer gets back the first {@link #FIRST} bytes that are read in each such period, even from a window that
+     * is shrinking. It would otherwise take a slow reader for one that has stopped.
+     */
+    private static final long ASSURED_PERIOD_MILLIS = 60_000;
+
     private static final int SMALL_BUFFER = 512;
 
     private final Quota quota;
@@ -29,6 +35,8 @@ final class ReceiveWindow {
     private int readSinceGrant;
     private long readRecently;
     private long halvedAt;
+    private long periodEnd;
+    private int grantedInPeriod;
 
     ReceiveWindow(Quota quota, Reactor reactor) {
         this.quota = quota;
@@ -69,16 +77,21 @@ final class ReceiveWindow {
 
     /** Whether there is enough new credit to be worth a message of its own. */
     boolean isGrantDue() {
-        return readSinceGrant >= Math.max(FIRST / 2, (FIRST + widening) / 8);
+        return readSinceGrant >= Math.max(FIRST / 2, (FIRST + widening) / 8) || assuredCredit() >= FIRST / 2;
     }
 
     /** The credit to put in a message that is being sent. */
     int grant() {
         int wanted = readRecently < FIRST / 2 ? 0 : (int) Math.min(WIDEST - FIRST, GROWTH * readRecently);
-        widening = quota.widen(widening, Math.max(wanted, unread + peerCredit - FIRST));
+        widening = quota.widen(widening, Math.max(wanted, unread + peerCredit + assuredCredit() - FIRST));
         int credit = (FIRST + widening - unread - peerCredit) / ByteFrame.CREDIT_UNIT * ByteFrame.CREDIT_UNIT;
         peerCredit += credit;
         readSinceGrant = 0;
+        if (reactor.now() >= periodEnd) {
+            periodEnd = reactor.now() + ASSURED_PERIOD_MILLIS;
+            grantedInPeriod = 0;
+        }
+        grantedInPeriod = Math.min(FIRST, grantedInPeriod + credit);
         return credit;
     }
 
@@ -86,6 +99,11 @@ final class ReceiveWindow {
         buffers.clear();
         setUnread(0);
         widening = quota.widen(widening, 0);
+    }
+
+    private int assuredCredit() {
+        if (peerCredit > 0) return 0;
+        return Math.min(readSinceGrant, reactor.now() >= periodEnd ? FIRST : FIRST - grantedInPeriod);
     }
 
     private void countRead(int bytes) {

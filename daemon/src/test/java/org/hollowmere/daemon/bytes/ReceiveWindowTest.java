@@ -9,6 +9,8 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.LocalMemory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReceiveWindowTest {
     @AutoClose
@@ -52,6 +54,30 @@ class ReceiveWindowTest {
             pass(window, ByteFrame.CREDIT_UNIT);
             assertThat(window.grant()).isEqualTo(ByteFrame.CREDIT_UNIT);
             reactor.runFor(1_000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1_000, 4_000})
+    void aShrinkingWindowKeepsABlockedPeerFromGivingUp(int bytesPerSecond) throws Exception {
+        var window = new ReceiveWindow(quota, reactor);
+        window.add(new byte[widen(window)]);
+        for (int period = 0; period < 4; period++) {
+            int granted = 0;
+            for (int second = 0; second < 300; second += 10) {
+                reactor.runFor(10_000);
+                ByteBuffer room = ByteBuffer.allocate(10 * bytesPerSecond);
+                window.drainTo(bytes -> {
+                    int count = Math.min(bytes.remaining(), room.remaining());
+                    room.position(room.position() + count);
+                    bytes.position(bytes.position() + count);
+                    return count;
+                });
+                int credit = window.isGrantDue() ? window.grant() : 0;
+                window.add(new byte[credit]);
+                granted += credit;
+            }
+            assertThat(granted).as("credit in five minutes").isGreaterThanOrEqualTo(ReceiveWindow.FIRST);
         }
     }
 

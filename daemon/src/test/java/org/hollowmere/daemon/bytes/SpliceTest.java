@@ -108,6 +108,24 @@ class SpliceTest {
         assertThat(client.readBytes(client.poll())).isEqualTo(file);
     }
 
+    /** The kernel takes the first megabytes at once, so the window is at its widest when the reading slows. */
+    @Test
+    void anUploadToASlowButSteadyReaderIsNotReset() throws IOException {
+        TcpApp client = bench.connect(port);
+        TcpApp service = server.accept();
+        ByteBuffer rest = ByteBuffer.allocate(20 << 20);
+        for (int second = 0; second < 1_200; second++) {
+            offerSome(client, rest, 0);
+            service.pollAtMost(1_000);
+            reactor.runFor(1_000);
+        }
+
+        reactor.runUntil(() -> service.poll() >= 0 && offerSome(client, rest, Long.MAX_VALUE));
+        client.close();
+        assertThat(service.ending()).isEqualTo(CLOSED);
+        assertThat(service.poll()).isEqualTo(rest.capacity());
+    }
+
     @Test
     void creditLetsAMegabyteThroughInEachRoundTrip() throws IOException {
         int megabytes = 24;

@@ -64,6 +64,12 @@ public final class TcpApp implements AutoCloseable {
         return received.size();
     }
 
+    /** Reads no more than this, and leaves the rest in the kernel. */
+    public void pollAtMost(int count) throws IOException {
+        channel.read(buffer.clear().limit(count));
+        received.write(buffer.array(), 0, buffer.position());
+    }
+
     public byte[] readBytes(int count) {
         reactor.runUntil(() -> poll() >= count);
         byte[] all = received.toByteArray();
