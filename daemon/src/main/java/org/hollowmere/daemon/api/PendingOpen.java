@@ -19,6 +19,7 @@ final class PendingOpen {
         this.reply = reply;
         this.onFailed = onFailed;
         timeout = loop.after(TIMEOUT_MILLIS, () -> fail(whyLate.get()));
+        reply.outputQueue().pauseEvents();
     }
 
     boolean isAnswered() {
@@ -33,6 +34,7 @@ final class PendingOpen {
         if (answered) return;
         abandon();
         reply.ok(fields);
+        reply.outputQueue().resumeEvents();
         if (publishedEarly >= 0) onPublished(publishedEarly);
     }
 
@@ -40,6 +42,7 @@ final class PendingOpen {
         if (answered) return;
         abandon();
         reply.reject(rejection);
+        reply.outputQueue().resumeEvents();
         onFailed.run();
     }
 
