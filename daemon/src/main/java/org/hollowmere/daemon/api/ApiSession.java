@@ -28,6 +28,7 @@ final class ApiSession {
     private @Nullable PendingOpen pendingOpen;
     private @Nullable DestinationBinding binding;
     private Sites.@Nullable Offer offer;
+    private boolean readingLabels;
 
     ApiSession(Services services, OutputQueue outputQueue, Budget waitingSends, Runnable onUnblocked, Runnable hangUp) {
         this.services = services;
@@ -38,9 +39,11 @@ final class ApiSession {
         lookupAndPing = new LookupAndPing(services.loop());
     }
 
-    /** Requests that are pipelined behind an {@code open} wait for its keys to come off the disk, but no longer. */
+    /** Requests that are pipelined behind an {@code open} wait for what it needs from the disk, but no longer. */
     boolean canTakeRequests() {
-        return (pendingOpen == null || binding != null || offer != null) && labelledStreams.canTakeMore();
+        return (pendingOpen == null || binding != null || offer != null)
+                && !readingLabels
+                && labelledStreams.canTakeMore();
     }
 
     void onRequest(ApiRequest request) {
@@ -188,11 +191,19 @@ final class ApiSession {
 
     private void bindMailbox(PendingOpen attempt, Mailbox mailbox, long credit) {
         if (attempt.isAnswered()) return;
-        if (mailbox.hasReader()) attempt.fail(Rejection.taken());
-        else
-            binding =
-                    new MailboxBinding(mailbox, credit, services.loop(), attempt, labelledStreams, outputQueue, hangUp);
-        onUnblocked.run();
+        if (mailbox.hasReader()) {
+            attempt.fail(Rejection.taken());
+            onUnblocked.run();
+            return;
+        }
+        binding = new MailboxBinding(mailbox, credit, services.loop(), attempt, labelledStreams, outputQueue, hangUp);
+        // If a new stream took the label of stored mail, an ack for one stream could delete the other's messages.
+        readingLabels = true;
+        mailbox.findReadersLabels(LabelledStreams.REMEMBERED_LABELS, labels -> {
+            labels.forEach(labelledStreams::retire);
+            readingLabels = false;
+            onUnblocked.run();
+        });
     }
 
     private Rejection whyLate() {
@@ -213,5 +224,6 @@ final class ApiSession {
         pendingOpen = null;
         binding = null;
         offer = null;
+        readingLabels = false;
     }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One connection's streams, by label. Sends on them, and reports each message's outcome to the application. */
 final class LabelledStreams {
     /** Past this, the oldest is forgotten, and using it again opens a new stream. */
-    private static final int REMEMBERED_LABELS = 32_768;
+    static final int REMEMBERED_LABELS = 32_768;
     /** How long one stalled stream may keep the connection's other requests from being read. */
     private static final long LONGEST_BLOCKAGE_MILLIS = 10_000;
 
@@ -52,7 +52,7 @@ final class LabelledStreams {
             throws Rejection {
         LabelledStream labelled = find(label, binding);
         if (labelled == null) {
-            if (to == null || ended.contains(label.toString())) throw whyUnknown(label.toString());
+            if (to == null || hasEnded(label.toString())) throw whyUnknown(label.toString());
             try {
                 labelled = add(label, binding.destination().connect(to));
             } catch (Refused e) {
@@ -93,7 +93,7 @@ final class LabelledStreams {
     }
 
     Rejection whyUnknown(String label) {
-        if (ended.contains(label) || StreamLabels.isRouters(label)) return Rejection.of(Reason.STREAM_CLOSED);
+        if (hasEnded(label)) return Rejection.of(Reason.STREAM_CLOSED);
         return Rejection.badRequest("No stream has that label. A \"send\" with \"to\" opens one.");
     }
 
@@ -123,6 +123,12 @@ final class LabelledStreams {
         outputQueue.event("closed", "stream", it.label(), "reason", reason.code());
     }
 
+    /** Keeps a new stream from taking this label. */
+    void retire(Object label) {
+        ended.add(label.toString());
+        if (ended.size() > REMEMBERED_LABELS) ended.removeFirst();
+    }
+
     void abortAll() {
         blockage.cancel();
         for (LabelledStream labelled : byStream.values()) {
@@ -138,9 +144,9 @@ final class LabelledStreams {
         return incoming == null ? null : add(label, incoming);
     }
 
-    private void retire(Object label) {
-        ended.add(label.toString());
-        if (ended.size() > REMEMBERED_LABELS) ended.removeFirst();
+    /** For a label that no open stream has. */
+    private boolean hasEnded(String label) {
+        return ended.contains(label) || StreamLabels.isRouters(label);
     }
 
     private void giveUpOnLargestQueue() {

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.mail;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
@@ -73,6 +74,25 @@ public final class Mailbox implements Destination.Listener {
     public void detach() {
         if (cursor != null) shownUpTo = cursor.end();
         cursor = null;
+    }
+
+    /**
+     * Finds the labels that earlier readers chose, and that mail still has: at most {@code limit} from the disk, and
+     * those of mail on its way there. If the disk fails, the reader is stopped instead.
+     */
+    public void findReadersLabels(int limit, Consumer<List<String>> found) {
+        MailboxCursor asker = Objects.requireNonNull(cursor);
+        List<String> queued = groupCommit.queuedReadersLabels();
+        diskWorker.run(
+                () -> store.readersLabels(limit),
+                labels -> {
+                    labels.addAll(queued);
+                    if (asker == cursor) found.accept(labels);
+                },
+                failure -> {
+                    onTrouble.accept(failure);
+                    if (asker == cursor) asker.reader().onStopped(MailFile.explain(failure, store.file()));
+                });
     }
 
     /** The stream on which messages with this label arrived, if it is still open. */

@@ -14,7 +14,7 @@ public interface Reader {
     /** False if it cannot take the message now. It then calls {@link MailboxCursor#proceed} later. */
     boolean onStoredMessage(StoredMessage stored, boolean again);
 
-    /** The mailbox has gone offline, because its mail is damaged. */
+    /** The mail is damaged, or cannot be read, so the reader must leave. */
     void onStopped(Problem problem);
 
     /** The reader's own label, if the stream is one that it opened. */

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.mail;
 
 import java.util.HexFormat;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 
 /**
  * The labels that the router gives to streams that peers open. They are random, so that they collide with neither an
@@ -9,6 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class StreamLabels {
     private static final String PREFIX = "in-";
+    private static final Pattern FORM = Pattern.compile(PREFIX + "[0-9a-f]{16}");
 
     private StreamLabels() {}
 
@@ -17,6 +19,6 @@ public final class StreamLabels {
     }
 
     public static boolean isRouters(String label) {
-        return label.startsWith(PREFIX) && label.length() == PREFIX.length() + 2 * Long.BYTES;
+        return FORM.matcher(label).matches();
     }
 }

@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.fixture.LoneRouter;
 import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.fixture.Wire;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Deadline;
@@ -143,6 +145,27 @@ class MailboxesTest {
 
         if (opened.handle((_, failure) -> failure == null).get())
             assertThat(opened.get().store().read(0)).hasSize(1);
+    }
+
+    /** Otherwise an ack for the old stream, or a repetition of it, could delete an answer on the new one. */
+    @Test
+    void aNewStreamCannotTakeTheLabelOfStoredMail() throws Exception {
+        try (var store = new MailStore(file, QUOTA)) {
+            store.store(List.of(arrival(0, "an answer to an earlier reader")), 0);
+        }
+        String to = daemon.directory()
+                .destinationKeys("peer")
+                .address(new SodiumCrypto())
+                .revealText();
+        String send = "{'id':1,'op':'send','stream':'%s','to':'" + to + "','data':''}";
+
+        try (var reader = new Wire(daemon.directory().root())) {
+            reader.say("{'id':0,'op':'open','name':'box','mailbox':true}", send.formatted("a"));
+            assertThat(reader.readLine()).containsEntry("error", "stream_closed");
+            assertThat(reader.say(send.formatted(StreamLabels.next())).readLine())
+                    .containsEntry("error", "stream_closed");
+            assertThat(reader.say(send.formatted("b")).readLine()).containsEntry("ok", true);
+        }
     }
 
     @Test
