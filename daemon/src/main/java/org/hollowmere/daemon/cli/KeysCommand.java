@@ -75,13 +75,17 @@ final class KeysCommand {
             @Option(names = "--yes", description = "Confirm that this cannot be undone.") boolean confirmed)
             throws Problem {
         if (!confirmed) throw new Problem("Deleted keys cannot be recovered.", "If you are sure, add --yes.");
-        data.directory().deleteKeys(name);
-        output.show(Json.object("ok", true, "name", name), "Deleted the keys of " + name + ".");
+        boolean erased = data.directory().deleteKeys(name);
+        output.show(
+                Json.object("ok", true, "name", name, "erased", erased),
+                erased
+                        ? "Deleted the keys of " + name + "."
+                        : "Removed the keys of " + name + " from this router. Their file was a hard or symbolic link,"
+                                + " so they still exist under its other name.");
     }
 
     private static void show(String name, DataDirectory directory, Output output) throws Problem {
-        String address =
-                directory.destinationKeys(name).address(new SodiumCrypto()).revealText();
+        String address = directory.savedKeys(name).address(new SodiumCrypto()).revealText();
         output.show(Json.object("ok", true, "name", name, "address", address), address + "  " + name);
     }
 }

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -58,7 +59,21 @@ public record DataDirectory(Path root) {
                     "The mailbox " + name + " has lost its key file, " + file + ".",
                     "Restore that file from a backup. The mail has been left as it is.");
         }
-        return key(file, FileFormat.DESTINATION_KEY);
+        if (Files.exists(usedMark(name)) && Files.notExists(file)) {
+            throw new Problem(
+                    "The destination " + name + " has lost its key file, " + file + ".",
+                    "Restore that file from a backup, or use `hollowmere keys import`. To give up its address and"
+                            + " get a new one, run `hollowmere keys delete " + name + " --yes`.");
+        }
+        Seed keys = key(file, FileFormat.DESTINATION_KEY);
+        markUsed(name);
+        return keys;
+    }
+
+    /** Loads keys that exist already, and writes nothing. */
+    public Seed savedKeys(String name) throws Problem {
+        requireKeys(name);
+        return key(destinationKeyFile(name), FileFormat.DESTINATION_KEY);
     }
 
     /** Stores a predetermined identity, for a testnet. An existing key is kept. */
@@ -104,8 +119,7 @@ public record DataDirectory(Path root) {
 
     /** The same bytes as the key file, once they have been checked. */
     public byte[] exportKeys(String name) throws Problem {
-        requireKeys(name);
-        return FileFormat.DESTINATION_KEY.wrap(destinationKeys(name).reveal());
+        return FileFormat.DESTINATION_KEY.wrap(savedKeys(name).reveal());
     }
 
     public void importKeys(String name, byte[] exported) throws Problem {
@@ -123,8 +137,11 @@ public record DataDirectory(Path root) {
         }
     }
 
-    public void deleteKeys(String name) throws Problem {
-        requireKeys(name);
+    /** Also frees a name whose key file is lost. False if the file was a link, so that the keys remain elsewhere. */
+    public boolean deleteKeys(String name) throws Problem {
+        Path file = destinationKeyFile(name);
+        boolean used = Files.exists(usedMark(name));
+        if (!used) requireKeys(name);
         if (Files.exists(mailFile(name))) {
             throw new Problem(
                     name + " is a mailbox, which needs its keys.",
@@ -132,9 +149,10 @@ public record DataDirectory(Path root) {
         }
         try {
             markMailbox(name, false);
-            PrivateFiles.erase(destinationKeyFile(name));
+            if (used) PrivateFiles.delete(usedMark(name));
+            return Files.notExists(file, LinkOption.NOFOLLOW_LINKS) || PrivateFiles.erase(file);
         } catch (IOException e) {
-            throw Problem.cannot("delete the key file " + destinationKeyFile(name), e, CHECK_DISK);
+            throw Problem.cannot("delete the key file " + file, e, CHECK_DISK);
         }
     }
 
@@ -162,6 +180,20 @@ public record DataDirectory(Path root) {
         throw new Problem(
                 "That is not a usable name for a destination.",
                 "Use up to 64 letters, digits, dots, dashes and underscores, starting with a letter or digit.");
+    }
+
+    /** An empty file that tells a lost key from a new name. It is kept apart, since the keys' folder may be lost too. */
+    private Path usedMark(String name) throws Problem {
+        return root.resolve("used-names").resolve(checkName(name));
+    }
+
+    private void markUsed(String name) throws Problem {
+        try {
+            if (Files.notExists(usedMark(name))) PrivateFiles.create(usedMark(name), new byte[0]);
+        } catch (IOException e) {
+            // Keys must be usable on a full disk. The next use tries again.
+            LoggerFactory.getLogger("store").debug("Cannot mark a name as used: {}", e.getMessage());
+        }
     }
 
     private void requireKeys(String name) throws Problem {

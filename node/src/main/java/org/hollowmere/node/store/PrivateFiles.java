@@ -73,10 +73,25 @@ public final class PrivateFiles {
         sync(parentOf(file));
     }
 
-    /** Overwrites a small secret before deleting it. Flash memory and some file systems keep a copy regardless. */
-    static void erase(Path file) throws IOException {
-        fill(file, new byte[Math.toIntExact(Files.size(file))]);
+    /**
+     * Overwrites a small secret before deleting it. Flash memory and some file systems keep a copy regardless. If the
+     * file has another name, which may be a backup's, only this one is removed, and the result is false.
+     */
+    static boolean erase(Path file) throws IOException {
+        deleteLinkedDrafts(file);
+        boolean onlyName = !Files.isSymbolicLink(file) && (int) Files.getAttribute(file, "unix:nlink") == 1;
+        if (onlyName) fill(file, new byte[Math.toIntExact(Files.size(file))]);
         delete(file);
+        return onlyName;
+    }
+
+    /** A crash in {@link #create} can leave the draft as a second name of the file. */
+    private static void deleteLinkedDrafts(Path file) throws IOException {
+        try (var drafts = Files.newDirectoryStream(parentOf(file), ".*.draft")) {
+            for (Path draft : drafts) {
+                if (Files.exists(file) && Files.isSameFile(draft, file)) Files.delete(draft);
+            }
+        }
     }
 
     private static void fill(Path file, byte[] content) throws IOException {

@@ -71,6 +71,51 @@ class DataDirectoryTest {
     }
 
     @Test
+    void aNameWhoseKeyIsLostGetsNoNewAddressUntilItIsDeleted() throws Exception {
+        Seed keys = directory.destinationKeys("site");
+        byte[] exported = directory.exportKeys("site");
+        Path file = directory.destinationKeyFile("site");
+        Files.delete(file);
+        Files.delete(directory.root().resolve("destinations"));
+        assertThatThrownBy(() -> directory.destinationKeys("site")).hasMessageContaining("lost its key");
+
+        directory.importKeys("site", exported);
+        assertThat(directory.destinationKeys("site")).isEqualTo(keys);
+
+        Files.delete(file);
+        directory.deleteKeys("site");
+        assertThat(directory.destinationKeys("site")).isNotEqualTo(keys);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void deletingKeysLeavesALinkedCopyWhole(boolean symbolic, @TempDir Path backups) throws Exception {
+        directory.destinationKeys("site");
+        byte[] keys = directory.exportKeys("site");
+        Path file = directory.destinationKeyFile("site");
+        Path copy = Files.move(file, backups.resolve("site.key"));
+        if (symbolic) Files.createSymbolicLink(file, copy);
+        else Files.createLink(file, copy);
+
+        directory.deleteKeys("site");
+
+        assertThat(copy).hasBinaryContent(keys);
+        assertThat(directory.destinationNames()).isEmpty();
+    }
+
+    @Test
+    void deletingKeysOverwritesThemEvenIfACrashLeftTheirDraft() throws Exception {
+        directory.destinationKeys("site");
+        Path file = directory.destinationKeyFile("site");
+        Files.createLink(file.resolveSibling(".1.draft"), file);
+
+        try (var stillOpen = Files.newInputStream(file)) {
+            directory.deleteKeys("site");
+            assertThat(stillOpen.readAllBytes()).containsOnly(0);
+        }
+    }
+
+    @Test
     void ignoresADamagedPeersFile() throws Exception {
         directory.savePeers(new byte[] {1, 2, 3});
         assertThat(directory.savedPeers()).containsExactly(1, 2, 3);
