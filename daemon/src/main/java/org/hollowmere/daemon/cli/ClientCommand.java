@@ -11,6 +11,8 @@ import picocli.CommandLine.Mixin;
 
 /** A command that talks to a running router through its application socket. */
 abstract class ClientCommand implements Callable<Integer> {
+    static final String CHECK_ROUTER = "Check that the router is still running.";
+
     @Mixin
     DataOption data = new DataOption();
 
@@ -31,7 +33,7 @@ abstract class ClientCommand implements Callable<Integer> {
         } catch (Refusal e) {
             throw failure(e.code(), new Problem("That failed: " + e.code() + ".", e.hint()));
         } catch (IOException e) {
-            throw failure("no_router", Problem.cannot("continue", e, "Check that the router is still running."));
+            throw failure("no_router", Problem.cannot("continue", e, CHECK_ROUTER));
         }
     }
 

@@ -8,6 +8,7 @@ import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.client.Fields;
 import org.hollowmere.client.Json;
+import org.hollowmere.client.Refusal;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
@@ -62,9 +63,16 @@ final class SendCommand extends ClientCommand {
 
         long start = System.nanoTime();
         String to = address.revealText();
-        long seq = Client.await(key == null ? router.send(STREAM, to, message) : router.send(STREAM, to, message, key));
-        output.progress("Sent; waiting for the receipt...");
-        awaitReceipt(router);
+        long seq;
+        try {
+            seq = Client.await(key == null ? router.send(STREAM, to, message) : router.send(STREAM, to, message, key));
+            output.progress("Sent; waiting for the receipt...");
+            awaitReceipt(router);
+        } catch (Refusal certain) {
+            throw certain;
+        } catch (IOException _) {
+            throw outcomeUnknown();
+        }
         long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
         output.show(
                 Json.object("ok", true, "event", "delivered", "seq", seq, "bytes", message.length, "wait_ms", millis),
@@ -80,10 +88,7 @@ final class SendCommand extends ClientCommand {
             String what = certain
                     ? "The message was not delivered"
                     : "No receipt came, so the message may or may not have arrived";
-            Fields status = router.status();
-            String hint = status.flag("ready")
-                    ? ErrorHints.on(Reason.valueOf(failed.reason().toUpperCase(Locale.ROOT)))
-                    : status.texts("warnings").getFirst();
+            String hint = hintOn(failed, router);
             throw output.failure(
                     Json.object(
                             "ok",
@@ -98,5 +103,24 @@ final class SendCommand extends ClientCommand {
                             failed.reason()),
                     new Problem(what + " (" + failed.reason() + ").", hint));
         }
+    }
+
+    private static String hintOn(Event.Failed failed, Client router) {
+        try {
+            Fields status = router.status();
+            if (!status.flag("ready")) return status.texts("warnings").getFirst();
+        } catch (IOException _) {
+            return CHECK_ROUTER; // The outcome is known, and must still be reported.
+        }
+        return ErrorHints.on(Reason.valueOf(failed.reason().toUpperCase(Locale.ROOT)));
+    }
+
+    /** Even without its reply to {@code send}, the router may have sent the message. */
+    private Problem outcomeUnknown() {
+        return output.failure(
+                Json.object("ok", false, "error", "no_router", "outcome", Outcome.UNKNOWN.code(), "hint", CHECK_ROUTER),
+                new Problem(
+                        "The connection to the router ended, so the message may or may not have arrived.",
+                        CHECK_ROUTER));
     }
 }

@@ -1,0 +1,18 @@
+# `listen` with blocked output finishes printing a message after its deadline
+
+    Findings: new
+    Status: open
+    Test: ClientCommandsIT
+
+**How it shows.** Suspected by a tester, and then reproduced on real processes by the developer of the connectors. Nothing read `listen`'s pipe. A message of 200 KB began to be printed in time, and its sender got `failed` with the outcome `unknown`. The rest of the line came when the pipe was read again.
+
+**Cause.** `Client` checks the deadline as it hands a message to `listen`. The write that follows can block, and cannot be taken back.
+
+**Why it is not mended.** It may be no bug, which needs a second reader. `listen` is the application, and had the message in time. `unknown` is true, nothing is lost or repeated, and later messages that have run out of time are dropped.
+No change can keep a late line from the program behind the pipe, since a line that was written in time waits there just as long. These were considered, and not built:
+
+- *Print the deadline, for that program to check.* It would then drop messages that `listen` has acknowledged.
+- *Exit when a write outlasts the deadline.* Any stranger could then end a `listen` that has a slow reader.
+- *End the line as `withdrawn`, as the socket does.* The ending can block too, a terminal has shown the text by then, and a script that reads only `data` would take a part for the whole.
+
+A program that needs the last check should use the application socket.
