@@ -17,4 +17,4 @@ A replay gains nothing: a lower version is still *superseded*, a signature from 
 
 **Rerun.** The tests of floodfills, lookups and clocks. And `all-clocks` on seed 8105, on real processes, which broke no rule: R36 was kept in 7,276 cases.
 
-An owner that restarts after such a step has [another bug](bug-versions-ahead-of-the-clock.md).
+An owner that restarts after such a step had [another bug](bug-versions-ahead-of-the-clock.md).

@@ -1,17 +1,32 @@
 # After the whole network's time has gone back, a restart is slow
 
     Findings: new
-    Status: open
-    Test: RestartAfterClockStepTest
+    Status: fixed
+    Test: RestartAfterClockStepTest, OutcomesTest
 
-If the clocks of most routers are set back together, then until they have made up the step, an address whose router restarts can be unreachable for about 50 s, where promise 4 allows 45. An address that stays online sends no `published` events meanwhile.
+If the clocks of most routers are set back together, then until they have made up the step, an address whose router restarts could be unreachable for about 50 s, where promise 4 allows 45. An address that stays online sent no `published` events meanwhile.
 
-**How it showed.** In a search for siblings of [the lost address](bug-clocks-go-back.md), with 8 floodfills in a virtual network. Every clock went back by an hour, and the owner restarted 0, 15, 40 or 70 s later.
+**How it showed.** Found by the author of another cure, in a search for siblings of [the lost address](bug-clocks-go-back.md), with 8 floodfills in a virtual network. Every clock went back by an hour, and the owner restarted 0, 15, 40 or 70 s later.
 It was found again after 46, 48, 52 and 52 s. Lookups timed out, and none said `not_found`. With 20 floodfills it was found after 19 s, at other replicas, and later lost for 5 s. A step of 40 s did no harm.
 
 **Cause.** Versions come from the clock, and never fall within a run. So the old run's stay an hour ahead, and the new run's are lower. Replicas answer *superseded* until they forget the old record, 60 s after its last renewal.
-`Publisher.announce` waits for the clock to pass the version, hence the missing events. The `expires_at` of leases from before the step also stays an hour too late.
+`Publisher.announce` waited for the clock to pass the version, hence the missing events.
 
 **Rejected.** Letting any fresh record replace one that is not fresh. A floodfill cannot tell the new run's record from a replay of one that is an hour old, so an old record could displace a newer one.
 
-**To try.** Let *superseded* carry the held record. The owner checks that it signed it, and publishes a higher version. That changes the protocol, and `announce` needs another rule first, or the new run would be silent too.
+**Fix.** A replica answers a superseded store with the record that it holds. The owner checks its own signature, and publishes a higher version at once. A signature that was made during this run is a duplicate's, and is
+left to the slower check for those, or the two routers would race. A version that is over 14 s ahead of the clock is announced without waiting, since those that were announced before the step are ahead too.
+
+**Three siblings,** found by the author of this cure, by reading:
+
+- **A message could be delivered twice.** A stream that has had no answer starts again at a new incarnation if it first sent after that began. It compared a time from before the step with one from after it.
+  The monotonic clock must now agree.
+- After a stop of over a minute no replica has the old record, so the versions do fall. An open stream ignored the new incarnation, and its next message took 52 s to fail. A session that is 35 s old now believes any fresh lease set.
+- A duplicate whose version was ahead of the clock was never outranked, so only one of the two routers warned its operator.
+
+**Cost.** The reply to a superseded store is two or three cells and not one. Older routers take it for a failure of the replica, and do not detect a duplicate by it.
+A stream that is 35 s old now ends with `peer_restarted` when it sees a duplicate with a lower version too.
+
+**What a step still does.** It is outside the assumption about clocks, since times from before it were an hour wrong. Leases from before it keep an `expires_at` that is an hour too late, and version numbers can fall as above.
+
+**Rerun.** The four restarts above, in the virtual network. Each test fails without its cure. Nothing was run on real processes.

@@ -89,6 +89,8 @@ final class StreamSender {
     /** In network time. */
     private long firstSentAt = Timers.NEVER;
 
+    private long firstSentOnOwnClock = Timers.NEVER;
+
     private long retryAt = Timers.NEVER;
     private @Nullable End end;
 
@@ -147,7 +149,11 @@ final class StreamSender {
 
     /** Whether nothing was sent before that time on the peer's clock, allowing for the worst error in both clocks. */
     boolean wasSilentUntil(long time) {
-        return !session.isEstablished() && firstSentAt - 2 * NetworkTime.MAX_ERROR_MILLIS > time;
+        // The network time may have gone back since, and our own clock may have stood still in a suspend.
+        long since = time + 2 * NetworkTime.MAX_ERROR_MILLIS;
+        return !session.isEstablished()
+                && firstSentAt > since
+                && firstSentOnOwnClock > env.now() - (env.time().now() - since);
     }
 
     boolean isPeerFull() {
@@ -498,6 +504,7 @@ final class StreamSender {
 
     private int transmit(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {
         firstSentAt = Math.min(firstSentAt, env.time().now());
+        firstSentOnOwnClock = Math.min(firstSentOnOwnClock, env.now());
         if (!slices.isEmpty()) routes.onFragmentsSent(route);
         int bytes = 0;
         // Leases triple the size of a receipt. A peer that opened the stream can look them up, at no cost to our line.

@@ -170,6 +170,21 @@ class OutcomesTest {
         if (!delivered) assertFailed(letter, Outcome.UNKNOWN, Reason.PEER_RESTARTED);
     }
 
+    @Test
+    void aFirstContactIsNotSentAgainBecauseTheClocksWentBackBeforeTheRestart() {
+        bob.mute = true;
+        Letter letter = sendAndRun(100, 3_000);
+        assertThat(letter.handedAt).isNotEqualTo(DeliveryLedger.NOT_YET);
+        alice.clockError = -20_000;
+        bob.clockError = -20_000;
+        bob.restart();
+        bob.mute = false;
+        world.lookupMillis = 1;
+        alice.app().send(alice.app().connect(bob.address), 100); // Its lookup shows the restart before any retry.
+        world.run(20_000);
+        assertFailed(letter, Outcome.UNKNOWN, Reason.PEER_RESTARTED);
+    }
+
     /** A fragment resent for the old incarnation's sake could arrive while its message still counted as unsent. */
     @Test
     void nacksOfWhatWasSentToTheOldIncarnationResendNothingToTheNewOne() {

@@ -30,6 +30,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     public final Set<Contact> replicas = new LinkedHashSet<>();
 
     final List<LeaseSet> published = new ArrayList<>();
+    final List<Long> announced = new ArrayList<>();
     final List<Long> deliveredAt = new ArrayList<>();
     final List<Outcome> failures = new ArrayList<>();
     final Set<Stream> openStreams = new LinkedHashSet<>();
@@ -150,5 +151,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     public void onReady() {}
 
     @Override
-    public void onPublished(long version) {}
+    public void onPublished(long version) {
+        announced.add(version);
+    }
 }

@@ -52,6 +52,9 @@ public final class Publication {
         void onTrouble();
 
         void onSuperseded();
+
+        /** A replica has shown a record with our signature. Returns whether a higher version will be published. */
+        boolean outranks(FreshnessSignature held);
     }
 
     private static final class Replica {
@@ -293,10 +296,20 @@ public final class Publication {
             }
         } else if (reply == NetDbReply.Status.NOT_FOUND) {
             resendRecord(replica);
+        } else if (reply instanceof NetDbReply.Found(LeaseRecord held)) {
+            if (isOurs(held) && held.freshness().version() > version && listener.outranks(held.freshness())) return;
+            listener.onSuperseded();
+            suspect(replica);
         } else {
             if (reply == NetDbReply.Status.SUPERSEDED) listener.onSuperseded();
             suspect(replica);
         }
+    }
+
+    private boolean isOurs(LeaseRecord held) {
+        return record != null
+                && held.freshness().key().equals(record.freshness().key())
+                && held.isAuthentic(env.crypto());
     }
 
     /** Resends the whole record. At most once a round, because an endpoint can forge the NACK that asks for it. */

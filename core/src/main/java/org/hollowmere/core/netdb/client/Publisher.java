@@ -38,6 +38,19 @@ public final class Publisher implements Publication.Listener {
      * to the other.
      */
     private static final long FIRST_VERSION_LEAD_MILLIS = 2 * NetworkTime.MAX_ERROR_MILLIS + 1_000;
+
+    /**
+     * A version that is further ahead stems from before the clocks went back. Those that were announced then are ahead
+     * too, so waiting would protect nothing.
+     */
+    private static final long MAX_ANNOUNCEMENT_WAIT_MILLIS = 2 * FIRST_VERSION_LEAD_MILLIS;
+
+    /** While versions are ahead of the clock they rise by one, and a replica may have missed the last few. */
+    private static final long MISSED_VERSIONS = 100;
+
+    /** No clock gives a higher version. A thief of the keys could sign one to make ours overflow. */
+    private static final long MAX_VERSION = Long.MAX_VALUE / 2;
+
     /**
      * After this time no sender can still be using the previous incarnation, so the start time is no longer disclosed.
      */
@@ -79,7 +92,7 @@ public final class Publisher implements Publication.Listener {
     private long acknowledgedAt = Long.MIN_VALUE;
     private boolean superseded;
     private boolean contested;
-    private long duplicateVersion;
+    private long outrankedVersion;
     private boolean closed;
 
     public Publisher(
@@ -131,9 +144,7 @@ public final class Publisher implements Publication.Listener {
 
     /** Publishes a version above that of another router with these keys, so that it detects the duplicate too. */
     public void outrankDuplicate(long itsVersion) {
-        duplicateVersion = itsVersion;
-        contested = true;
-        renewWithin(RestartTimers.MAX_PUBLICATION_DELAY);
+        outrank(itsVersion);
     }
 
     public void close() {
@@ -163,9 +174,32 @@ public final class Publisher implements Publication.Listener {
         if (!closed && current != null) listener.onSuperseded(current.version());
     }
 
+    /**
+     * An earlier run's version is the higher if the clocks have gone back since. A signature of this run's time is a
+     * duplicate's, and two routers that answered each other at once would never stop.
+     */
+    @Override
+    public boolean outranks(FreshnessSignature held) {
+        if (current == null || held.version() > MAX_VERSION || !env.time().isSynchronised()) return false;
+        if (held.isFresh(env.time().now()) && held.madeAt() > startedAt() + 2 * NetworkTime.MAX_ERROR_MILLIS)
+            return false;
+        if (held.version() >= current.version()) outrank(held.version() + MISSED_VERSIONS);
+        return true;
+    }
+
+    private void outrank(long version) {
+        outrankedVersion = Math.max(outrankedVersion, Math.min(version, MAX_VERSION));
+        contested = true;
+        renewWithin(RestartTimers.MAX_PUBLICATION_DELAY);
+    }
+
+    private long startedAt() {
+        return env.time().now() - (env.now() - createdAt);
+    }
+
     private void announce() {
         long wait = env.time().isSynchronised() ? acknowledged - env.time().now() : MIN_GAP_MILLIS;
-        if (wait > 0) {
+        if (wait > 0 && wait <= MAX_ANNOUNCEMENT_WAIT_MILLIS) {
             announcement.after(wait);
         } else if (acknowledged > announced) {
             announced = acknowledged;
@@ -219,10 +253,8 @@ public final class Publisher implements Publication.Listener {
             return old;
         }
         long version = old == null || outranked ? second + FIRST_VERSION_LEAD_MILLIS : second;
-        version = Math.max(version, old == null ? 0 : old.version() + 1);
-        // Floodfills report neither of two equal versions as superseded, so both routers would forget the other.
-        if (version == duplicateVersion) version++;
-        long startedAt = env.time().now() - (env.now() - createdAt);
+        version = Math.max(version, Math.max(outrankedVersion, old == null ? 0 : old.version()) + 1);
+        long startedAt = startedAt();
         long startedBy = version - startedAt <= MAX_STATED_AGE_MILLIS ? Math.min(startedAt, version) : version;
         current = new LeaseSet(version, subject.incarnation, startedBy, preKey, leases);
         assert version > acknowledged : "versions only rise";

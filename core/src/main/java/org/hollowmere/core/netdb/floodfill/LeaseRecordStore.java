@@ -45,6 +45,13 @@ public final class LeaseRecordStore {
                 - env.time().now();
     }
 
+    /** Fresh or not. */
+    @Nullable
+    LeaseRecord held(BlindedKey key) {
+        LeaseRecord record = settled.get(key);
+        return record != null ? record : probation.get(key);
+    }
+
     boolean hasHad(BlindedKey key) {
         return held(key) != null;
     }
@@ -92,11 +99,6 @@ public final class LeaseRecordStore {
     /** After the clocks went back, a version's later signatures bear earlier times. A lower version never wins. */
     private boolean replaces(FreshnessSignature fresh, FreshnessSignature held) {
         return fresh.isNewerThan(held) || (fresh.version() == held.version() && !isFresh(held));
-    }
-
-    private @Nullable LeaseRecord held(BlindedKey key) {
-        LeaseRecord record = settled.get(key);
-        return record != null ? record : probation.get(key);
     }
 
     private boolean keep(LeaseRecord record) {

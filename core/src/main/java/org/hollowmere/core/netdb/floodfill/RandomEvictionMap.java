@@ -2,7 +2,6 @@ package org.hollowmere.core.netdb.floodfill;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.netdb.record.BlindedKey;
 import org.hollowmere.core.netdb.record.FreshnessSignature;
 import org.hollowmere.core.netdb.record.LeaseRecord;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RandomEvictionMap {
     private static final int PROBES_FOR_A_FREE_SLOT = 16;
-
-    /** Every real lease set contains an ML-KEM key, so a shorter record may not evict another. */
-    private static final int SHORTEST_LEASE_SET = Crypto.KEM_PUBLIC;
 
     private final Timers timers;
     private final RandomGenerator random;
@@ -45,7 +41,7 @@ final class RandomEvictionMap {
     /** False if the record was refused. */
     boolean put(LeaseRecord record) {
         BlindedKey key = record.freshness().key();
-        if (!records.has(key) && !takeSlot(key, record.ciphertext().length >= SHORTEST_LEASE_SET)) return false;
+        if (!records.has(key) && !takeSlot(key, record.isLongEnoughToBeReal())) return false;
         records.put(key, record);
         return true;
     }

@@ -30,6 +30,11 @@ public record LeaseRecord(FreshnessSignature freshness, byte[] ciphertext) {
         return freshness.write(out).blob(ciphertext);
     }
 
+    /** Every real lease set contains an ML-KEM key. */
+    public boolean isLongEnoughToBeReal() {
+        return ciphertext.length >= Crypto.KEM_PUBLIC;
+    }
+
     public byte[] leasePart() {
         return Arrays.copyOfRange(ciphertext, KEY_PART, ciphertext.length);
     }
