@@ -1,48 +1,40 @@
-# A relay that has only two others cannot be reached
+# A relay that has only two others could not be reached
 
     Findings: new
-    Status: open
-    Test: FewRelaysTest
+    Status: fixed
+    Test: FewRelaysTest, RelayRolesTest
 
-While only three relays are up, a destination on one of them cannot be reached, even if half of the network is up behind NAT. It recovers when a fourth returns.
+While only three relays were up, a destination on one of them could not be reached, even if half of the network was up behind NAT. It recovered when a fourth returned.
 
-This was part of [A9](bug-no-route-at-all.md). Unlike the rest it is not impossible: tunnels of two hops would keep promises 2 and 4 as they are worded. They could be forced on whoever may use them.
+**How it showed.** It was part of [A9](bug-no-route-at-all.md), until a second reader showed that it is not impossible. The fault search met it in the second redrawn plan of seed 92320108, where messages to such a destination timed out for minutes.
 
-**Three hops cannot be had.** With the owner R and the relays A and B, a path of three must repeat one, or include R.
+**Cause.** A tunnel had three hops besides its owner, and the clock needed three peers.
 
-| path | what it is |
-| --- | --- |
-| A, B, A | The guard is the far end, against promise 2 |
-| A, R, B | The far end takes the cells from the owner's router, and sees the lease: against promise 2 |
-| R, A, B, or A, A, B, or A, B, B | Two hops, in which the far end sees the guard |
+**Fix.** A relay whose table and lists name only two other subnets [builds a shorter tunnel](../docs/protocol/tunnels.md#three-relays). With the three in the order of their positions, G, M and F:
 
-**Two hops can be forced on a router in any network.** Take a large network, and two runs. In one, all relays but R, A and B die. In the other they live, and someone drops the packets between them and these three.
-That takes control of three lines, or of R's alone if A and B are the attacker's. R has the same disk and gets the same packets in both runs. Promise 4 makes it build two hops within 45 s in the first, so it does in the second.
-No rule escapes this, since a rule can read nothing else:
+| owner | path | who is shown a lease or a blinded key |
+| --- | --- | --- |
+| a router that is no relay, as before | G, M, F | M and F |
+| G | M, M, F | F |
+| M | G, G, F | F |
+| F | G, M, F | only F, which is the owner |
 
-| rule that was considered | why it fails |
-| --- | --- |
-| Only if the network has always been this small | The bug is a larger network that has lost relays, so it mends nothing. And a router with an empty disk has seen only what it was let see |
-| Only if floodfills sign that the others are dead | The floodfills that are left are A and B |
-| Only after a long wait | Promise 4 allows 45 s |
-| Only if the operator asks for it | That cannot be forced, but it leaves the promise broken for everyone else, and is a new feature |
+All tunnels end at F, so the guard does not depend on the peer, and no relay is both a guard and a far end. Such a relay takes its own wall clock for the time if both peers confirm it. They cannot set it.
 
-So the choice is between this bug and giving up "there is no short tunnel" ([promise 2](../docs/promises.md#2-no-relays-records-hold-both-the-senders-router-and-the-destination)) for every relay of every network.
-Whoever controls its line would then need two other relays and not three to hold a whole path. Meanwhile the outage is explicit: `status` waits for `relays`, and the relay's own sends are refused with `not_ready`.
+**Why the first argument was wrong.** It said that whoever controls a line could force two hops on any router, since a router cannot tell dead relays from unreachable ones. That is true, but only a relay is short of a third hop,
+and a relay has destinations only with `--public-location`. And whoever controls the line sees all that a guard does already. The second reader thought that guards would have to be chosen for each peer. Letting F be its own far end avoids that.
 
-A router behind NAT has three relays, and does send. Its messages to such a destination fail with `timeout`. The fault search takes that for a collapse if it lasts over a minute, as in the second redrawn plan of seed 92320108.
-Since a route exists that keeps promise 2, that plan is not counted apart, and the seed fails.
+**Two siblings,** found by the author of the cure:
 
-**Tried.** No code was written.
+- By reading: among three, a far end with a slow line made M a far end too, so that other routers had no middle hop.
+- In the redrawn plan of seed 95208994: a wiped relay asked its two peers for the table while one still held its old key. It waited for ever for a third to decide. Two that differ are now asked again after 10 s.
 
-**Attacked.** A second reader does not agree that there is no fix. The first argument gave up three hops for sources too. But only a relay is short of a third, and a relay that has a destination has said with `--public-location` that it does not hide.
-A rule for those alone cannot be forced on a source, a desk or a hidden host. It takes more than a shorter tunnel, which is why it was not built:
+**Cost.** Two hostile relays that hold such a tunnel need no timing, as [the threat model](../docs/threat-model.md#an-attacker-who-runs-relays) says. Records of the three relays' destinations are kept only by F, and perhaps their owner.
+The search is stricter: it no longer counts apart a restart at one of three relays.
 
-- Guards and far ends must be two sets, each with a member besides any owner, which takes four relays. With three, the guard must be chosen for each peer, and for each floodfill.
-- A restarted relay has two samples of the time, and needs three. Its own clock would have to count.
+**Rerun,** simulated. Seed 92320108 passes. Of the 37 redrawn plans in 42,500 seeds from 95200000 that have a restart among exactly three relays, one showed the second sibling. Seed 95210519 took 55 s, with all paths through one overloaded line of 1 Mbit/s,
+which is [another bug](bug-restart-among-overloaded-relays.md). Seed 95200192 later falls to two relays. [That and two other cases](bug-too-few-working-relays.md) stay open. Nothing was run on real processes.
 
-With two relays, a path through both could join two routers behind NAT. That one could be forced on sources, and should not be built.
-
-**Refused builds in that plan.** While four relays were up, owners counted about 590 refused builds a minute. Every path needed the one relay with a line of 1 Mbit/s, which was shedding load, so its tunnels were all due to be replaced,
+**Refused builds in the plan of 92320108.** While four relays were up, owners counted about 590 refused builds a minute. Every path needed the one relay with a line of 1 Mbit/s, which was shedding load, so its tunnels were all due to be replaced,
 and each pool tried again within 3 s. Of 1,547 refusals, 775 were acceptances that said "shedding": an owner that has a working tunnel closes such a one, and only the owner counts that as refused.
 The other 772 were declined for a neighbour's quota, which a relay counts in `builds_refused_unread`. The tunnels in use were kept, and under 1% of messages failed meanwhile. So it is waste, at a bounded rate, and was left.

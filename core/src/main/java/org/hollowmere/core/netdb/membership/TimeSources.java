@@ -36,6 +36,11 @@ public final class TimeSources {
         return caughtUp.getAsBoolean();
     }
 
+    /** Whether this router is a relay that has only two others to ask. */
+    boolean areOnlyTwo() {
+        return isComplete() && relays.isOneOfThree();
+    }
+
     int subnetCount() {
         return Math.max(table.subnetCount(), relays.countedSubnets());
     }

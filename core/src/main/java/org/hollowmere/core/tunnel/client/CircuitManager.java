@@ -202,6 +202,10 @@ public final class CircuitManager {
         return guards;
     }
 
+    PathSelector selector() {
+        return selector;
+    }
+
     RelayRoles roles() {
         return selector.roles();
     }

@@ -114,6 +114,16 @@ class RelayRolesTest {
     }
 
     @Test
+    void aSlowFarEndAmongThreeLeavesAMiddleHop() {
+        List<Entry> alike = relays(3);
+        List<Entry> slowed = having(Role.FAR_END, rolesAmong(alike), alike);
+        List<Entry> all = alike.stream()
+                .map(relay -> slowed.contains(relay) ? new Entry(relay.contact(), 1_000) : relay)
+                .toList();
+        assertThat(having(Role.MIDDLE, rolesAmong(all), all)).hasSize(2);
+    }
+
+    @Test
     void inALargeNetworkRolesDoNotDependOnWhichRelaysAreKnown() {
         List<Entry> all = new ArrayList<>(relays(2_000));
         List<Entry> farEnds = having(Role.FAR_END, rolesAmong(all), all);
