@@ -61,6 +61,20 @@ streams for each address pass through full relays. `StarvedRestartTest` plays th
 - Doubling the ban of a relay that refuses again brought fewer refusals, but no faster restart.
 - A guess was that the loopback prober drops slow tunnels whose loops are only late. Of 3,330 loops, 87 were.
 
+**A second attempt,** simulated, with the four rules that were [sketched for narrow relays](bug-restart-among-overloaded-relays.md). These are the slowest of 40 addresses in each draw of `StarvedRestartTest`, where 25 s would pass.
+
+| | s |
+| --- | --- |
+| as it is, at 7894c4fb | 33, 28, 30, 34, 30 |
+| turns | 29, 26, 31 |
+| keeping and patience | 34, 30, 34 |
+| mild pacing | 30, 30, 42 |
+| strict pacing | 80, never, never |
+| all four, mild | 20, 19, 22, 28, 24 |
+| all four, strict | 17, 24, 14 |
+
+The mild mix is the place to start. It was not kept, since one draw still misses, and it changes how every destination behaves under load. The strict one starves ordinary messages. Neither was run on real processes.
+
 **To try next.** Converting a relay's key to X25519 is 45% of a build, and is repeated for the same twenty relays. A cache must not hold destinations' keys. Destinations that publish nothing make
 prekeys that nobody can use. The JDK's AOT cache would shorten the cold start, at [a cost in memory](router-footprint.md).
 

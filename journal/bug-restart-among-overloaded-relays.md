@@ -30,5 +30,29 @@ The plan as it was drawn is not among the regressions, since it would fail them 
 
 Bounding credit by the line would not be enough: the least window, three cells, is already three seconds here.
 
-**What to try next.** The fourth row is the place to start. In its slow draws, the restarted destination's only published tunnel was jammed, or a tunnel still held the cells of its first flight.
+**Measured again, with the window for new streams,** at 7894c4fb: the nine draws took 82, 51, 106, 111, 58, 114, 109, 29 and 45 s, so seven miss. In one that was examined, 44 messages were delivered in the 80 s after the servers died.
+The narrow lines are full throughout, and about half of that is cells.
+
+**A second attempt** sketched four rules, and ran each mix on the first six draws:
+
+- *Pacing.* While a queue is widespread, a `RateController` paces all of a destination's fragments, and another its lookups. *Mild* reacts to 300 ms and has a floor of 1,000 bytes a second, *strict* to 100 ms with a floor of 300.
+- *Turns.* A stream that has its peer's turn from `StarvationGuard` passes both pacers and the scheduler, with its lookup and a short first message. So does a first publication.
+- *Keeping.* While a queue is widespread, no tunnel is closed or replaced for its own.
+- *Patience.* A pool that has a fit tunnel waits four times as long after a refusal.
+
+| | the six draws, s | miss |
+| --- | --- | --- |
+| as it is | 82, 51, 106, 111, 58, 114 | 6 |
+| mild pacing | 64, 112, 56, 76, 76, 56 | 6 |
+| keeping and patience | never, 106, 113, 55, 73, 91 | 6 |
+| turns, keeping and patience | 98, 26, never, never, 19, 24 | 3 |
+| strict pacing and turns | 67, 72, 48, 39, 56, 73 | 5 |
+| and keeping | 42, 31, 22, 47, 85, 68 | 3 |
+| all four, mild | 60, 68, 31, 70, 34, 37 | 3 |
+| all four, strict | 41, 41, 29, 41, 57, 18 | 1 |
+
+No rule helps much alone: once tunnels stay and senders hold back, the queues are short enough for a stream with a turn. None was kept. Each mix still misses, and the strict one gains by starving every message that is not
+retried again and again, as the probes are: it confirmed 93 ordinary messages in [the starved plan](bug-many-destinations-restart.md), where 151 are now. The mild one was not run against the other overload tests.
+
+**What to try next.** All four, mild, with cheaper publications: publishing alone took up to 31 s. In the first attempt's slow draws, the restarted destination's only published tunnel was jammed, or a tunnel still held the cells of its first flight.
 A smaller first credit for narrow relays, named in the build's answer, would remove the second. Even the least that all destinations send then about fills these lines, so cheaper retries are needed too: one that repeats a session init costs two cells.
