@@ -1,13 +1,19 @@
-# Hostile destinations can fill a caller's thread with proof of work
+# Hostile destinations could fill a caller's thread with proof of work
 
     Findings: new
-    Status: open
-    Test: PowDifficultyTest
+    Status: fixed
+    Test: PowDifficultyTest, PowSolverTest
 
-A destination can keep whoever calls it at work on proofs. If five destinations of one router call such peers, as when it visits five of an attacker's sites, that fills the router's thread, and the pace of the stamps shows that they share it.
+**How it showed.** Found by arithmetic, by the author of [an attack](floods-second-attempt.md) on [the sale of places](bug-flood-of-new-streams.md). A destination can keep whoever calls it at work on proofs.
+Five destinations of one router that called such peers, as when it visits five of an attacker's sites, filled the router's thread.
 
-**How it showed.** By arithmetic, in [an attack](floods-second-attempt.md) on [the sale of places](bug-flood-of-new-streams.md), which raised the highest effort and added renewals. The test counts the stamps that six destinations try in a second. It was not run on real processes, and the linking was not tried.
+**Cause.** Each destination has a `PowSolver` of its own, which tried 400,000 stamps a second on the router's thread. Nothing bounded their sum.
 
-**Cause.** Each destination has a `PowSolver` of its own, which tries 400,000 stamps a second on the router's thread. Nothing bounds their sum.
+**Fix.** The search is a pure function, and runs on the `CryptoWorkers`. A destination has one slice of about 1 ms with them at a time, so a key agreement waits behind at most one for each destination.
+One pace for the whole router was rejected: two callers would slow each other, which links them sooner.
 
-**To try next.** No cure was tried. One pace for the whole router would free the thread, but two callers would then slow each other, which links them sooner. Solving on other threads frees it too, and hides the sharing until the cores run out.
+The test counted all stamps, and now counts those on the router's thread. It also checks that the workers keep the old pace.
+
+**Cost.** A slice's result comes a turn later. On one core the worker still competes with the router's thread, which then gets about half. Not run on real processes.
+
+**Elsewhere.** [Enough callers fill the workers](bug-work-shows-shared-cores.md), and so show that they share them.

@@ -10,7 +10,7 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.CryptoWorkers;
 import org.hollowmere.core.crypto.SodiumCrypto;
 
-/** Threads for the router's key agreements. They exist only while there is work, so a quiet router has none. */
+/** Threads for key agreements and proofs of work. They exist only while there is work, so a quiet router has none. */
 final class CryptoThreads implements CryptoWorkers {
     /** More threads would produce results faster than the router's thread can use them. */
     private static final int MAX_THREADS = 3;

@@ -1,14 +1,15 @@
 package org.hollowmere.core.garlic;
 
 import java.util.Arrays;
+import java.util.function.Function;
 import org.hollowmere.core.crypto.Crypto;
 
 /** The search for a stamp for one challenge. It keeps the best so far, since the price may fall or rise meanwhile. */
 final class Puzzle {
+    record Progress(long tried, long stamp, int work) {}
+
     private final byte[] challenge;
-    private long tried;
-    private long stamp;
-    private int work;
+    private Progress progress = new Progress(0, 0, 0);
 
     Puzzle(byte[] challenge) {
         this.challenge = challenge;
@@ -19,21 +20,28 @@ final class Puzzle {
     }
 
     long stamp() {
-        return stamp;
+        return progress.stamp;
     }
 
     int work() {
-        return work;
+        return progress.work;
     }
 
-    /** Returns whether the stamp has that effort, after at most so many more tries. */
-    boolean search(Crypto crypto, int effort, int tries) {
-        for (long end = tried + tries; work < effort && tried < end; ) {
-            tried = crypto.findStamp(challenge, work + 1, tried, end);
-            if (tried == end) break;
-            stamp = tried++;
-            work = crypto.work(challenge, stamp);
-        }
-        return work >= effort;
+    /** The next so many tries, as a job for any thread. It stops at a stamp with that effort. */
+    Function<Crypto, Progress> search(int effort, int tries) {
+        Progress from = progress;
+        return crypto -> {
+            Progress best = from;
+            for (long end = from.tried + tries; best.work < effort && best.tried < end; ) {
+                long stamp = crypto.findStamp(challenge, best.work + 1, best.tried, end);
+                if (stamp == end) return new Progress(end, best.stamp, best.work);
+                best = new Progress(stamp + 1, stamp, crypto.work(challenge, stamp));
+            }
+            return best;
+        };
+    }
+
+    void onSearched(Progress made) {
+        progress = made;
     }
 }

@@ -80,7 +80,7 @@ public final class SessionManager {
         this.agreementSecret = env.crypto().agreementSecretOf(keys.reveal());
         this.acceptor = acceptor;
         this.responder = new SessionResponder(env, workers, self, preKeys, acceptor, this::onAccepted);
-        this.powSolver = new PowSolver(env.crypto(), env.timers());
+        this.powSolver = new PowSolver(workers, env.timers());
     }
 
     /** A new session with the incarnation that a lease set names. */

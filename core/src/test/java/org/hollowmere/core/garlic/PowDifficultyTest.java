@@ -8,6 +8,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.CryptoWorkers;
@@ -26,7 +27,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A destination that is flooded with openings. */
 class PowDifficultyTest {
     private long stampsTried;
-    private final Crypto crypto = countingStamps(new SodiumCrypto());
+    private final Crypto crypto = countingStamps(new SodiumCrypto(), tries -> stampsTried += tries);
+    private long stampsTriedByWorkers;
+    private final Crypto workersCrypto = countingStamps(new SodiumCrypto(), tries -> stampsTriedByWorkers += tries);
     private final SplittableRandom random = new SplittableRandom(Seeds.of(1));
     private final Timers timers = new Timers(0);
     private final End site = new End();
@@ -39,7 +42,7 @@ class PowDifficultyTest {
         final PreKeys keys = new PreKeys(crypto, random, timers, () -> {});
         final SessionManager sessions = new SessionManager(
                 new Environment(crypto, random, timers, new FixedTime()),
-                CryptoWorkers.inPlace(crypto),
+                CryptoWorkers.inPlace(workersCrypto),
                 seed,
                 1,
                 keys,
@@ -86,13 +89,24 @@ class PowDifficultyTest {
 
     /** A thread tries about two million stamps a second. */
     @Test
-    @ExpectedToFail("Each destination has a pace of its own, and nothing bounds their sum")
     void aSiteThatManyDestinationsCallTakesUnderHalfOfTheirRoutersThread() throws Malformed {
         site.keys.ask(28);
         for (int i = 0; i < 6; i++) new End().open(site.leaseSet());
         for (int milli = 0; milli < 1_000; milli++) pass(1);
 
         assertThat(stampsTried).isLessThan(1_000_000);
+        assertThat(stampsTriedByWorkers).isGreaterThan(6 * 400_000);
+    }
+
+    /** Three workers try about six million stamps a second, and the SOCKS proxy keeps 24 destinations. */
+    @Test
+    @ExpectedToFail("journal/bug-work-shows-shared-cores.md")
+    void norDoAsManyAsTheProxyKeepsAskMoreThanItsWorkersCanDo() throws Malformed {
+        site.keys.ask(28);
+        for (int i = 0; i < 24; i++) new End().open(site.leaseSet());
+        for (int milli = 0; milli < 100; milli++) pass(1);
+
+        assertThat(stampsTriedByWorkers).isLessThan(600_000);
     }
 
     @Test
@@ -187,11 +201,11 @@ class PowDifficultyTest {
         session.initDatagrams(random).forEach(site.sessions::onDatagram);
     }
 
-    private Crypto countingStamps(Crypto real) {
+    private static Crypto countingStamps(Crypto real, LongConsumer onTries) {
         return (Crypto) Proxy.newProxyInstance(
                 Crypto.class.getClassLoader(), new Class<?>[] {Crypto.class}, (_, method, arguments) -> {
                     Object result = method.invoke(real, arguments);
-                    if (method.getName().equals("findStamp")) stampsTried += (long) result - (long) arguments[2];
+                    if (method.getName().equals("findStamp")) onTries.accept((long) result - (long) arguments[2]);
                     return result;
                 });
     }
