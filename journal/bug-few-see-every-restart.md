@@ -1,19 +1,26 @@
-# In a small network most relays can find a published address at its restart
+# In a small network ten relays can find a published address at its restart
 
     Findings: new
     Status: open
-    Test: HiddenServerTest, StandInTest
+    Test: HiddenServerTest
 
-An unlisted router's contact cards, guards and holders of backups see it restart, and any of them that knows its address can match the two. In a network of twenty that is most relays, so host there only what need not stay hidden.
+An unlisted router's four guards see it restart, and its line come back. In a small network so do six more holders of its backups. Any of them that knows its address can match the two. Among twenty relays that is half, so host there only what need not stay hidden.
 
-**How it showed.** [On real processes](unmasking-again.md), 14 to 16 of 21 relays saw each restart of a host with four cards. A packaged list makes the same few routers the cards of everybody.
+**How it showed.** Found by someone who tried again to unmask a published address, [on real processes](unmasking-again.md). What was seen by choice [has been mended](bug-cards-and-new-guards-see-restarts.md). I believe that the rest follows from promise 4. A second reader has yet to check that.
 
-**Why it is not inherent.** Four guards must see it. The others do by choice:
+**Guards.** The address is offline while its tunnels are, and their first hops see them end and begin.
 
-- **Cards** are asked at each start, and for a signed peer list every 30 s or 10 minutes. A router with live guards could ask through those, since both answers are signed.
-- **Ten holders** keep promise 4 for an empty disk when all cards are dead. `--client` has none, and gives that up. No design was found that has both.
-- **During an outage** it draws up to 24 guards, and all see its line come back. It could wait until it hears anyone, but must then try somebody to find out.
-- **Stand-ins add up.** Each outage brings up to two new ones, and some earlier ones are dialled again, so three or four see a later return.
-- **If it starts with no line**, it dials all saved peers until that comes up.
+**Holders.** Take a router behind a NAT that admits only those to which it has sent in the last 30 s. It loses its disk, and half of all routers die, its cards among them. Promise 4 covers this, if it is back before the NAT forgets.
 
-**Tried.** [Stand-ins and holders](bug-stand-ins-unmask.md) no longer change at each outage. Asking for lists through a proxy needs a new kind of signed call, and was not built. It would also stop the packets to the cards, which keep a NAT open for the mirrors of backups.
+1. It knows no live address, so its first packet must come from a relay to which it sent in the 30 s before it stopped ([as argued for isolated routers](../docs/promises.md#the-one-case-that-no-design-passes)).
+2. It does not know when it will stop. So it must send to each such relay at least every 30 s, always.
+3. That relay then notices every absence of 30 s or more, and a shorter one of `d` seconds at least `d` times in 30. It has the router's IP address.
+4. With `k` such relays, all are in the dead half about once in 2^`k` times. Four guards alone would break the promise in one such case of 16, and ten do in one of 1,000.
+
+So the number is a trade against promise 4, and only `--client`, which gives that case up, has four. A design without links could hide some short restarts from the six, by step 3, but no reboot or outage.
+
+**The return of its line.** A router that hears nobody cannot tell a failed line from the death of all whom it has tried. Promise 4 covers the second, so it must go on trying others, and one whom it is trying when the line returns sees that.
+It tries two at a time, for 2.3 s in each round. After a minute that is a quarter of the time, and after five minutes a fourteenth.
+At a start it must find one live peer among up to 255 within the 45 s, so it tries up to 32 at a time, for 25 s at most. A line that comes up just then shows it to those. Start the router after the network is up.
+
+**Not inherent, but small.** Cards see a first start, one at which three guards do not answer, and the end of an outage of over ten minutes. Holders other than guards could be left out where the router knows that it is not behind NAT, but an unlisted router has nobody dial it to find out.

@@ -23,7 +23,7 @@ Relaying by default and leaving the lists at the first `open` was rejected: the 
 **Two siblings.** An unlisted server, as a newsroom's host already was, still dialled some thirty floodfills at each start, and any of those could make the same match. It now asks through its cards and guards, as a source does.
 And in a small network it drew ten new holders for its peer backups at each start: 28 routers of 48 saw one of five restarts. It now saves its holders, and at most 17 do.
 
-**What is inherent.** Its guards see it restart ([so do cards and holders](bug-few-see-every-restart.md)), and two routers on one machine reboot together. The stop of an older program that both relayed and hosted is seen as all its earlier stops were.
+**What is inherent.** Its guards see it restart ([so do holders](bug-few-see-every-restart.md)), and two routers on one machine reboot together. The stop of an older program that both relayed and hosted is seen as all its earlier stops were.
 
 **Cost.** Users no longer relay for each other, so a network needs volunteers, and a user's traffic is not mixed with relayed traffic. An upgrade needs a decision from whoever hosts. A router whose cards and guards are dead starts 2 s later.
 

@@ -14,4 +14,4 @@ Once a router has had enough proxies, stand-ins are tried one at a time. An outa
 
 **Cost.** A running router whose cards and guards all die needs some seconds for each dead peer that it tries. A start is as quick as before. A dead holder is replaced 30 s later.
 
-**Elsewhere.** The guards that it tries during an outage, and the peers that it tries if it starts with no line, [still see it come back](bug-few-see-every-restart.md).
+**Elsewhere.** The guards that it tries during an outage, and the peers that it tries if it starts with no line, [also saw it come back](bug-cards-and-new-guards-see-restarts.md).

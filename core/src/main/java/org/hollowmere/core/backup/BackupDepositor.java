@@ -14,6 +14,9 @@ import org.hollowmere.core.link.Links;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches peer lists from the bootstrap peers, and keeps a recent one at each holder. The holders are the guards, whose
@@ -74,9 +77,9 @@ final class BackupDepositor {
         review = env.timers().after(0, this::review);
     }
 
-    void onSignedList(Link link, PeerList list) {
+    void onSignedList(@Nullable RouterId from, PeerList list) {
         boolean first = lists.isEmpty();
-        if (!list.signer().equals(link.dialled()) || list.signedAt() > latestDate() || !lists.add(list)) return;
+        if (!list.signer().equals(from) || list.signedAt() > latestDate() || !lists.add(list)) return;
         fetchAt = env.now() + RENEW_MILLIS;
         if (!first) return;
         if (!established) addExtraHolders(FIRST_HOLDERS, list.peers());
@@ -134,8 +137,21 @@ final class BackupDepositor {
 
     private void fetch() {
         for (Contact signer : env.sample(bootstrap, 1)) {
-            Link link = links.dial(signer);
-            if (link != null) link.send(new byte[] {BackupFormat.ASK_FOR_LIST});
+            if (source.mayDial(signer)) {
+                Link link = links.dial(signer);
+                if (link != null) link.send(new byte[] {BackupFormat.ASK_FOR_LIST});
+            } else {
+                source.askThroughProxy(signer, answer -> onSignedLists(signer.id(), new WireReader(answer)));
+            }
+        }
+    }
+
+    private void onSignedLists(RouterId from, WireReader in) {
+        try {
+            for (int page = 0; page < PeerList.MAX_PAGES && in.remaining() > 0; page++)
+                onSignedList(from, PeerList.read(in.blob()));
+        } catch (Malformed _) {
+            // The signer is at fault, and there is no link to it to close.
         }
     }
 

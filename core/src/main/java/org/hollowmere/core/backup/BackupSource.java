@@ -1,6 +1,7 @@
 package org.hollowmere.core.backup;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 
@@ -25,6 +26,12 @@ public interface BackupSource {
 
     /** Whether it will never be one, and so hides its address from as many as it can. */
     boolean isUnlisted();
+
+    /** Whether this peer may see the router's address. */
+    boolean mayDial(Contact peer);
+
+    /** Fetches the {@linkplain PeerBackups#answerThroughProxy lists} of a signer that may not. */
+    void askThroughProxy(Contact signer, Consumer<byte[]> onAnswer);
 
     /** Adds to the peers from which the router fetches the membership tables. */
     void introduce(List<Contact> peers);

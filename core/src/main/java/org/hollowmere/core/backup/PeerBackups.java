@@ -2,6 +2,7 @@ package org.hollowmere.core.backup;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.Environment;
@@ -75,9 +76,17 @@ public final class PeerBackups {
         switch (in.u8()) {
             case BackupFormat.DEPOSIT -> store.onDeposit(link, PeerList.read(in.rest()));
             case BackupFormat.ASK_FOR_LIST -> signer.onAsked(in.end(link));
-            case BackupFormat.SIGNED_LIST -> depositor.onSignedList(link, PeerList.read(in.rest()));
+            case BackupFormat.SIGNED_LIST -> depositor.onSignedList(link.dialled(), PeerList.read(in.rest()));
             default -> throw new Malformed("unknown frame");
         }
+    }
+
+    /** The lists that this router signs, for one that asks through a proxy. */
+    public Optional<byte[]> answerThroughProxy() {
+        List<PeerList> pages = signer.forOneAsker();
+        var out = new WireWriter();
+        for (PeerList page : pages) out.blob(page.toBytes());
+        return pages.isEmpty() ? Optional.empty() : Optional.of(out.toBytes());
     }
 
     /** Handles a packet that no link accepted. */

@@ -20,7 +20,7 @@ final class PeerListSigner {
     private final Crypto.Signer signer;
     private final BackupSource source;
     private final TokenBucket answers;
-    private List<byte[]> frames = List.of();
+    private List<PeerList> lists = List.of();
     private long staleAt = Long.MIN_VALUE;
 
     PeerListSigner(Environment env, Crypto.Signer signer, BackupSource source) {
@@ -32,9 +32,14 @@ final class PeerListSigner {
 
     void onAsked(Link link) {
         if (!link.isProven() || !link.hasRoomBelow(MAX_QUEUED)) return;
-        if (!source.hasJoined() || !env.time().isSynchronised() || !answers.take()) return;
+        for (PeerList list : forOneAsker()) link.send(BackupFormat.withList(BackupFormat.SIGNED_LIST, list));
+    }
+
+    /** Empty if it cannot answer now. */
+    List<PeerList> forOneAsker() {
+        if (!source.hasJoined() || !env.time().isSynchronised() || !answers.take()) return List.of();
         if (env.now() >= staleAt) sign();
-        for (byte[] frame : frames) link.send(frame);
+        return lists;
     }
 
     /** In a small network any few relays may be the only survivors, so the list names them all. */
@@ -44,10 +49,10 @@ final class PeerListSigner {
         // Rounded to a second, to hide this router's clock offset.
         long now = env.time().now() / 1000 * 1000;
         int pages = Math.ceilDiv(peers.size(), PeerList.MAX_PEERS);
-        frames = new ArrayList<>();
+        lists = new ArrayList<>();
         for (int page = 0; page < pages; page++) {
             List<Contact> onPage = peers.subList(page * peers.size() / pages, (page + 1) * peers.size() / pages);
-            frames.add(BackupFormat.withList(BackupFormat.SIGNED_LIST, PeerList.sign(signer, now, page, onPage)));
+            lists.add(PeerList.sign(signer, now, page, onPage));
         }
         staleAt = env.now() + REUSE_MILLIS;
     }

@@ -35,6 +35,9 @@ final class RouteSelector {
      */
     private static final int FAILING_TUNNEL_PENALTY = 4;
 
+    /** Less than any strike, so a gateway that is a visitor's own card is used once the others have failed. */
+    private static final int CARD_PENALTY = 1;
+
     private static final int SILENT_GATEWAY_PENALTY = 1000;
     private static final int STALLED_TUNNEL_PENALTY = 2000;
 
@@ -327,6 +330,7 @@ final class RouteSelector {
      */
     private int penalty(Tunnel.Outbound tunnel, Lease lease) {
         int penalty = tunnel.isStalled() ? STALLED_TUNNEL_PENALTY : tunnel.isImpaired() ? FAILING_TUNNEL_PENALTY : 0;
+        if (env.tunnels().sawVisitBegin(lease.gateway())) penalty += CARD_PENALTY;
         for (Route route : used) {
             int strikes = route.strikes(env.now());
             boolean sameGateway = route.gateway().id().equals(lease.gateway().id());

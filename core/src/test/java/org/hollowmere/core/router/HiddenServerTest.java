@@ -35,7 +35,6 @@ class HiddenServerTest {
     }
 
     @Test
-    @ExpectedToFail("It asks its cards for the table and for a peer list, although its guards could do so.")
     void itsCardsNeedNotWhileItsGuardsAreUp() {
         var network = new VirtualNetwork(8, 24);
         Machine server = hiddenServer(network, network.relays.subList(0, 8));
@@ -47,6 +46,38 @@ class HiddenServerTest {
 
         server.guards().forEach(guard -> seenBy.remove(guard.endpoint()));
         assertThat(network.relays.subList(0, 8)).noneMatch(card -> seenBy.contains(card.endpoint));
+    }
+
+    @Test
+    void itsPeerListsStayFreshThoughItDialsNoCard() {
+        var network = new VirtualNetwork(8, 24);
+        List<Machine> cards = network.relays.subList(0, 3);
+        Machine server = hiddenServer(network, cards);
+        server.host();
+        // For the first ten minutes it measures its line by those that it dialled first.
+        network.run(720_000);
+
+        List<VirtualNetwork.Packet> packets = network.capture();
+        network.run(120_000);
+
+        var dialled = new HashSet<Endpoint>();
+        for (VirtualNetwork.Packet packet : packets)
+            if (packet.from().equals(server.endpoint)) dialled.add(packet.to());
+        server.guards().forEach(guard -> dialled.remove(guard.endpoint()));
+        assertThat(cards).noneMatch(card -> dialled.contains(card.endpoint));
+        assertThat(server.router().status().counters().get("peer_list_age_s")).isLessThan(60);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-few-see-every-restart.md")
+    void inASmallNetworkOnlyItsGuardsSeeItRestart() {
+        var network = new VirtualNetwork(8, 24);
+        Machine server = hiddenServer(network, network.relays.subList(0, 3));
+        Seed keys = Seed.generate(network.random);
+        server.host(keys);
+        network.run(60_000);
+
+        assertThat(whoSeesARestart(network, server, keys)).hasSizeLessThanOrEqualTo(4);
     }
 
     /** There it also has holders for its peer backups. If they changed, every relay would soon have been one. */

@@ -5,16 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.netdb.record.NetDbFrame;
+import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A saved peer that is dialled learns where an unlisted router is, so none may be while its cards and guards are up. */
 @Tag("slow")
@@ -55,11 +56,73 @@ class StandInTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-few-see-every-restart.md")
     void norDoTheyAddUpOverOutages() {
         Machine desk = desk();
         for (int outage = 0; outage < 15; outage++) {
             assertThat(whoSeesItsLineComeBack(desk)).hasSizeLessThanOrEqualTo(2);
+        }
+    }
+
+    @Test
+    void anOutageBringsNoNewGuards() {
+        Machine desk = desk();
+        List<Contact> before = desk.guards();
+        for (long millis : List.of(4_000L, 7_000L, 20_000L, 90_000L)) {
+            network.cutOff.add(desk.endpoint);
+            network.run(millis);
+            network.cutOff.clear();
+            network.run(30_000);
+        }
+
+        assertThat(desk.guards()).isEqualTo(before);
+    }
+
+    @Test
+    void butGuardsThatAllDieAreReplaced() {
+        Machine desk = desk();
+        App caller = desk.hostUnpublished();
+        desk.guards().forEach(guard -> network.evict(guard.endpoint()));
+        network.relays.subList(0, CARDS).forEach(card -> network.evict(card.endpoint));
+        List<Contact> dead = desk.guards();
+        network.run(20_000);
+
+        assertThat(desk.guards()).hasSizeGreaterThan(dead.size());
+        assertThat(caller.destination().isReady()).isTrue();
+        assertThat(desk.router().status().knownFloodfills()).isEqualTo(8);
+    }
+
+    @Test
+    void fewSeeItStartIfItsLineComesLate() {
+        Machine desk = desk();
+        network.cutOff.add(desk.endpoint);
+        desk.restart();
+        network.run(30_000);
+        network.cutOff.clear();
+        List<VirtualNetwork.Packet> packets = network.capture();
+        desk.hostUnpublished();
+
+        assertThat(strangersDialled(desk, packets)).hasSizeLessThanOrEqualTo(2);
+    }
+
+    /** It would have seen where a tunnel led, and then whose it was. */
+    @Test
+    void noFarEndOfASourceStandsIn() {
+        List<RouterInfo> everyRelay =
+                network.relays.stream().map(Machine::introduction).toList();
+        for (int visit = 0; visit < 5; visit++) {
+            Machine laptop = network.join(everyRelay);
+            laptop.becomeClient();
+            App source = laptop.hostUnpublished();
+            network.run(5_000);
+            List<Endpoint> farEnds =
+                    source.paths.stream().map(path -> path.getLast().endpoint()).toList();
+
+            List<VirtualNetwork.Packet> packets = network.capture();
+            network.cutOff.add(laptop.endpoint);
+            network.run(90_000);
+
+            assertThat(strangersDialled(laptop, packets)).isNotEmpty().doesNotContainAnyElementsOf(farEnds);
+            network.evict(laptop.endpoint);
         }
     }
 

@@ -18,6 +18,7 @@ import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.client.Tunnels;
+import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** An application that acknowledges everything at once, and a witness of what its destination does. */
@@ -28,6 +29,9 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     public final List<List<Contact>> paths = new ArrayList<>();
     /** Every floodfill that it has ever published to. */
     public final Set<Contact> replicas = new LinkedHashSet<>();
+
+    /** Every gateway that it has sent to. */
+    final Set<Endpoint> gateways = new LinkedHashSet<>();
 
     final List<LeaseSet> published = new ArrayList<>();
     final List<Long> announced = new ArrayList<>();
@@ -117,6 +121,7 @@ public final class App implements Destination.Listener, Instruments.OfDestinatio
     @Override
     public void onSent(int tunnel, Contact to, boolean toGateway, int length, TraceTag tag) {
         lastSentAt = network.now();
+        if (toGateway) gateways.add(to.endpoint());
     }
 
     @Override

@@ -96,6 +96,12 @@ final class Lookup {
     private int misses;
     private boolean over;
 
+    /**
+     * Whether those that saw a visit begin are treated as unreachable. Or they would be asked whenever a host is down.
+     * It ends if the others have not settled the lookup in their time.
+     */
+    private boolean sparesCards;
+
     Lookup(Environment env, FloodfillTable table, TunnelRpcClient tunnelRpc, BlindedKey key, Listener listener) {
         this.env = env;
         this.table = table;
@@ -108,6 +114,7 @@ final class Lookup {
                 tunnelRpc.nearestForLookup(table, key.revealPrefix(), Replication.FARTHEST),
                 env.random(),
                 tunnelRpc::isLastResort);
+        sparesCards = candidates.holdsForMostOfNearest(replica -> !tunnelRpc.sawVisitBegin(replica));
     }
 
     void round() {
@@ -131,6 +138,7 @@ final class Lookup {
     }
 
     private void askAgain() {
+        if (env.now() - startedAt >= WAIT_FOR_THE_SILENT_MILLIS) sparesCards = false;
         for (Ask ask : unanswered) {
             if (rounds > 1) ask.pair.suspect();
             tunnelRpc.onSilent(ask.floodfill.id().revealPrefix());
@@ -264,6 +272,7 @@ final class Lookup {
     }
 
     private boolean isReachable(RouterInfo floodfill) {
+        if (sparesCards && tunnelRpc.sawVisitBegin(floodfill)) return false;
         return !tunnelRpc.mayBeGuard(floodfill.contact()) && tunnelRpc.choosePair(conflicts, 0, floodfill) != null;
     }
 

@@ -162,7 +162,11 @@ public final class TunnelRpcClient {
 
     /** A card has seen this router start, and could match that with a lookup. */
     boolean isCard(RouterInfo floodfill) {
-        return cardsToAvoid.contains(floodfill.contact().withoutZeroRttKey());
+        return cardsToAvoid.contains(floodfill.contact().withoutZeroRttKey()) || sawVisitBegin(floodfill);
+    }
+
+    boolean sawVisitBegin(RouterInfo floodfill) {
+        return tunnels.sawVisitBegin(floodfill.contact());
     }
 
     void onSilent(long floodfill) {

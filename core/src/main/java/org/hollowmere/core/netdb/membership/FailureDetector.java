@@ -119,7 +119,7 @@ final class FailureDetector {
                 long askedAt = timers.now();
                 Pong.Listener listener = pong -> {
                     checking.remove(routerInfo.id());
-                    if (pong != null || cause == Cause.REPORT || peerRpc.heardSince(askedAt))
+                    if (pong != null || cause == Cause.REPORT || peerRpc.couldCallSince(askedAt))
                         onVerdict(routerInfo, pong != null && pong.floodfill());
                 };
                 if (cause == Cause.AUDIT) Pong.askAfresh(peerRpc, routerInfo.contact(), listener);

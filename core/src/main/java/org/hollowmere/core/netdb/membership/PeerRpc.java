@@ -79,6 +79,11 @@ public sealed class PeerRpc permits ProxiedRpc {
         return links.heardAt() > time;
     }
 
+    /** Whether a call that was made then, and has just failed, shows anything of its target. */
+    boolean couldCallSince(long time) {
+        return heardSince(time);
+    }
+
     boolean isUplinkBacklogged() {
         return links.queueDelayMillis(Link.Priority.EXPEDITED) >= BEHIND_MILLIS;
     }

@@ -29,7 +29,7 @@ public record Pong(long wallClock, Endpoint seenAs, boolean floodfill) {
         peerRpc.callAfresh(to, NetDbFrame.PING, new byte[0], caller(listener));
     }
 
-    private static PeerRpc.Caller caller(Listener listener) {
+    static PeerRpc.Caller caller(Listener listener) {
         return new PeerRpc.Caller() {
             @Override
             public void onAnswer(WireReader in) throws Malformed {

@@ -1,8 +1,11 @@
 package org.hollowmere.core.netdb.membership;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
@@ -28,12 +31,39 @@ public final class ProxiedRpc extends PeerRpc {
     private final Environment env;
     private final Links links;
     private final Proxies proxies;
+    private final StandInSearch search;
 
-    public ProxiedRpc(Environment env, Links links, Proxies proxies) {
+    public ProxiedRpc(Environment env, Links links, Proxies proxies, Supplier<List<Contact>> knownPeers) {
         super(env, links);
         this.env = env;
         this.links = links;
         this.proxies = proxies;
+        search = new StandInSearch(env, proxies, knownPeers, this::pingDirectly);
+    }
+
+    /** Adds peers from a backup to those that may stand in. */
+    public void restore(List<Contact> peers) {
+        if (proxies.restore(peers)) search.onRestored();
+    }
+
+    /** Asks through proxies, whoever the target is. If it gives no answer, nothing is called. */
+    public void forward(Contact to, int type, Consumer<byte[]> onAnswer) {
+        Caller caller = new Caller() {
+            @Override
+            public void onAnswer(WireReader answer) throws Malformed {
+                onAnswer.accept(answer.rest());
+            }
+
+            @Override
+            public void onFailure() {}
+        };
+        new Forwarding(to, type, new byte[0], caller, links::dial).tryAnother();
+    }
+
+    /** A guard's link notices silence sooner than the next call would. */
+    public void onFailed(Link link) {
+        Contact proxy = proxies.withId(link.dialled());
+        if (proxy != null) search.onOutcome(proxy, false);
     }
 
     @Override
@@ -48,25 +78,33 @@ public final class ProxiedRpc extends PeerRpc {
         else new Forwarding(to, type, question, caller, links::dialApart).tryAnother();
     }
 
+    /** Holders of backups may be heard while every proxy is dead. */
+    @Override
+    boolean couldCallSince(long time) {
+        return heardSince(time) && proxies.isAnyAnswering();
+    }
+
     private Caller noting(Contact proxy, Caller caller) {
-        proxies.onDialling(proxy);
         return new Caller() {
             @Override
             public void onAnswer(WireReader answer) throws Malformed {
-                note(proxy, true);
+                search.onOutcome(proxy, true);
                 caller.onAnswer(answer);
             }
 
             @Override
             public void onFailure() {
-                note(proxy, false);
+                search.onOutcome(proxy, false);
                 caller.onFailure();
             }
         };
     }
 
-    private void note(Contact proxy, boolean answered) {
-        for (Contact other : proxies.onOutcome(proxy, answered)) Pong.ask(this, other, _ -> {});
+    /** On a new link if an earlier call has failed, since that one's link may be about to fail too. */
+    private void pingDirectly(Contact peer) {
+        Caller caller = noting(peer, Pong.caller(_ -> {}));
+        if (proxies.wasAsked(peer)) super.callAfresh(peer, NetDbFrame.PING, new byte[0], caller);
+        else super.call(peer, NetDbFrame.PING, new byte[0], caller);
     }
 
     /** One call. It fails only when proxies in two subnets have had no answer, or no other can be asked. */
@@ -81,6 +119,9 @@ public final class ProxiedRpc extends PeerRpc {
         private int awaited;
         /** The tries through proxies that answer, and that have not since fallen silent. */
         private int soundTries;
+
+        /** Whether it may start again: no proxy has reported on the target, and it has not yet done so. */
+        private boolean mayRepeat = true;
 
         private boolean over;
 
@@ -97,6 +138,11 @@ public final class ProxiedRpc extends PeerRpc {
             Contact proxy = soundTries < Proxies.WANTED && tried.size() < MAX_TRIES ? proxies.choose(tried) : null;
             if (proxy != null) {
                 tryThrough(proxy);
+            } else if (awaited == 0 && mayRepeat && proxies.isAnyAnswering()) {
+                // The proxies were dead, or our line was. That must not pass for the death of the target.
+                mayRepeat = false;
+                tried.clear();
+                tryAnother();
             } else if (awaited == 0) {
                 over = true;
                 env.timers().defer(caller::onFailure);
@@ -117,6 +163,7 @@ public final class ProxiedRpc extends PeerRpc {
                 public void onAnswer(WireReader signed) throws Malformed {
                     byte[] answer = call.verify(signed.rest(), to.id(), env.crypto());
                     awaited--;
+                    mayRepeat = false;
                     if (answer == null) tryAnother();
                     else finish(answer);
                 }

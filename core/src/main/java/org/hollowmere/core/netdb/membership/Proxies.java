@@ -2,24 +2,24 @@ package org.hollowmere.core.netdb.membership;
 
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
-import org.hollowmere.core.time.RestartTimers;
+import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routers to which an unlisted router shows its address: its contact cards and its guards. While too few of them
- * answer, <i>other peers</i> may stand in: those that it has saved, and the cards that a visitor has not drawn.
+ * The routers to which an unlisted router shows its address. Those are its guards, which must see it anyway. Its contact
+ * cards, and the {@linkplain StandInSearch stand-ins} that it has found, serve only until enough guards answer.
  */
 public final class Proxies {
     /** In subnets. A lone proxy could choose who seems to be alive. */
@@ -28,145 +28,192 @@ public final class Proxies {
     /** One more than are wanted, since one may be dead. */
     private static final int CARDS_OF_A_VISIT = WANTED + 1;
 
+    /** Beyond these numbers the oldest is forgotten. */
+    private static final int MAX_STAND_INS = 8;
+
+    private static final int MAX_EXPOSED = 1_024;
+
+    /** What the router's own tunnels mean for the choice of proxies. */
+    public interface Paths {
+        List<Contact> guardsInUse();
+
+        /** Whether new tunnels may end at this relay. */
+        boolean mayBeFarEnd(Contact relay);
+
+        /** Whether a tunnel ends in this relay's subnet, or lately did. */
+        boolean wasFarEnd(Contact relay);
+    }
+
     private final Environment env;
     private final Internet internet;
+    private final Paths paths;
     private final Set<Contact> cards;
-    private final Supplier<List<Contact>> guards;
+    /** Those that it has saved, and its cards. */
     private final Set<Contact> otherPeers;
     /** Whether each answered when it was last asked. */
     private final Map<Contact, Boolean> answers = new LinkedHashMap<>();
 
-    private final Set<Contact> standIns = new LinkedHashSet<>();
-    /** Those that have been pinged since they last answered. */
-    private final Set<Contact> pinged = new HashSet<>();
-
-    private final Set<Contact> exposedTo;
-    private long shortSince;
-    /** Whether enough have answered at some time since the start. */
-    private boolean hasHadEnough;
-    /** From then on, the only other peer that may be dialled. */
-    private @Nullable Contact onTrial;
+    private final SequencedSet<Contact> standIns = new LinkedHashSet<>();
+    private final SequencedSet<Contact> exposedTo;
+    private boolean usesCards;
+    private boolean keepsCards;
 
     public Proxies(
             Environment env,
             Internet internet,
+            Paths paths,
             List<Contact> cards,
-            Supplier<List<Contact>> guards,
-            List<Contact> otherPeers) {
+            List<Contact> savedPeers,
+            int savedGuards) {
         this.env = env;
         this.internet = internet;
+        this.paths = paths;
         this.cards = new LinkedHashSet<>(cards);
-        this.guards = guards;
-        this.otherPeers = new LinkedHashSet<>(otherPeers);
+        otherPeers = new LinkedHashSet<>(savedPeers);
+        otherPeers.addAll(cards);
         exposedTo = new LinkedHashSet<>(cards);
-        shortSince = env.now();
+        usesCards = savedGuards < WANTED;
     }
 
     /**
      * Keeps to a few of the cards, in different subnets. A small network's list names most of its relays, and a visitor
-     * that had dialled them all would have none left to end its tunnels at.
+     * that had dialled them all would have none left to end its tunnels at. If the visit begins with them, they have
+     * nothing more to learn, and stay in use.
      */
     public void drawCardsForOneVisit() {
+        keepsCards = usesCards;
         if (cards.size() <= CARDS_OF_A_VISIT) return;
         Map<Long, List<Contact>> bySubnet =
                 cards.stream().collect(Collectors.groupingBy(this::subnet, LinkedHashMap::new, Collectors.toList()));
-        otherPeers.addAll(cards);
+        List<Contact> oneOfEach = bySubnet.values().stream()
+                .map(members -> env.sample(members, 1).getFirst())
+                .toList();
         cards.clear();
-        for (List<Contact> members : env.sample(List.copyOf(bySubnet.values()), CARDS_OF_A_VISIT))
-            cards.addAll(env.sample(members, 1));
+        // A far end of the newsroom's tunnels sees it being called, or answering, and the visitor cannot avoid that
+        // one.
+        cards.addAll(env.sample(RelayRoles.unlikelyFarEnds(oneOfEach, CARDS_OF_A_VISIT, internet), CARDS_OF_A_VISIT));
         exposedTo.retainAll(cards);
     }
 
-    /** A live view of the cards in use, and of the other peers that have been dialled in their place. */
+    /** A live view of the cards, and of the other peers that have been dialled in their place. */
     public Set<Contact> exposedTo() {
         return Collections.unmodifiableSet(exposedTo);
     }
 
-    void onDialling(Contact router) {
-        Contact proxy = router.withoutZeroRttKey();
-        if (otherPeers.contains(proxy)) exposedTo.add(proxy);
-    }
-
-    /** Adds peers from a backup. */
-    public void restore(List<Contact> peers) {
-        peers.stream()
-                .limit(Math.max(0, KnownPeers.MAX_INTRODUCERS - otherPeers.size()))
-                .forEach(otherPeers::add);
-    }
-
     /** Whether a call to this router goes directly. */
-    boolean mayDial(Contact router) {
-        return Stream.concat(all(), possibleStandIns()).anyMatch(router.withoutZeroRttKey()::equals);
+    public boolean mayDial(Contact router) {
+        return all().anyMatch(router.withoutZeroRttKey()::equals);
+    }
+
+    /** Adds peers from a backup, and returns whether any was new. */
+    boolean restore(List<Contact> peers) {
+        return otherPeers.addAll(peers.stream()
+                .limit(Math.max(0, KnownPeers.MAX_INTRODUCERS + cards.size() - otherPeers.size()))
+                .toList());
     }
 
     /** One in none of these subnets, and if possible one that answers. */
     @Nullable
     Contact choose(Set<Long> apartFrom) {
-        List<Contact> candidates = Stream.concat(all(), possibleStandIns())
-                .filter(proxy -> !apartFrom.contains(subnet(proxy)))
-                .toList();
+        List<Contact> candidates =
+                all().filter(proxy -> !apartFrom.contains(subnet(proxy))).toList();
         return env.sample(candidates, candidates.size()).stream()
-                .min(Comparator.comparingInt(proxy -> isAnswering(proxy) ? 0 : answers.containsKey(proxy) ? 2 : 1))
+                .min(Comparator.comparingInt(proxy -> isAnswering(proxy) ? 0 : wasAsked(proxy) ? 2 : 1))
                 .orElse(null);
+    }
+
+    @Nullable
+    Contact withId(@Nullable RouterId id) {
+        return all().filter(proxy -> proxy.id().equals(id)).findFirst().orElse(null);
+    }
+
+    void onOutcome(Contact router, boolean answered) {
+        answers.put(router.withoutZeroRttKey(), answered);
+        if (needsNoOthers()) {
+            standIns.clear();
+            usesCards = keepsCards;
+        }
+        answers.keySet().retainAll(all().collect(Collectors.toSet()));
+    }
+
+    /** Returns whether they were out of use. */
+    boolean useCards() {
+        boolean wereUsed = usesCards;
+        usesCards = true;
+        return !wereUsed && !cards.isEmpty();
+    }
+
+    void addStandIn(Contact peer) {
+        standIns.add(peer);
+        if (standIns.size() > MAX_STAND_INS) standIns.removeFirst();
+    }
+
+    void onExposedTo(Contact peer) {
+        exposedTo.add(peer);
+        if (exposedTo.size() > MAX_EXPOSED) exposedTo.removeFirst();
+    }
+
+    /**
+     * Who of the other peers and of {@code more} could stand in. A far end has seen where a tunnel leads, and must not
+     * see whose it was.
+     */
+    List<Contact> possibleStandIns(List<Contact> more) {
+        Set<Contact> inUse = all().collect(Collectors.toSet());
+        return Stream.concat(otherPeers.stream(), more.stream())
+                .distinct()
+                .filter(peer -> !inUse.contains(peer) && !paths.wasFarEnd(peer))
+                .toList();
+    }
+
+    boolean mayBeFarEnd(Contact peer) {
+        return paths.mayBeFarEnd(peer);
+    }
+
+    /** Those that are not known to answer, and would be of use if they did. The guards come first. */
+    List<Contact> worthPinging() {
+        List<Contact> others = isShort() ? all().toList() : List.of();
+        return Stream.concat(lasting(), env.sample(others, others.size()).stream())
+                .distinct()
+                .filter(proxy -> !isAnswering(proxy))
+                .toList();
     }
 
     boolean isAnswering(Contact proxy) {
         return answers.getOrDefault(proxy, false);
     }
 
-    /**
-     * Returns the proxies to ping, so that no other peer is dialled while enough are up. That a forwarded call timed out
-     * proves nothing of its proxy, since the target can bring that about.
-     */
-    List<Contact> onOutcome(Contact router, boolean answered) {
-        Contact proxy = router.withoutZeroRttKey();
-        boolean lineIsBack = answered && hasHadEnough && !answers.containsValue(true);
-        if (isShort() && answered && otherPeers.contains(proxy)) standIns.add(proxy);
-        if (!isShort() || lineIsBack) shortSince = env.now();
-        answers.put(proxy, answered);
-        List<Contact> all = all().toList();
-        answers.keySet().retainAll(all);
-        pinged.removeIf(other -> lineIsBack || isAnswering(other) || !all.contains(other));
-        if (proxy.equals(onTrial)) onTrial = null;
-        hasHadEnough |= !isShort();
-        if (otherPeers.isEmpty() || !isShort() || (answered && !lineIsBack)) return List.of();
-        return all.stream()
-                .filter(other -> !isAnswering(other) && pinged.add(other))
-                .toList();
+    boolean wasAsked(Contact proxy) {
+        return answers.containsKey(proxy);
+    }
+
+    boolean isAnyAnswering() {
+        return all().anyMatch(this::isAnswering);
+    }
+
+    boolean isShort() {
+        return !areEnough(all());
+    }
+
+    boolean needsNoOthers() {
+        return areEnough(lasting());
     }
 
     long subnet(Contact router) {
         return internet.subnet(router.endpoint());
     }
 
+    private Stream<Contact> lasting() {
+        return Stream.concat(
+                paths.guardsInUse().stream().map(Contact::withoutZeroRttKey),
+                keepsCards ? cards.stream() : Stream.empty());
+    }
+
     private Stream<Contact> all() {
-        return Stream.of(cards, guards.get(), standIns)
-                .flatMap(routers -> routers.stream().map(Contact::withoutZeroRttKey))
+        return Stream.concat(Stream.concat(lasting(), usesCards ? cards.stream() : Stream.empty()), standIns.stream())
                 .distinct();
     }
 
-    /**
-     * A start must be quick. Later on, silence most likely means that our own line is down, and whoever is being dialled
-     * when it comes back sees that. So they are then tried one at a time.
-     */
-    private Stream<Contact> possibleStandIns() {
-        if (!isShort() || env.now() - shortSince < RestartTimers.FIRST_PEERS_TIMEOUT) return Stream.empty();
-        if (!hasHadEnough) return otherPeers.stream();
-        if (onTrial == null) {
-            List<Contact> tried = all().toList();
-            List<Contact> others =
-                    otherPeers.stream().filter(peer -> !tried.contains(peer)).toList();
-            onTrial = env.sample(others, 1).stream().findFirst().orElse(null);
-        }
-        return Stream.ofNullable(onTrial);
-    }
-
-    private boolean isShort() {
-        return answers.keySet().stream()
-                        .filter(this::isAnswering)
-                        .map(this::subnet)
-                        .distinct()
-                        .count()
-                < WANTED;
+    private boolean areEnough(Stream<Contact> among) {
+        return among.filter(this::isAnswering).map(this::subnet).distinct().count() >= WANTED;
     }
 }

@@ -12,7 +12,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A ping or a sync that passes through a proxy. The answer is signed together with the question and its random id, so
+ * A call that passes through a proxy. The answer is signed together with the question and its random id, so
  * the proxy can drop or delay it, but not forge or replay it.
  */
 public record SignedCall(long id, int type, byte[] question) {

@@ -33,8 +33,10 @@ public final class NetDbFrame {
     public static final int DENIALS = 22;
     /** Asks the receiver to make a {@link #SIGNED_CALL} to another router, and to pass the answer back. */
     public static final int FORWARD = 24;
-    /** A ping or a sync on behalf of another router, whose answer must be signed. */
+    /** A call on behalf of another router, whose answer must be signed. */
     public static final int SIGNED_CALL = 25;
+    /** The type of a {@link #SIGNED_CALL} for the peer lists that the receiver signs. It is no frame of its own. */
+    public static final int PEER_LISTS = 26;
 
     private NetDbFrame() {}
 

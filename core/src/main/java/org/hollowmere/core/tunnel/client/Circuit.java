@@ -207,6 +207,10 @@ public final class Circuit {
         for (Contact hop : hops) circuits.reputation().onWorked(hop.id(), startedAt);
     }
 
+    boolean wasBuilt() {
+        return user != null;
+    }
+
     boolean isClosed() {
         return closed;
     }

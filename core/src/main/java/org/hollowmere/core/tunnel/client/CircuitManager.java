@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
+import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.tunnel.cell.CellPriority;
 import org.hollowmere.core.tunnel.cell.Onion;
@@ -35,7 +37,13 @@ public final class CircuitManager {
     /** In a small network, relays that come or go change the roles of others, even while nothing is being built. */
     private static final long REVIEW_ROLES_MILLIS = 5_000;
 
+    /** A far end may remember a tunnel for longer, but then has little to match a dial with. */
+    private static final long REMEMBER_FAR_END_MILLIS = 600_000;
+
+    private static final int MAX_FORMER_FAR_ENDS = 1_024;
+
     private final Environment env;
+    private final Internet internet;
     private final Links links;
     private final BuildBudget budget;
     private final BuildPriority priority;
@@ -45,13 +53,19 @@ public final class CircuitManager {
     private final RelayList relays;
     private final Timer review;
     private final ProvisionalPaths provisionalPaths;
+    private final ExpiringMap<Long, Boolean> formerFarEnds;
     private final Set<Circuit> all = new LinkedHashSet<>();
     private final LongObjectHashMap<Circuit> byId = new LongObjectHashMap<>();
     private final Map<TunnelObserver.BuildResult, Long> results = new EnumMap<>(TunnelObserver.BuildResult.class);
 
+    /** Null unless this router is a visitor. */
+    private @Nullable Set<Contact> cardsOfVisit;
+
     public CircuitManager(Environment env, Internet internet, Links links, RelayList relays) {
         this.env = env;
+        this.internet = internet;
         this.links = links;
+        formerFarEnds = new ExpiringMap<>(env.timers(), REMEMBER_FAR_END_MILLIS, MAX_FORMER_FAR_ENDS);
         this.relays = relays;
         review = env.timers().timer(this::reviewRoles);
         provisionalPaths = new ProvisionalPaths(env, relays, this::redrawPaths);
@@ -101,6 +115,26 @@ public final class CircuitManager {
         return guards.saved();
     }
 
+    /** See {@link GuardSet#first}. */
+    public List<Contact> firstGuards() {
+        return guards.first();
+    }
+
+    public boolean mayBeFarEnd(Contact relay) {
+        return roles().allow(relay, RelayRoles.Role.FAR_END);
+    }
+
+    /** Whether a circuit ends in this relay's subnet, or one that was built lately did. */
+    public boolean wasFarEnd(Contact relay) {
+        long subnet = internet.subnet(relay.endpoint());
+        return formerFarEnds.has(subnet) || all.stream().anyMatch(circuit -> farEndSubnet(circuit) == subnet);
+    }
+
+    /** See {@link GuardSet#waitOutOutages}. */
+    public void waitOutOutages() {
+        guards.waitOutOutages();
+    }
+
     /** See {@link GuardSet#keepToFirst}. */
     public void keepToFirstGuards() {
         guards.keepToFirst();
@@ -114,6 +148,11 @@ public final class CircuitManager {
     /** See {@link PathSelector#avoidAsFarEnds}. */
     public void avoidAsFarEnds(Set<Contact> cards) {
         selector.avoidAsFarEnds(cards);
+    }
+
+    /** See {@link Tunnels#sawVisitBegin}. The set may grow. */
+    public void beginVisitThrough(Set<Contact> cards) {
+        cardsOfVisit = cards;
     }
 
     /** See {@link GuardSet#allowUnderLoad}. */
@@ -147,6 +186,12 @@ public final class CircuitManager {
     /** Whether even expedited frames have a long wait for this router's uplink. */
     boolean isUplinkBacklogged() {
         return links.queueDelayMillis(Link.Priority.EXPEDITED) >= CoDel.TARGET_MILLIS;
+    }
+
+    boolean sawVisitBegin(Contact router) {
+        return cardsOfVisit != null
+                && Stream.concat(cardsOfVisit.stream(), guards.first().stream())
+                        .anyMatch(witness -> roles().countsAs(witness, router));
     }
 
     boolean isUplinkFull() {
@@ -188,6 +233,7 @@ public final class CircuitManager {
     void forget(Circuit circuit) {
         all.remove(circuit);
         byId.remove(circuit.id);
+        if (circuit.wasBuilt()) formerFarEnds.put(farEndSubnet(circuit), true);
     }
 
     BuildBudget budget() {
@@ -216,6 +262,10 @@ public final class CircuitManager {
         for (Circuit circuit : List.copyOf(all)) circuit.checkRoles();
         // With too few relays to place them, the bounds are the usual ones only for the time being.
         if (!roles().areUsual() || relays.counted().size() < Onion.HOPS) review.after(REVIEW_ROLES_MILLIS);
+    }
+
+    private long farEndSubnet(Circuit circuit) {
+        return internet.subnet(circuit.hops.getLast().endpoint());
     }
 
     private void redrawPaths() {

@@ -17,6 +17,14 @@ public interface Tunnels {
     boolean mayBeGuard(Contact floodfill);
 
     /**
+     * Whether this router counts as one that has seen a visitor start, as its card or guard. A visitor calls its newsroom
+     * seconds later, so that router should see nothing of the call.
+     */
+    default boolean sawVisitBegin(Contact router) {
+        return false;
+    }
+
+    /**
      * None of the outbound tunnels meets the request, so one that does is put in use if it can be had through a guard
      * that the router already has. Repeat it for as long as the need lasts.
      */

@@ -73,6 +73,20 @@ public final class RelayRoles {
         this.reputation = reputation;
     }
 
+    /**
+     * For a router that knows no relays yet: those of these that are unlikely to be anyone's far ends, if they are all
+     * the relays or a sample of them. It returns at least {@code fewest}, if there are so many.
+     */
+    public static List<Contact> unlikelyFarEnds(List<Contact> oneOfEachSubnet, int fewest, Internet internet) {
+        long belowUsualBound = oneOfEachSubnet.stream()
+                .filter(relay -> position(relay, internet) < USUAL_BOUND)
+                .count();
+        return oneOfEachSubnet.stream()
+                .sorted(Comparator.comparingLong(relay -> position(relay, internet)))
+                .limit(Math.max(fewest, Math.min(belowUsualBound, oneOfEachSubnet.size() * 2L / 3)))
+                .toList();
+    }
+
     /** Places the bounds among the relays that are listed now. */
     public void update(RelayList relays) {
         var capacities = new TreeMap<Long, Long>();
@@ -238,8 +252,12 @@ public final class RelayRoles {
         return Math.min(Math.max(USUAL_BOUND, positions[below - 1] + 1), positions[positions.length - above]);
     }
 
-    /** The low half of the place, because the high half decides which floodfills list a relay. */
     private long position(Contact relay) {
+        return position(relay, internet);
+    }
+
+    /** The low half of the place, because the high half decides which floodfills list a relay. */
+    private static long position(Contact relay, Internet internet) {
         return internet.place(relay.endpoint()) & (POSITIONS - 1);
     }
 }

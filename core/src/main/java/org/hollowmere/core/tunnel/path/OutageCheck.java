@@ -1,0 +1,46 @@
+package org.hollowmere.core.tunnel.path;
+
+import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.link.Links;
+import org.hollowmere.core.time.Timers;
+
+/**
+ * Tells the death of a guard from a failure of our own line. A guard that is drawn during an outage sees the line come
+ * back, and can match that with the return of a known address.
+ */
+final class OutageCheck {
+    /** A link fails only after a longer silence than this. */
+    private static final long SILENCE_MILLIS = 2_000;
+
+    /** For the guards to answer, once somebody else has. */
+    private static final long GRACE_MILLIS = 1_000;
+
+    private final Environment env;
+    private final Links links;
+    private final Runnable probeGuards;
+    private long suspectedAt = Timers.NEVER;
+    private long graceUntil = Long.MIN_VALUE;
+
+    OutageCheck(Environment env, Links links, Runnable probeGuards) {
+        this.env = env;
+        this.links = links;
+        this.probeGuards = probeGuards;
+    }
+
+    void onGuardLost() {
+        if (links.heardAt() <= env.now() - SILENCE_MILLIS) suspectedAt = env.now();
+    }
+
+    /** Probes the guards if a suspected outage has ended. */
+    void update() {
+        if (links.heardAt() <= suspectedAt) return;
+        suspectedAt = Timers.NEVER;
+        graceUntil = env.now() + GRACE_MILLIS;
+        probeGuards.run();
+    }
+
+    /** Whether guards may seem down only because our own line is, or has just been. */
+    boolean isSuspected() {
+        return suspectedAt != Timers.NEVER || env.now() < graceUntil;
+    }
+}

@@ -1,0 +1,21 @@
+# A source's card or guard can match times with a host or a floodfill
+
+    Findings: new
+    Status: open
+    Test: SecondRoleTest
+
+A contact card or a guard sees a source start. If its owner also runs one of the newsroom's hosts, or a floodfill or a far end in another subnet, it sees the newsroom being called seconds later. While sources are few, that names the source. So the newsroom must not supply the cards, and a source should wait before sending.
+
+**How it showed.** Suspected by a reader of [the cure for cards as far ends](bug-card-as-far-end.md). In the test, the card's last new caller is the sender of the host's next tip. [What one machine could do](bug-card-in-a-second-role.md) has been mended.
+
+**Why I believe that it is inherent.** A second reader has yet to check this.
+
+1. A source's first packet goes to some router, which sees its IP address and the time, `s`.
+2. A host sees the tip arrive, at `t`. The source must be running then, so `t` lies within its visit.
+3. The source cannot know that the two have one owner, since they need share no key, address or behaviour.
+4. That owner suspects all whose visits it has seen and that include `t`. Only other visitors at the same time make that more than one.
+
+Waiting longer, or sending cover traffic, helps only by making visits overlap. To hide a lone visitor, others would have to keep the tip and deliver it after a random delay, as a mix network does, and the source would leave with no receipt from a host.
+
+**Not inherent.** With under three cards in low positions, as in most lists of three or four, a source has to use one that may be the host's endpoint, or hold all of its leases. A card that is a floodfill gets the lookup if half of the replicas are cards or guards.
+A card may also be a guard of the host, which helps it only if it has [found that host](bug-few-see-every-restart.md). A longer list, on routers that are no floodfills, cures the first two.
