@@ -27,7 +27,8 @@ class SessionResponderTest implements SessionManager.Acceptor, CryptoWorkers {
     private final Seed seed = Seed.generate(random);
     private final PreKeys keys = new PreKeys(crypto, random, timers, () -> {});
     private final SessionManager receiver = new SessionManager(env, this, seed, 1, keys, this);
-    private final SessionManager sender = new SessionManager(env, this, Seed.generate(random), 2, keys, this);
+    private final SessionManager sender =
+            new SessionManager(env, CryptoWorkers.inPlace(crypto), Seed.generate(random), 2, keys, this);
     private final List<Runnable> results = new ArrayList<>();
     private final List<Integer> counters = new ArrayList<>();
     private final GarlicSession session;

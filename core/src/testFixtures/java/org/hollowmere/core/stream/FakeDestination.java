@@ -94,7 +94,7 @@ final class FakeDestination implements NetworkTime, Resolver {
         long incarnation = world.random.nextLong();
         var streams = new Streams(
                 new Environment(crypto, world.random, timers, this),
-                CryptoWorkers.inPlace(world.crypto),
+                CryptoWorkers.inPlace(crypto),
                 memory,
                 seed,
                 incarnation,
