@@ -23,6 +23,7 @@ I had feared that the packets to the cards were needed to keep a NAT open for mi
 - Two hostile guards, when the others are dead, can drop all calls, where a card might have carried some. They then hold all tunnels anyway.
 - Signed calls have a new type, 26. A card of an older commit does not answer it, so the peer lists of its routers age.
 
-FIGURES
+**Simulated.** `sim --explore --seed 95100000` failed none of 300 seeds with `--unlisted`, and none of 200 without. No restart took over 20 s. On the first hundred unlisted seeds the median join took 2.7 s, where it had taken 2.6.
+The packets of real processes were not recorded again.
 
 **Elsewhere.** [Guards, holders and up to two others](bug-few-see-every-restart.md) still see it.
