@@ -2,6 +2,7 @@ package org.hollowmere.daemon.api;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.stream.LongStream;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
@@ -24,6 +25,8 @@ final class LabelledStream {
     private final Queue<Waiting> waiting = new ArrayDeque<>(0);
     private final Timer timeout;
     private long waitingBytes;
+    private long lastAccepted = -1;
+    private long lastSettled = -1;
     private boolean closing;
 
     LabelledStream(Object label, Stream stream, Reactor loop, Budget budget) {
@@ -50,6 +53,16 @@ final class LabelledStream {
         return !waiting.isEmpty();
     }
 
+    /** Outcomes come in order. */
+    void onOutcome(long seq) {
+        lastSettled = seq;
+    }
+
+    /** The numbers of the accepted messages that have no outcome yet. */
+    LongStream unsettled() {
+        return LongStream.rangeClosed(lastSettled + 1, lastAccepted);
+    }
+
     void send(Message message, ApiReply reply) throws Rejection {
         if (closing) throw Rejection.of(Reason.STREAM_CLOSED);
         waiting.add(new Waiting(message, reply, loop.now() + LONGEST_WAIT_MILLIS));
@@ -64,8 +77,8 @@ final class LabelledStream {
         if (waiting.isEmpty()) return;
         try {
             while (!waiting.isEmpty() && stream.hasRoom()) {
-                long seq = stream.send(waiting.element().message);
-                take().reply.ok("seq", seq);
+                lastAccepted = stream.send(waiting.element().message);
+                take().reply.ok("seq", lastAccepted);
             }
         } catch (Refused e) {
             giveUp(e.reason());

@@ -3,6 +3,7 @@ package org.hollowmere.daemon.api;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import org.hollowmere.core.crypto.Address;
@@ -99,12 +100,15 @@ final class LabelledStreams {
 
     void onDelivered(Stream stream, long seq) {
         LabelledStream it = of(stream);
-        if (it != null) outputQueue.event("delivered", "stream", it.label(), "seq", seq);
+        if (it == null) return;
+        it.onOutcome(seq);
+        outputQueue.event("delivered", "stream", it.label(), "seq", seq);
     }
 
     void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
         LabelledStream it = of(stream);
         if (it == null) return;
+        it.onOutcome(seq);
         outputQueue.event(
                 "failed", "stream", it.label(), "seq", seq, "outcome", outcome.code(), "reason", reason.code());
     }
@@ -129,11 +133,14 @@ final class LabelledStreams {
         if (ended.size() > REMEMBERED_LABELS) ended.removeFirst();
     }
 
+    /** Reports the outcomes itself, since the destination would do so only after the binding has gone. */
     void abortAll() {
         blockage.cancel();
-        for (LabelledStream labelled : byStream.values()) {
-            labelled.refuseMore(Reason.STREAM_CLOSED);
-            labelled.stream().abort(Reason.STREAM_CLOSED);
+        for (LabelledStream labelled : List.copyOf(byStream.values())) {
+            Stream stream = labelled.stream();
+            labelled.unsettled().forEach(seq -> onFailed(stream, seq, Outcome.UNKNOWN, Reason.NOT_READY));
+            onClosed(stream, Reason.NOT_READY);
+            stream.abort(Reason.STREAM_CLOSED);
         }
     }
 

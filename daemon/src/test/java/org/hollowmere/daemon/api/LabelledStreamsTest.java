@@ -9,11 +9,13 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
@@ -106,6 +108,39 @@ class LabelledStreamsTest {
         var written = new ByteArrayOutputStream();
         outputQueue.flush(Channels.newChannel(written), ByteBuffer.allocate(4096));
         assertThat(written.toString(StandardCharsets.UTF_8)).contains("\"error\":\"no_capacity\"");
+    }
+
+    /** A mailbox passes nothing on once its reader has been detached, while a plain destination still does. */
+    @Test
+    void abortingGivesEachAcceptedMessageOneOutcome() throws Rejection, IOException {
+        Stream stream = acceptingStream();
+        labelledStreams.add("s", stream);
+        for (int i = 0; i < 3; i++) send(labelledStreams, 1);
+        labelledStreams.onDelivered(stream, 0);
+        outputQueue.flush(Channels.newChannel(new ByteArrayOutputStream()), ByteBuffer.allocate(4096));
+
+        labelledStreams.abortAll();
+        labelledStreams.onFailed(stream, 1, Outcome.UNKNOWN, Reason.STREAM_CLOSED);
+
+        var written = new ByteArrayOutputStream();
+        outputQueue.flush(Channels.newChannel(written), ByteBuffer.allocate(4096));
+        assertThat(written.toString(StandardCharsets.UTF_8).replace("\"", "").lines())
+                .containsExactly(
+                        "{event:failed,stream:s,seq:1,outcome:unknown,reason:not_ready}",
+                        "{event:failed,stream:s,seq:2,outcome:unknown,reason:not_ready}",
+                        "{event:closed,stream:s,reason:not_ready}");
+    }
+
+    private Stream acceptingStream() {
+        var sent = new AtomicLong();
+        return (Stream) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Stream.class},
+                (_, method, _) -> switch (method.getName()) {
+                    case "hashCode" -> (Object) 0;
+                    case "send" -> (Object) sent.getAndIncrement();
+                    default -> (Object) true;
+                });
     }
 
     private void send(LabelledStreams connection, int size) throws Rejection {
