@@ -9,6 +9,7 @@ import java.util.Map;
 import org.hollowmere.client.Json;
 import org.hollowmere.client.LineBuffer;
 import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.time.Timer;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
 import org.slf4j.Logger;
@@ -19,6 +20,8 @@ final class ApiConnection implements LongLines.Connection {
     private static final Logger LOG = LoggerFactory.getLogger("api");
     /** The largest message in base64, even from an encoder that escapes every slash. */
     static final int MAX_LINE = 3 << 20;
+    /** While a connection is not read, only a write shows that its application has gone. */
+    private static final long KEEPALIVE_MILLIS = 250;
 
     private final SocketChannel channel;
     private final RouterLoop loop;
@@ -29,6 +32,7 @@ final class ApiConnection implements LongLines.Connection {
     private final OutputQueue outputQueue;
     private final ApiSession session;
     private final SelectionKey key;
+    private final Timer keepalive;
     private boolean ioScheduled;
     private boolean closed;
 
@@ -47,6 +51,7 @@ final class ApiConnection implements LongLines.Connection {
         this.longLines = longLines;
         outputQueue = new OutputQueue(services.arrivals(), this::scheduleIo);
         session = new ApiSession(services, outputQueue, waitingSends, this::scheduleIo, this::close);
+        keepalive = loop.timer(() -> outputQueue.add(Json.object("event", "keepalive")));
         key = loop.register(channel, SelectionKey.OP_READ, this::onReady);
     }
 
@@ -75,6 +80,8 @@ final class ApiConnection implements LongLines.Connection {
             boolean flushed = outputQueue.flush(channel, scratch);
             boolean wantsInput = takeRequests();
             key.interestOps((wantsInput ? SelectionKey.OP_READ : 0) | (flushed ? 0 : SelectionKey.OP_WRITE));
+            if (wantsInput || !flushed || closed || session.waitsForDisk()) keepalive.cancel();
+            else keepalive.after(KEEPALIVE_MILLIS);
             session.onFlushed();
         } catch (IOException e) {
             drop(e);
@@ -123,6 +130,7 @@ final class ApiConnection implements LongLines.Connection {
     public void close() {
         if (closed) return;
         closed = true;
+        keepalive.cancel();
         try (channel) {
             outputQueue.flush(channel, scratch);
         } catch (IOException _) {

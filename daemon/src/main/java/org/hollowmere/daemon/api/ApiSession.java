@@ -41,9 +41,11 @@ final class ApiSession {
 
     /** Requests that are pipelined behind an {@code open} wait for what it needs from the disk, but no longer. */
     boolean canTakeRequests() {
-        return (pendingOpen == null || binding != null || offer != null)
-                && !readingLabels
-                && labelledStreams.canTakeMore();
+        return !waitsForDisk() && labelledStreams.canTakeMore();
+    }
+
+    boolean waitsForDisk() {
+        return readingLabels || (pendingOpen != null && binding == null && offer == null);
     }
 
     void onRequest(ApiRequest request) {

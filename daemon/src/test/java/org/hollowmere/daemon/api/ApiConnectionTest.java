@@ -1,0 +1,43 @@
+package org.hollowmere.daemon.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.hollowmere.client.Client;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.daemon.Daemon;
+import org.hollowmere.daemon.fixture.LoneRouter;
+import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.fixture.Wire;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The router is alone, so nothing that is sent ever leaves. */
+@Timeout(240)
+class ApiConnectionTest {
+    /** Otherwise its hang-up would be seen only when the first message fails. */
+    @Test
+    void aConnectionThatIsNotReadIsProbedUntilItsApplicationLeaves(@TempDir Path data) throws Exception {
+        String to = new Seed(new byte[Seed.SIZE]).address(new SodiumCrypto()).revealText();
+        String send = "{'id':1,'op':'send','stream':'s','to':'" + to + "','data':'" + "A".repeat(1 << 20) + "'}";
+        try (Daemon _ = LoneRouter.start(data);
+                Client observer = Client.connect(data)) {
+            try (var application = new Wire(data)) {
+                application.say("{'id':0,'op':'open','name':'a'}");
+                Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
+                    while (true) application.say(send);
+                }));
+                Map<String, Object> line = application.readAnyLine();
+                while (line.containsKey("seq")) line = application.readAnyLine();
+                assertThat(line).containsEntry("event", "keepalive");
+            }
+            Run.await(
+                    "its destination to go",
+                    () -> observer.status().objects("destinations").isEmpty());
+        }
+    }
+}
