@@ -56,9 +56,8 @@ class OverloadTest {
         assertThat(delivered(talkers)).isEqualTo(20L * talkers.size());
     }
 
-    /** Two surges in three go well, so there are forty, each in a new network. The first that does not ends the test. */
+    /** One surge can go well by chance, so there are forty, each in a new network. */
     @Test
-    @ExpectedToFail("journal/bug-surge-onset-delays.md")
     void aCrowdThatSendsAllAtOnceDoesNotHoldUpConversations() {
         for (int seconds = 35; seconds < 75; seconds++) {
             assertThat(new OverloadTest().surgeAfter(seconds)).isGreaterThan(talkers.size() * 3 * 6 * 9 / 10);

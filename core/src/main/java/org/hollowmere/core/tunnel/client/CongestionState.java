@@ -17,6 +17,9 @@ public final class CongestionState {
     /** A crowd's transfers must be able to give way altogether: its floors add up, whatever the lines carry. */
     private static final double MIN_BULK_RATE = 250;
 
+    /** Near the floor, since a crowd that was idle at the first report starts at this rate all together. */
+    private static final double FIRST_BULK_RATE = 2 * MIN_BULK_RATE;
+
     private static final double FIRST_TRANSFER_RATE = 64_000;
     private static final long TRANSFER_DOUBLING_MILLIS = 4_000;
 
@@ -37,7 +40,7 @@ public final class CongestionState {
         this.timers = timers;
         this.failedAt = timers.now(); // A new destination has no evidence that its paths work.
         this.transfers = new RateController(timers, MIN_TRANSFER_RATE, FIRST_TRANSFER_RATE, TRANSFER_DOUBLING_MILLIS);
-        this.bulk = new RateController(timers, MIN_BULK_RATE, MIN_TRANSFER_RATE, TRANSFER_DOUBLING_MILLIS);
+        this.bulk = new RateController(timers, MIN_BULK_RATE, FIRST_BULK_RATE, TRANSFER_DOUBLING_MILLIS);
         this.retries = new RetryBudget(timers);
         this.newStreams = new StreamRateLimiter(timers);
     }
