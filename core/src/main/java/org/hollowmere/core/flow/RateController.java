@@ -30,6 +30,7 @@ public final class RateController {
     private long decreasedAt;
     private long holdUntil = Long.MIN_VALUE;
     private double sendableAt;
+    private boolean repeated;
 
     /**
      * Rates are in bytes per second. A decrease starts from at least {@code firstRate}, so that only repeated reports
@@ -48,6 +49,11 @@ public final class RateController {
         return timers.now() - decreasedAt < MAX_DOUBLINGS * doublingMillis;
     }
 
+    /** Whether its last report came while an earlier one still limited it. */
+    public boolean isLimitedRepeatedly() {
+        return repeated && isLimiting();
+    }
+
     public double bytesPerSecond() {
         if (!isLimiting()) return Double.POSITIVE_INFINITY;
         return rateAtDecrease * StrictMath.pow(2, (timers.now() - decreasedAt) / (double) doublingMillis);
@@ -64,13 +70,22 @@ public final class RateController {
         sendableAt = Math.max(sendableAt, (double) (timers.now() - BURST_MILLIS)) + 1000 * bytes / bytesPerSecond();
     }
 
+    /** The sender holds data back until it may go at this rate. That counts as use, or each report would undo all growth. */
+    public void onWanted(double bytesPerSecond) {
+        sent.raiseTo(bytesPerSecond, timers.now());
+    }
+
     /** Decreases the rate, then ignores reports until this queue has had time to drain and new reports to arrive. */
     public void onCongestion(long queueMillis) {
         long now = timers.now();
         if (now < holdUntil) return;
-        double inUse = Math.min(bytesPerSecond(), Math.max(sent.perSecond(now), firstRate));
+        // At the lowest rates datagrams are seconds apart, and the meter would take the sender for idle between them.
+        boolean usesAll = isLimiting() && delayMillis() > 0;
+        double inUse =
+                usesAll ? bytesPerSecond() : Math.min(bytesPerSecond(), Math.max(sent.perSecond(now), firstRate));
         double factor = Math.max(MIN_DECREASE_FACTOR, DRAIN_MILLIS / (DRAIN_MILLIS + queueMillis));
         rateAtDecrease = Math.max(minRate, factor * inUse);
+        repeated = isLimiting();
         decreasedAt = now;
         holdUntil = now + CoDel.INTERVAL_MILLIS + Math.min(queueMillis, MAX_HOLD_MILLIS);
     }

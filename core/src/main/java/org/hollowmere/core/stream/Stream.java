@@ -10,10 +10,16 @@ public interface Stream {
     Address peer();
 
     /**
-     * False while a new stream waits for admission, or the window is full. {@link StreamListener#onRoom} then follows,
-     * unless the stream closes.
+     * Whether a message with that much data would be accepted now. False while a new stream waits for admission, the
+     * window is full, or a congested network could not carry so much in time. {@link StreamListener#onRoom} then
+     * follows, unless the stream closes.
      */
-    boolean hasRoom();
+    boolean hasRoomFor(int dataBytes);
+
+    /** The same for a short message. */
+    default boolean hasRoom() {
+        return hasRoomFor(0);
+    }
 
     /** Accepts a message, whose bytes must not change later, and returns its number. A full window is NO_CAPACITY. */
     long send(Message message) throws Refused;

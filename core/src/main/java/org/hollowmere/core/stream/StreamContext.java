@@ -12,4 +12,5 @@ record StreamContext(
         StreamTable streamTable,
         StreamBacklog backlog,
         SendBudget sendBudget,
+        TransferAdmission transfers,
         ReceiveBudget receiveBudget) {}

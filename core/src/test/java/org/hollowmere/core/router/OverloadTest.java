@@ -10,7 +10,6 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Twenty routers on thin lines. Seven destinations chat, and seventy new ones try to send far more than fits. */
 @Tag("slow")
@@ -65,7 +64,6 @@ class OverloadTest {
     }
 
     @Test
-    @ExpectedToFail("Admission counts streams, and accepts long messages that their rate cannot carry in time.")
     void whatACrowdCannotSendIsRefusedAndDoesNotTimeOut() {
         run(35);
         for (Machine host : hosts) for (int i = 0; i < 10; i++) crowd.add(host.open(Seed.generate(network.random)));
@@ -122,7 +120,7 @@ class OverloadTest {
         try {
             Stream stream = from.connect(to);
             from.openStreams.add(stream);
-            for (int i = 0; i < messages && stream.hasRoom(); i++) stream.send(new Message(new byte[size]));
+            for (int i = 0; i < messages && stream.hasRoomFor(size); i++) stream.send(new Message(new byte[size]));
             stream.close();
         } catch (Refused _) {
             // Explicit, and so allowed; it is one that is not confirmed.

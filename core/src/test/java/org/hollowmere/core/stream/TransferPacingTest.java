@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A destination that has transferred nothing, and has just had one report of widespread congestion. */
 class TransferPacingTest {
@@ -40,11 +41,68 @@ class TransferPacingTest {
     }
 
     @Test
+    void whileReportsGoOnAMessageThatTheRateCannotCarryFindsNoRoomAndAShortOneDoes() {
+        Stream stream = alice.app().connect(bob.address);
+        for (int second = 0; second < 60; second++) {
+            reportEvery(1_000, 1_000);
+            assertThat(stream.hasRoomFor(200_000)).isFalse();
+            assertThat(stream.hasRoomFor(600)).isTrue();
+        }
+        alice.turn(() -> assertThat(alice.app().trySend(stream, 200_000)).isFalse());
+
+        world.run(25_000);
+        Letter letter = alice.app().send(stream, 200_000);
+        world.run(10_000);
+        assertThat(letter.delivered).isTrue();
+    }
+
+    @Test
+    void rareReportsDoNotKeepItWaitingForEver() {
+        Stream stream = alice.app().connect(bob.address);
+        reportEvery(8_000, 8_000);
+        assertThat(stream.hasRoomFor(200_000)).isFalse();
+        alice.app().onRoom = _ -> alice.app().trySend(stream, 200_000);
+
+        reportEvery(8_000, 56_000);
+        assertThat(world.ledger.letters).singleElement().matches(letter -> letter.delivered);
+    }
+
+    @Test
+    void peersThatHaveStoppedReadingKeepNoLongMessageFromAnother() {
+        world.run(30_000);
+        for (int i = 0; i < 3; i++) {
+            FakeDestination deaf = world.destination();
+            deaf.mute = true;
+            alice.app().send(alice.app().connect(deaf.address), 1_000_000);
+        }
+        world.run(30_000);
+        reportEvery(1_000, 2_000);
+        world.run(16_000);
+
+        assertThat(alice.app().connect(bob.address).hasRoomFor(40_000)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-transfers-overtaken-by-congestion.md")
+    void aMessageThatWasAcceptedBeforeTheCongestionLastedDoesNotTimeOut() {
+        Letter letter = alice.app().send(alice.app().connect(bob.address), 200_000);
+        reportEvery(1_000, Stream.OUTCOME_WITHIN_MILLIS);
+        assertThat(letter.delivered).isTrue();
+    }
+
+    @Test
     void aBacklogOfThemYieldsAtOnceButABurstOfShortMessagesDoesNot() {
         for (int i = 0; i < 4; i++) alice.app().send(alice.app().connect(bob.address), 32_768);
         Stream chat = alice.app().connect(world.destination().address);
         for (int i = 0; i < 30; i++) alice.app().send(chat, 600);
         world.run(3_500);
         assertThat(world.ledger.letters).allMatch(letter -> letter.delivered == (letter.size == 600));
+    }
+
+    private void reportEvery(long millis, long forMillis) {
+        for (long passed = 0; passed < forMillis; passed += millis) {
+            world.run(millis);
+            report();
+        }
     }
 }

@@ -76,7 +76,8 @@ final class LabelledStream {
     void proceed() {
         if (waiting.isEmpty()) return;
         try {
-            while (!waiting.isEmpty() && stream.hasRoom()) {
+            while (!waiting.isEmpty()
+                    && stream.hasRoomFor(waiting.element().message.data().length)) {
                 lastAccepted = stream.send(waiting.element().message);
                 take().reply.ok("seq", lastAccepted);
             }

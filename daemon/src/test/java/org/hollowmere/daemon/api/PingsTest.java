@@ -41,7 +41,7 @@ class PingsTest implements Stream {
     }
 
     @Override
-    public boolean hasRoom() {
+    public boolean hasRoomFor(int dataBytes) {
         return room;
     }
 

@@ -141,6 +141,20 @@ class SpliceTest {
     }
 
     @Test
+    void withNoRoomForLongMessagesOneShortOneGoesInEachRoundTrip() throws IOException {
+        bench.network.longestMessage = 4_000;
+        TcpApp client = bench.connect(port).write("question\n");
+        TcpApp service = server.accept();
+        assertThat(service.readLine()).isEqualTo("question");
+        long start = reactor.now();
+        String answer = "a".repeat(10_000);
+        service.write(answer + "\n");
+
+        assertThat(client.readLine()).isEqualTo(answer);
+        assertThat((reactor.now() - start) / (2 * ONE_WAY_MILLIS)).isBetween(9L, 12L);
+    }
+
+    @Test
     void aPeerThatSendsBeyondItsCreditIsDisconnected() throws Refused {
         Stream hostile = visitor.destination().connect(site);
         WireWriter opening = new StreamHeader(StreamHeader.STREAM, Ports.NONE).write(new WireWriter());

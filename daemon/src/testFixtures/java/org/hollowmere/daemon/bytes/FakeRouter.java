@@ -41,6 +41,10 @@ public final class FakeRouter implements Opener {
     public final List<byte[]> messages = new ArrayList<>();
 
     public int maxDestinations = Integer.MAX_VALUE;
+
+    /** As in a congested network, streams have no room for a longer one. */
+    public int longestMessage = Integer.MAX_VALUE;
+
     public long buildMillis = BUILD_MILLIS;
     public boolean storesAliases = true;
     public LookupClient.Failure failureOfAliases = LookupClient.Failure.NOT_FOUND;
@@ -199,13 +203,14 @@ public final class FakeRouter implements Opener {
         }
 
         @Override
-        public boolean hasRoom() {
-            return !closing && !dead && sent - delivered < WINDOW_MESSAGES;
+        public boolean hasRoomFor(int dataBytes) {
+            return !closing && !dead && sent - delivered < WINDOW_MESSAGES && dataBytes <= longestMessage;
         }
 
         @Override
         public long send(Message message) throws Refused {
-            if (!hasRoom()) throw new Refused(closing || dead ? Reason.STREAM_CLOSED : Reason.NO_CAPACITY);
+            if (!hasRoomFor(message.data().length))
+                throw new Refused(closing || dead ? Reason.STREAM_CLOSED : Reason.NO_CAPACITY);
             long seq = sent++;
             messages.add(message.data());
             deadlines.add(reactor.after(OUTCOME_WITHIN_MILLIS, () -> abort(Reason.TIMEOUT)));

@@ -131,7 +131,9 @@ final class Sender {
 
     private void offer(Outgoing out) {
         Talk talk = out.talk;
-        while (!out.waiting.isEmpty() && out.stream.hasRoom()) {
+        while (!out.waiting.isEmpty()
+                && out.stream.hasRoomFor(
+                        talk.conversation.sizes()[out.waiting.element().index()])) {
             Entry entry = out.waiting.remove();
             try {
                 long seq = out.stream.send(new Message(world.plan().payloads().make(talk.conversation, entry.index())));

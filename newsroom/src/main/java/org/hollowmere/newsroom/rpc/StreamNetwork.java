@@ -136,7 +136,9 @@ public final class StreamNetwork implements RpcTransport {
                     stream = destination.connect(peer);
                     channels.put(stream, this);
                 }
-                while (!unsent.isEmpty() && stream.hasRoom()) stream.send(new Message(unsent.remove()));
+                while (!unsent.isEmpty() && stream.hasRoomFor(unsent.element().length)) {
+                    stream.send(new Message(unsent.remove()));
+                }
             } catch (Refused refused) {
                 fail(refused.reason());
             }

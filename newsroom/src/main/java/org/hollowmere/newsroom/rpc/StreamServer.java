@@ -153,7 +153,7 @@ public final class StreamServer {
 
     private void advance(Caller caller) {
         try {
-            if (caller.unsent != null && caller.stream.hasRoom()) {
+            if (caller.unsent != null && caller.stream.hasRoomFor(caller.unsent.length)) {
                 caller.stream.send(new Message(caller.unsent));
                 caller.unsent = null;
             }

@@ -102,7 +102,7 @@ class StreamServerTest {
         }
 
         @Override
-        public boolean hasRoom() {
+        public boolean hasRoomFor(int dataBytes) {
             return inFlight < 6 << 20;
         }
 

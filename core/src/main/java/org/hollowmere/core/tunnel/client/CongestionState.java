@@ -23,6 +23,9 @@ public final class CongestionState {
     private static final double FIRST_TRANSFER_RATE = 64_000;
     private static final long TRANSFER_DOUBLING_MILLIS = 4_000;
 
+    /** Its application may give up and come back. What was accepted has time left to go at {@link #MIN_TRANSFER_RATE}. */
+    private static final long HELD_BACK_MILLIS = 20_000;
+
     /** Relays die together, and this is about as long as their tunnels and leases take to be replaced. */
     private static final long FAILURE_MEMORY_MILLIS = 60_000;
 
@@ -34,6 +37,7 @@ public final class CongestionState {
     private long queueDelay;
     private boolean mostHaveQueue;
     private long failedAt;
+    private long heldBackUntil = Long.MIN_VALUE;
     private long lateAnswerAt = Long.MIN_VALUE;
 
     public CongestionState(Timers timers) {
@@ -85,6 +89,16 @@ public final class CongestionState {
      */
     public RateController bulk() {
         return bulk;
+    }
+
+    /** A long message has found no room. */
+    public void onTransferHeldBack() {
+        heldBackUntil = timers.now() + HELD_BACK_MILLIS;
+    }
+
+    /** If so, the destination has much to send, however little it has accepted. */
+    public boolean holdsBackTransfers() {
+        return timers.now() < heldBackUntil;
     }
 
     public RetryBudget retries() {

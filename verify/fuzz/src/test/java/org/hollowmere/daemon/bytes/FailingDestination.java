@@ -97,7 +97,7 @@ final class FailingDestination implements Destination, Aliases {
         }
 
         @Override
-        public boolean hasRoom() {
+        public boolean hasRoomFor(int dataBytes) {
             return !ended;
         }
 
