@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.time.Timers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records who holds a limited resource, such as memory or places in a table, and says who should lose it when it runs
@@ -70,6 +71,15 @@ public final class FairPool<T> {
         return new Group();
     }
 
+    /** Null if nothing is held. */
+    public @Nullable Group largest() {
+        return groups.stream().max(Comparator.comparingLong(Group::held)).orElse(null);
+    }
+
+    public List<T> holders() {
+        return groups.stream().flatMap(group -> group.holders().stream()).toList();
+    }
+
     /** Holdings that are protected together from those of other groups. */
     public final class Group {
         private final LinkedHashSet<Holding> holdings = new LinkedHashSet<>(2);
@@ -91,9 +101,13 @@ public final class FairPool<T> {
             return known == null ? 0 : known.held;
         }
 
-        /** Whether it holds at least an equal share of what all groups hold. */
-        public boolean hasFullShare() {
-            return total > 0 && total * groups.size() >= held;
+        public List<T> holders() {
+            return holdings.stream().map(holding -> holding.holder).toList();
+        }
+
+        /** The group must hold something. */
+        public T anyHolder() {
+            return holdings.getFirst().holder;
         }
 
         /** A holding of nothing, which is overdue from now on. */

@@ -27,11 +27,6 @@ final class AcceptedPlaces extends StreamPlaces {
     private static final long REVIEW_MILLIS = 1_000;
     private static final int NOTICES_PER_SALE = 2;
 
-    /** Newcomers leave the rest for open streams to grow into. */
-    private static final double FULL = 63 / 64.0;
-
-    private static final double AFTER_EVICTION = 62 / 64.0;
-
     /** A peer that holds more of the places than this gets no notice. */
     private static final double MOST_FOR_ONE_PEER = 1 / 16.0;
 
@@ -76,13 +71,16 @@ final class AcceptedPlaces extends StreamPlaces {
         return limit() / (double) Place.ORDINARY_WEIGHT / TURNOVER_SECONDS;
     }
 
-    /** Whether there is room for a newcomer. If there is little, more is made. */
+    @Override
     boolean requestRoom() {
-        if (areSold()) {
-            wantedUntil = env.now() + GRACE_MILLIS;
-            if (!review.isSet()) review.after(0);
-        }
-        return !isFull(FULL) && !isOverfull();
+        if (areSold() && !(isCrowded() && askLargerGroup())) onWanted();
+        return !isFull(FULL);
+    }
+
+    @Override
+    void onWanted() {
+        wantedUntil = env.now() + GRACE_MILLIS;
+        if (!review.isSet()) review.after(0);
     }
 
     void onAccepted() {
@@ -105,7 +103,7 @@ final class AcceptedPlaces extends StreamPlaces {
         notices.remove(stream);
     }
 
-    /** Growth cannot be refused, so it may end streams whose notice has not run out. Those that grew most go first. */
+    /** Growth that cannot be taken back may end streams whose notice has not run out. Those that grew most go first. */
     @Override
     List<StreamConnection> inOrderOfEviction(List<StreamConnection> ranked) {
         var ordered = new ArrayList<>(ranked.stream().filter(this::mayLose).toList());

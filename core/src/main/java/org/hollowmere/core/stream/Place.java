@@ -61,6 +61,15 @@ final class Place {
         return Math.max(0, needed - granted);
     }
 
+    /** Whether shrinking its stream would free anything: room that is paid for stays taken. */
+    boolean isReclaimable() {
+        return overdraft() > 0 || !places.areSold();
+    }
+
+    StreamPlaces places() {
+        return places;
+    }
+
     void release() {
         holding.set(0);
     }

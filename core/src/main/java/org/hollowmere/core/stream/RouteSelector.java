@@ -263,6 +263,8 @@ final class RouteSelector {
 
     void clear() {
         used.clear();
+        preferred = null;
+        lastSilent = null;
         spares = List.of();
         conflicts.forgetBefore(Timers.NEVER);
     }

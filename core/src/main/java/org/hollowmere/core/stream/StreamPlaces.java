@@ -3,6 +3,8 @@ package org.hollowmere.core.stream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.DoublePredicate;
+import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.time.Timer;
@@ -10,17 +12,29 @@ import org.hollowmere.core.time.Timers;
 
 /**
  * The memory for the state of one kind of a destination's streams, within its share of a pool. A peer can make a
- * stream many times as large as usual, so they are weighed and not counted. Beyond the limit, the idlest lose their place.
+ * stream many times as large as usual, so they are weighed and not counted.
+ *
+ * <p>Newcomers never pass a bound. In a pool that is short, a group stops at a multiple of what is free, as with
+ * Choudhury and Hahne's dynamic thresholds, so smaller groups still find room. Growth can pass a bound. It is then taken
+ * back from the streams that can do without it, and only after that do any lose their place.
  */
 sealed class StreamPlaces permits AcceptedPlaces {
+    /** Newcomers leave the rest for open streams to grow into. */
+    static final double FULL = 63 / 64.0;
+
+    static final double AFTER_EVICTION = 62 / 64.0;
+
     private static final double CROWDED = 15 / 16.0;
-    private static final double POOL_CROWDED = 31 / 32.0;
+
+    /** Shrinking must free a batch too, or each small growth would visit every stream. */
+    private static final double AFTER_SHRINKING = 127 / 128.0;
 
     private final Timers timers;
     private final FairPool<StreamConnection>.Group group;
     private final long limit;
     private final Consumer<StreamConnection> evict;
-    private final Timer eviction;
+    private final Timer reclaiming;
+    private final Timer givingWay;
 
     /** {@code evict} must release the stream's place. The stream may be another destination's. */
     StreamPlaces(Timers timers, FairPool<StreamConnection> pool, Consumer<StreamConnection> evict) {
@@ -28,11 +42,19 @@ sealed class StreamPlaces permits AcceptedPlaces {
         this.group = pool.group();
         this.limit = pool.groupLimit();
         this.evict = evict;
-        this.eviction = timers.timer(this::evictIdlest);
+        this.reclaiming = timers.timer(this::reclaim);
+        this.givingWay = timers.timer(this::giveWay);
     }
 
     Place placeFor(StreamConnection stream) {
         return new Place(timers, this, group.holding(stream.peer(), stream));
+    }
+
+    /** Whether there is room for a newcomer. If there is little, a larger group is asked for more. */
+    boolean requestRoom() {
+        if (!isCrowded()) return true;
+        askLargerGroup();
+        return false;
     }
 
     /** Whether places now go to those who pay, rather than to those who use them. */
@@ -42,6 +64,19 @@ sealed class StreamPlaces permits AcceptedPlaces {
 
     /** A stream has grown beyond what it paid for. */
     void onOverdrawn() {}
+
+    /** Newcomers want some of these places. */
+    void onWanted() {
+        if (isFull(FULL) && !givingWay.isSet()) givingWay.after(0);
+    }
+
+    /** Returns false if no group of the pool holds clearly more than this one. */
+    boolean askLargerGroup() {
+        FairPool<StreamConnection>.Group largest = group.pool().largest();
+        if (largest == null || CROWDED * largest.held() <= group.held()) return false;
+        largest.anyHolder().place().places().onWanted();
+        return true;
+    }
 
     long limit() {
         return limit;
@@ -60,35 +95,39 @@ sealed class StreamPlaces permits AcceptedPlaces {
         return ranked;
     }
 
-    /** Whether so much is in use here, or in the pool if no larger group can give way. */
+    /** Whether it holds so much of what it could have now: its limit, or less if the pool is short. */
     boolean isFull(double fraction) {
-        return isOver(fraction) || (isPoolOver(fraction) && group.hasFullShare());
+        double free = FULL * group.pool().capacity() - group.pool().held();
+        return group.held() > fraction * Math.min((double) limit, group.held() + free);
     }
 
-    /** Whether new streams here may soon cost others here their place, rather than those of a larger group. */
     boolean isCrowded() {
-        return isOver(CROWDED) || (isPoolOver(POOL_CROWDED) && group.hasFullShare());
-    }
-
-    /** True only until the eviction, later in this event-loop iteration. */
-    boolean isOverfull() {
-        return isOver(1) || isPoolOver(1);
+        return isFull(CROWDED);
     }
 
     void onGrown() {
-        if (isOverfull() && !eviction.isSet()) eviction.after(0);
+        if ((isOver(1) || isPoolOver(1)) && !reclaiming.isSet()) reclaiming.after(0);
+    }
+
+    private void giveWay() {
+        evictWhile(this::isFull, AFTER_EVICTION, ranked());
+    }
+
+    private void reclaim() {
+        reclaim(this::isOver, group::holders, group::overdue);
+        reclaim(this::isPoolOver, group.pool()::holders, group::overdueInPool);
     }
 
     /** Frees a batch, since ranking all streams is costly. */
-    private void evictIdlest() {
-        if (isOver(1)) evictWhileOver(inOrderOfEviction(ranked()), false);
-        if (isPoolOver(1)) evictWhileOver(group.overdueInPool(), true);
+    private void reclaim(
+            DoublePredicate isOver, Supplier<List<StreamConnection>> all, Supplier<List<StreamConnection>> ranked) {
+        if (!isOver.test(1)) return;
+        all.get().forEach(StreamConnection::shrink);
+        if (isOver.test(AFTER_SHRINKING)) evictWhile(isOver, FULL, inOrderOfEviction(ranked.get()));
     }
 
-    private void evictWhileOver(List<StreamConnection> idlestFirst, boolean ofPool) {
-        double target = 63 / 64.0;
-        for (Iterator<StreamConnection> next = idlestFirst.iterator();
-                next.hasNext() && (ofPool ? isPoolOver(target) : isOver(target)); ) {
+    private void evictWhile(DoublePredicate isOver, double fraction, List<StreamConnection> inOrder) {
+        for (Iterator<StreamConnection> next = inOrder.iterator(); next.hasNext() && isOver.test(fraction); ) {
             evict.accept(next.next());
         }
     }

@@ -420,6 +420,13 @@ final class StreamSender {
         routes.clear();
     }
 
+    /** Forgets its routes and records. A probe that awaits its answer is sent again. */
+    void shrink() {
+        if (lossDetector.isAwaiting()) owner.wake();
+        lossDetector.clear();
+        routes.clear();
+    }
+
     void sendEndIfOwed() {
         if (owesEnd) sendEnd();
     }

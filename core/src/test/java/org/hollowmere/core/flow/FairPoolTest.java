@@ -44,8 +44,7 @@ class FairPoolTest {
 
         assertThat(site.overdueInPool()).containsExactly("visitor");
         assertThat(mailbox.overdueInPool()).containsExactly("visitor", "writer");
-        assertThat(site.hasFullShare()).isTrue();
-        assertThat(mailbox.hasFullShare()).isFalse();
+        assertThat(site.pool().largest()).isSameAs(site);
     }
 
     @Test

@@ -54,7 +54,7 @@ class PlaceRenewalTest {
         }
         bob.mute = false;
 
-        assertThat(bob.streams().count()).isLessThan(flood.size() * 3 / 4);
+        assertThat(bob.memory.open.held()).isLessThanOrEqualTo(bob.memory.open.groupLimit());
         assertServed(conversation);
     }
 
@@ -93,7 +93,6 @@ class PlaceRenewalTest {
     }
 
     @Test
-    @ExpectedToFail("Growth cannot be refused, and the stream that has grown most goes before its stamp can arrive.")
     void norWhenItHasJustGrownMoreThanAnyOther() {
         Stream conversation = converse();
         while (bob.leaseSet(0).preKey().effort() == 0) join();
@@ -105,6 +104,23 @@ class PlaceRenewalTest {
         world.run(3_000);
 
         assertServed(conversation);
+    }
+
+    /** Bob answers on every stream of the flood, and must keep the routes that those answers have taken. */
+    @Test
+    @ExpectedToFail("journal/bug-answered-flood-ends-transfers.md")
+    void norIfTheFloodHasMessagesUnderWayToo() throws Refused {
+        converse();
+        while (bob.leaseSet(0).preKey().effort() == 0) join();
+        bob.app().send(bob.app().accepted.getFirst(), Message.MAX_DATA);
+        bob.mute = true;
+        for (Stream caller : bob.memory.open.holders()) {
+            if (!caller.peer().equals(alice.address)) caller.send(new Message(new byte[100]));
+        }
+        for (Member member : flood) member.name.askAtNewLease(member.session);
+        world.run(100);
+
+        assertThat(bob.app().closedFor(bob.app().accepted.getFirst())).isNull();
     }
 
     @Test

@@ -2,8 +2,10 @@ package org.hollowmere.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.env.MemoryPlan;
+import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,7 +79,6 @@ class SharedMemoryTest {
     }
 
     @Test
-    @ExpectedToFail("A smaller destination takes room from the largest at once.")
     void aFloodAtThreeAddressesOfOnePoolEndsNoConversationWithoutNotice() {
         FakeDestination alice = world.destination();
         Stream conversation = alice.app().connect(known.address);
@@ -88,6 +89,32 @@ class SharedMemoryTest {
         }
         world.run(2_000);
 
+        assertThat(alice.app().closedFor(conversation)).isNull();
+    }
+
+    @Test
+    void norDoesOneAtFiveKeepCallersFromAQuietAddressOrEndItsStreams() {
+        FakeDestination alice = world.destination();
+        Stream conversation = alice.app().connect(known.address);
+        alice.app().send(conversation, 100);
+        world.run(700_000);
+        var flooded = new ArrayList<FakeDestination>();
+        while (flooded.size() < 5) {
+            FakeDestination victim = world.neighbourOf(known);
+            flooded.add(victim);
+            for (int i = 0; i < 1_000; i++) new SlowSender(world, victim).open();
+        }
+
+        var firstMessages = new ArrayList<Letter>();
+        for (int tick = 0; tick < 600; tick++, world.run(100)) {
+            for (FakeDestination victim : flooded) new SlowSender(world, victim).open();
+            if (tick % 50 != 0) continue;
+            FakeDestination source = world.destination();
+            firstMessages.add(source.app().send(source.app().connect(known.address), 100));
+        }
+        world.run(10_000);
+
+        assertThat(firstMessages).allMatch(letter -> letter.delivered);
         assertThat(alice.app().closedFor(conversation)).isNull();
     }
 
