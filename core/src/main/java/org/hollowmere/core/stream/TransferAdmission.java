@@ -2,7 +2,6 @@ package org.hollowmere.core.stream;
 
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.RateController;
@@ -20,12 +19,15 @@ final class TransferAdmission {
     private static final double SEND_WITHIN_SECONDS = 10;
 
     private static final long REVIEW_MILLIS = 250;
+    private static final int MAX_OFFERS = 256;
 
     private final StreamEnvironment env;
     private final MemoryBudget<?> memory;
     private final LinkedHashSet<StreamConnection> sending = new LinkedHashSet<>(2);
     private final LinkedHashSet<StreamConnection> waiting = new LinkedHashSet<>(2);
+    private final Map<Address, Long> unsentByPeer = new HashMap<>(2);
     private final Timer review;
+    private long recountAt = Long.MIN_VALUE;
 
     TransferAdmission(StreamEnvironment env, MemoryBudget<?> memory) {
         this.env = env;
@@ -49,7 +51,9 @@ final class TransferAdmission {
     }
 
     void onAccepted(StreamConnection stream, int bytes) {
-        if (SendBuffer.isLong(bytes)) sending.add(stream);
+        if (!SendBuffer.isLong(bytes)) return;
+        sending.add(stream);
+        if (env.now() < recountAt) unsentByPeer.merge(stream.peer(), (long) bytes, Long::sum);
     }
 
     void onEnded(StreamConnection stream) {
@@ -58,21 +62,29 @@ final class TransferAdmission {
     }
 
     private long bytesUntilSent(Address peer, int bytes) {
-        sending.removeIf(stream -> stream.unsentBytes() == 0);
-        Map<Address, Long> byPeer = new HashMap<>();
-        for (StreamConnection stream : sending) {
-            // A peer that has stopped reading takes none of the rate, and must not keep others waiting.
-            if (!stream.peer().equals(peer) && !stream.competesForRate()) continue;
-            byPeer.merge(stream.peer(), (long) stream.unsentBytes(), Long::sum);
-        }
-        long own = byPeer.merge(peer, (long) bytes, Long::sum);
-        return byPeer.values().stream().mapToLong(each -> Math.min(each, own)).sum();
+        if (env.now() >= recountAt) recount();
+        long queued = unsentByPeer.getOrDefault(peer, 0L);
+        long total = bytes;
+        for (long unsent : unsentByPeer.values()) total += Math.min(unsent, queued + bytes);
+        return total;
     }
 
-    /** Streams that still find no room come back in the same order. */
+    /** Not at every question, since any datagram can cause one. */
+    private void recount() {
+        recountAt = env.now() + REVIEW_MILLIS;
+        sending.removeIf(stream -> stream.unsentBytes() == 0);
+        unsentByPeer.clear();
+        for (StreamConnection stream : sending) {
+            // A peer that has stopped reading takes none of the rate, and must not keep others waiting.
+            if (stream.competesForRate()) unsentByPeer.merge(stream.peer(), (long) stream.unsentBytes(), Long::sum);
+        }
+    }
+
+    /** A stream that still finds no room is added again at the back. */
     private void offerRoom() {
-        List<StreamConnection> inOrder = List.copyOf(waiting);
-        waiting.clear();
-        inOrder.forEach(StreamConnection::offerRoom);
+        for (int left = Math.min(waiting.size(), MAX_OFFERS); left > 0 && !waiting.isEmpty(); left--) {
+            waiting.removeFirst().offerRoom();
+        }
+        if (!waiting.isEmpty()) review.noLaterThan(env.now() + REVIEW_MILLIS);
     }
 }

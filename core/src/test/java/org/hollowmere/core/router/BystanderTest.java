@@ -22,7 +22,8 @@ class BystanderTest {
         for (int i = 0; i < heavy.size(); i++) transfers.add(heavy.get(i).connect(heavy.get((i + 1) % heavy.size())));
         Stream chat = bystander.connect(friend);
         for (int i = 0; i < 3 * 60; i++) {
-            for (Stream transfer : transfers) if (transfer.hasRoom()) transfer.send(new Message(new byte[65_536]));
+            for (Stream transfer : transfers)
+                if (transfer.hasRoomFor(65_536)) transfer.send(new Message(new byte[65_536]));
             chat.send(new Message(new byte[20]));
             network.run(333);
         }

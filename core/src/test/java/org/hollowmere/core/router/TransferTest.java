@@ -35,7 +35,7 @@ class TransferTest {
         List<Long> waits = new ArrayList<>();
         long start = network.now();
         while (network.now() < start + 45_000) {
-            while (transfer.hasRoom()) transfer.send(new Message(new byte[CHUNK]));
+            while (transfer.hasRoomFor(CHUNK)) transfer.send(new Message(new byte[CHUNK]));
             waits.add(chatOnce(chat));
         }
         waits.sort(null);
