@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.hollowmere.core.flow.FairPool;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 
@@ -49,8 +48,8 @@ final class AcceptedPlaces extends StreamPlaces {
         }
     }
 
-    AcceptedPlaces(StreamEnvironment env, FairPool<StreamConnection> pool) {
-        super(env.timers(), pool, stream -> stream.abort(Reason.PEER_FULL));
+    AcceptedPlaces(StreamEnvironment env, StreamMemory memory) {
+        super(env.timers(), memory.open, memory.overdrafts, stream -> stream.abort(Reason.PEER_FULL));
         Timers timers = env.timers();
         this.env = env;
         this.review = timers.timer(this::review);
@@ -91,12 +90,18 @@ final class AcceptedPlaces extends StreamPlaces {
         Notice notice = notices.get(stream);
         if (notice == null) return;
         if (stream.buysPlace(notice.nonce, stamp)) {
-            notices.remove(stream);
-            stream.place().onPaid();
+            onPaid(stream);
         } else {
             // At once, or a flood could raise the price after each notice and let it fall before the next.
             stream.sendNotice(notice.nonce);
         }
+    }
+
+    void onPaid(StreamConnection stream) {
+        notices.remove(stream);
+        // Or a few payments would buy up the room for growth, which could then not be taken back.
+        if (isFull(FULL)) stream.shrink();
+        stream.place().onPaid();
     }
 
     void onEnded(StreamConnection stream) {

@@ -29,8 +29,10 @@ final class Place {
     }
 
     void weigh(int weight) {
+        long before = overdraft();
         needed = Math.max(weight, reserved);
         if (!places.areSold()) granted = needed;
+        places.addOverdraft(overdraft() - before);
         holding.set(Math.max(needed, granted));
         places.onGrown();
         if (overdraft() > 0) places.onOverdrawn();
@@ -43,7 +45,7 @@ final class Place {
     }
 
     void onPaid() {
-        granted = needed;
+        forgiveOverdraft();
         holding.set(needed);
         holding.keepUntil(timers.now());
     }
@@ -71,6 +73,12 @@ final class Place {
     }
 
     void release() {
+        forgiveOverdraft();
         holding.set(0);
+    }
+
+    private void forgiveOverdraft() {
+        places.addOverdraft(-overdraft());
+        granted = needed;
     }
 }

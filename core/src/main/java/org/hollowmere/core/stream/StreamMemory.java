@@ -15,6 +15,10 @@ public final class StreamMemory {
     static final double UNDER_HALF = 15 / 32.0;
 
     final FairPool<StreamConnection> open;
+
+    /** The part of {@link #open} that streams have grown by without paying. */
+    final SharedBuffer overdrafts;
+
     final FairPool<StreamConnection> lingering;
     final FairPool<StreamConnection> sending;
     final FairPool<ReceiveBuffer> receiving;
@@ -33,6 +37,7 @@ public final class StreamMemory {
     /** One kind of a destination's streams may take the fraction {@code share} of the {@code state}. */
     StreamMemory(Timers timers, long state, long messages, long handshakes, double share) {
         this.open = new FairPool<>(timers::now, state - state / 16, share);
+        this.overdrafts = new SharedBuffer(open.capacity());
         this.lingering = new FairPool<>(timers::now, state / 16, share);
         long destinations = (long) (1 / share);
         this.overflow = new FairPool<>(timers, destinations * OverflowMemory.MOST_BYTES);

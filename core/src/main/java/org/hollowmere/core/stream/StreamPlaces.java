@@ -7,6 +7,7 @@ import java.util.function.DoublePredicate;
 import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.FairPool;
+import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 
@@ -32,15 +33,20 @@ sealed class StreamPlaces permits AcceptedPlaces {
     private final Timers timers;
     private final FairPool<StreamConnection>.Group group;
     private final long limit;
+    private final SharedBuffer overdrafts;
+    private final SharedBuffer.Account ownOverdrafts;
     private final Consumer<StreamConnection> evict;
     private final Timer reclaiming;
     private final Timer givingWay;
 
     /** {@code evict} must release the stream's place. The stream may be another destination's. */
-    StreamPlaces(Timers timers, FairPool<StreamConnection> pool, Consumer<StreamConnection> evict) {
+    StreamPlaces(
+            Timers timers, FairPool<StreamConnection> pool, SharedBuffer overdrafts, Consumer<StreamConnection> evict) {
         this.timers = timers;
         this.group = pool.group();
         this.limit = pool.groupLimit();
+        this.overdrafts = overdrafts;
+        this.ownOverdrafts = overdrafts.open();
         this.evict = evict;
         this.reclaiming = timers.timer(this::reclaim);
         this.givingWay = timers.timer(this::giveWay);
@@ -97,12 +103,18 @@ sealed class StreamPlaces permits AcceptedPlaces {
 
     /** Whether it holds so much of what it could have now: its limit, or less if the pool is short. */
     boolean isFull(double fraction) {
-        double free = FULL * group.pool().capacity() - group.pool().held();
+        // Growth costs a flood nothing, so that of other groups must not keep newcomers from this one.
+        long taken = group.pool().held() - overdrafts.used() + ownOverdrafts.held();
+        double free = FULL * group.pool().capacity() - taken;
         return group.held() > fraction * Math.min((double) limit, group.held() + free);
     }
 
     boolean isCrowded() {
         return isFull(CROWDED);
+    }
+
+    void addOverdraft(long bytes) {
+        ownOverdrafts.add(bytes);
     }
 
     void onGrown() {

@@ -3,6 +3,7 @@ package org.hollowmere.core.stream;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.flow.SharedBuffer;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timers;
@@ -30,9 +31,11 @@ final class StreamTable {
     StreamTable(StreamEnvironment env, StreamMemory memory) {
         Timers timers = env.timers();
         this.lastFound = new ExpiringMap<>(timers, Stream.OUTCOME_WITHIN_MILLIS, 256);
-        this.acceptedPlaces = new AcceptedPlaces(env, memory.open);
-        this.connectedPlaces = new StreamPlaces(timers, memory.open, stream -> stream.abort(Reason.PEER_FULL));
-        this.lingeringPlaces = new StreamPlaces(timers, memory.lingering, StreamConnection::forget);
+        this.acceptedPlaces = new AcceptedPlaces(env, memory);
+        this.connectedPlaces =
+                new StreamPlaces(timers, memory.open, memory.overdrafts, stream -> stream.abort(Reason.PEER_FULL));
+        this.lingeringPlaces =
+                new StreamPlaces(timers, memory.lingering, new SharedBuffer(0), StreamConnection::forget);
     }
 
     boolean isFilling() {

@@ -124,6 +124,23 @@ class PlaceRenewalTest {
     }
 
     @Test
+    void norIfTheFloodHasPaidForItsGrowth() {
+        Stream conversation = converse();
+        while (bob.leaseSet(0).preKey().effort() == 0) join();
+        List<StreamConnection> streams = bob.memory.open.holders();
+        bob.mute = true;
+        for (int i = 1; i < 100; i++) {
+            Member member = flood.remove();
+            for (int route = 0; route < 10; route++) member.name.askAtNewLease(member.session);
+            ((AcceptedPlaces) streams.get(i).place().places()).onPaid(streams.get(i));
+        }
+
+        assertThat(bob.streams().count()).isEqualTo(streams.size());
+        bob.mute = false;
+        assertServed(conversation);
+    }
+
+    @Test
     void roomThatIsPaidForIsNotSoldAgainWhenItsStreamShrinks() {
         converse();
         while (bob.leaseSet(0).preKey().effort() == 0) join();

@@ -3,8 +3,10 @@ package org.hollowmere.core.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.hollowmere.core.env.MemoryPlan;
+import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -116,6 +118,27 @@ class SharedMemoryTest {
 
         assertThat(firstMessages).allMatch(letter -> letter.delivered);
         assertThat(alice.app().closedFor(conversation)).isNull();
+    }
+
+    @Test
+    void norDoesOneThatFillsThePoolByGrowing() {
+        var flood = new LinkedHashMap<GarlicSession, SlowSender>();
+        for (int address = 0; address < 3; address++) {
+            FakeDestination victim = world.neighbourOf(known);
+            while (victim.leaseSet(0).preKey().effort() == 0) {
+                var name = new SlowSender(world, victim);
+                flood.put(name.open(), name);
+            }
+        }
+        var pool = known.memory.open;
+        flood.forEach((session, name) -> {
+            if (pool.held() < pool.capacity() / 128 * 127) name.askAtNewLease(session);
+        });
+        assertThat(pool.held()).isGreaterThan(pool.capacity() / 64 * 63);
+
+        new SlowSender(world, known).open();
+
+        assertThat(known.streams().count()).isOne();
     }
 
     private static long size(StreamMemory memory) {
