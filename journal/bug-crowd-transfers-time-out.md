@@ -1,16 +1,33 @@
-# In a surge, the crowd's own long messages time out and are not refused
+# In a surge, the crowd's own long messages timed out and were not refused
 
     Findings: new
-    Status: open
-    Test: OverloadTest
+    Status: fixed
+    Test: OverloadTest, TransferPacingTest, SpliceTest
 
-When many destinations send long messages through relays that are too narrow for them, over a quarter of those that are accepted fail within the minute. They should be refused.
+When many destinations sent long messages through relays that were too narrow for them, over a quarter of those that were accepted failed within the minute.
 
-**How it shows.** Seventy destinations each keep four messages of 32 KiB under way, among 20 relays of 2 Mbit/s. In one minute of virtual time, a minute and a half into the surge, 142 failed and about 340 were confirmed.
+**How it showed.** Found by a developer who measured [the cure for surges](bug-surge-stalls-conversations.md), in virtual time. Seventy destinations each keep four long messages under way, among 20 relays of 2 Mbit/s.
 
-**Cause.** By reading. [Transfers give way](bug-surge-stalls-conversations.md) down to 250 bytes a second, and such a message needs over 600 by itself. Admission counts streams, and does not know how long their messages will be.
+**Cause.** Transfers give way down to 250 bytes a second, and a message of 32 KiB needs over 600 by itself. Admission counted streams, and did not know how long their messages would be.
 
-**What was tried.** [The opening window](bug-lasting-overload.md) is in the figures above. It lets one stream start every 10 s, which is more than that rate can carry.
-Holding back every new stream while transfers are behind was not tried, since it would refuse short messages too.
+**Fix.** `Stream.hasRoomFor` takes a size. From the second report of congestion on, a long message has room only if the present rate would send it within 10 s, beside what other peers take meanwhile (`TransferAdmission`).
+Otherwise it waits at its application, like one that finds the window full. Short messages are not affected. A byte stream does not know how much it will be given, so it then sends one frame of 1,000 bytes in each round trip.
 
-**What to try next.** Let `send` refuse a long message if the transfers already accepted, at the rate at which their bytes have lately been acknowledged, would leave it no time. `hasRoom` would have to take a size.
+| virtual time, in the minute from 90 s into the surge | confirmed and failed, before | after |
+| --- | --- | --- |
+| 16 KiB | 824 and 79 | 872 and 2 |
+| 32 KiB | 386 and 149 | 459 and 13 |
+| 128 KiB | 22 and 270 | 103 and 17 |
+
+Each is one run, and "before" has [the lower first rate](bug-surge-onset-delays.md). Those that still fail were [accepted before the rate fell](bug-transfers-overtaken-by-congestion.md).
+
+**What failed on the way.**
+
+- Holding messages back kept each destination under 64 KiB, where transfers hardly yield, and conversations lost a third of their messages in the first 15 s. A destination that has held one back now counts as having much to send, for 20 s.
+- A rate that is not used falls back at each report, so a long message could have waited for ever. Letting one try every 20 s made most of those tries fail. A message that waits now counts as use of the rate.
+- Counting only the streams that were ready to send missed those that waited for a retry, and admitted several times too much.
+- With 15 s in place of 10, half of the messages of 128 KiB failed.
+
+**Cost.** Under lasting congestion a long message may get `no_capacity` after 55 s although it would have arrived. A caller of `Stream` must ask with the size that it will send.
+A lone transfer that fills its line for two minutes, in kbit/s of virtual time, before and after: 1,327 and 1,293 on a line of 2,000 with messages of 512 KiB; on a line of 500, 277 and 305 with 16 KiB, 313 and 313 with 256 KiB, and 278 and 278 with 1 MiB.
+Nothing was run on real processes.

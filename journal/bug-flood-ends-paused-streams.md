@@ -31,4 +31,4 @@ An honest crowd of more active streams than fit now keeps its places and bids ag
 **Rerun.** The original test, and the siege, whose flood has only one address. No flood from many addresses was run on real processes.
 
 **Attacked.** A cheap flood could still end streams, by [pulsing the price](bug-pulsed-price.md) or [by growing](bug-growth-ends-light-streams.md), and a peer's notices could [stop its caller's other work](bug-notices-starve-other-work.md).
-Those are mended. Two cases of [places taken without notice](bug-places-taken-without-notice.md) are open. The fuzzer reached only the parser of the new cloves, and now has the target `places`.
+Those are mended. So are two cases of [places taken without notice](bug-places-taken-without-notice.md), and [a third](bug-answered-flood-ends-transfers.md) is open. The fuzzer reached only the parser of the new cloves, and now has the target `places`.

@@ -10,4 +10,4 @@
 
 **Cure.** They are ranked by growth alone. A sibling was found by reading: a stream could pay while heavy, shrink, let the room be sold again, and grow back without counting as grown. It now keeps the room until it pays again.
 
-**Cost.** A transfer that has just begun is first to go, however busy it is. That is [still open](bug-places-taken-without-notice.md). Only virtual time was run.
+**Cost.** A transfer that has just begun is first to go, however busy it is. That is now so only [if the flood is being answered](bug-answered-flood-ends-transfers.md). Only virtual time was run.

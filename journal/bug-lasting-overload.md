@@ -32,4 +32,4 @@ With the window, three first versions failed `OpeningWindowTest`. Three silent p
 made the rate limiter take the destination for part of a surge, so that it stayed at one stream in 8 s after the network had recovered. And retries to one dead peer, which have turns of their own, kept the window full.
 
 **Rerun.** With the final code, the whole of seed 93201064 breaks no rule: of 23,042 messages it refuses 6,973 and times out 442. The other figures here are from before the last of those three mends. A small `overload` (60 routers, 260 s, events moved up) confirmed 36,183 messages and timed out 721, against 35,570 and 840.
-Nothing was run on real processes. [A crowd's long messages](bug-crowd-transfers-time-out.md) still fail, for another reason.
+Nothing was run on real processes. [A crowd's long messages](bug-crowd-transfers-time-out.md) still failed, for another reason.

@@ -9,8 +9,8 @@ No way was found to stop a router, to keep all newcomers from an address, or to 
 | attack | outcome |
 | --- | --- |
 | Pulse the price of a place | [Mended](bug-pulsed-price.md) |
-| Use streams and make them grow | [Mended](bug-growth-ends-light-streams.md), but [open](bug-places-taken-without-notice.md) for a stream that has just grown by more |
-| Fill three addresses of one pool | [Open](bug-places-taken-without-notice.md) |
+| Use streams and make them grow | [Mended](bug-growth-ends-light-streams.md), and [later](bug-places-taken-without-notice.md) for a stream that has just grown by more, unless [the flood is answered](bug-answered-flood-ends-transfers.md) |
+| Fill three addresses of one pool | [Mended later](bug-places-taken-without-notice.md) |
 | Send a caller notice after notice | [Mended](bug-notices-starve-other-work.md) |
 | Fill the overflow memory behind a message | [Mended](bug-overflow-ends-reserved-message.md) |
 | Say "busy" in front of a slow application | [Mended](bug-window-counts-the-application.md) |
