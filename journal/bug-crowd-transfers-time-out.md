@@ -15,9 +15,9 @@ Otherwise it waits at its application, like one that finds the window full. Shor
 
 | virtual time, in the minute from 90 s into the surge | confirmed and failed, before | after |
 | --- | --- | --- |
-| 16 KiB | 824 and 79 | 872 and 2 |
-| 32 KiB | 386 and 149 | 459 and 13 |
-| 128 KiB | 22 and 270 | 103 and 17 |
+| 16 KiB | 824 and 79 | 887 and 0 |
+| 32 KiB | 386 and 149 | 437 and 11 |
+| 128 KiB | 22 and 270 | 104 and 20 |
 
 Each is one run, and "before" has [the lower first rate](bug-surge-onset-delays.md). Those that still fail were [accepted before the rate fell](bug-transfers-overtaken-by-congestion.md).
 
@@ -25,7 +25,7 @@ Each is one run, and "before" has [the lower first rate](bug-surge-onset-delays.
 
 - Holding messages back kept each destination under 64 KiB, where transfers hardly yield, and conversations lost a third of their messages in the first 15 s. A destination that has held one back now counts as having much to send, for 20 s.
 - A rate that is not used falls back at each report, so a long message could have waited for ever. Letting one try every 20 s made most of those tries fail. A message that waits now counts as use of the rate.
-- Counting only the streams that were ready to send missed those that waited for a retry, and admitted several times too much.
+- Counting only the streams that were ready to send missed those that waited for a retry, and admitted several times too much. Counting all that had sent lately let peers that read nothing keep others waiting. Those count now whose fragments arrive.
 - With 15 s in place of 10, half of the messages of 128 KiB failed.
 
 **Cost.** Under lasting congestion a long message may get `no_capacity` after 55 s although it would have arrived. A caller of `Stream` must ask with the size that it will send.

@@ -6,7 +6,7 @@
 
 [Admission](bug-crowd-transfers-time-out.md) judges a long message by the rate at that moment. If the rate then falls and stays low, the message fails with `timeout` within the minute. Promise 1 holds, and no relay drops a cell.
 
-**How it shows.** Found by the author of that cure, in virtual time. Of a crowd's messages of 128 KiB, over half fail in the first 90 s of a surge, and one in seven later. Of those of 32 KiB it is 3%.
+**How it shows.** Found by the author of that cure, in virtual time. Of a crowd's messages of 128 KiB, over half fail in the first 90 s of a surge, and one in six later. Of those of 32 KiB it is 3%.
 
 **Why no rule of admission prevents it.** This argument awaits a second reader.
 

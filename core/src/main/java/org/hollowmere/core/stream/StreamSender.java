@@ -42,9 +42,6 @@ final class StreamSender {
     /** Longer than the pause between two retries, each of which may bring a report. */
     private static final long GATEWAY_QUEUE_MEMORY_MILLIS = 10_000;
 
-    /** A transfer pauses for this long if it is at the lowest rate, or waits for a retry. */
-    private static final long TRANSFER_PAUSE_MILLIS = 10_000;
-
     // The memory that a peer can make a stream keep, in bytes.
     private static final int ROUTE_WEIGHT = 400;
     private static final int RECORD_WEIGHT = 100;
@@ -137,10 +134,6 @@ final class StreamSender {
     /** Whether it could send fragments now, if our own tunnels had room, and the peer has missed none. */
     boolean waitsForOurTunnels() {
         return flow != null && flow.ready.contains(this) && !flow.rate.isLimiting() && lossDetector.timeouts() == 0;
-    }
-
-    boolean hasTransferredLately() {
-        return flow != null && env.now() < flow.lastTransferAt + TRANSFER_PAUSE_MILLIS;
     }
 
     /** Fetched on first use, since a stream that only sends ACKs needs none. */

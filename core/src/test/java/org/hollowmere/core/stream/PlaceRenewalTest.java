@@ -131,7 +131,7 @@ class PlaceRenewalTest {
         bob.mute = true;
         for (int i = 1; i < 100; i++) {
             Member member = flood.remove();
-            for (int route = 0; route < 10; route++) member.name.askAtNewLease(member.session);
+            for (int route = 0; route < 10; route++, world.run(1)) member.name.askAtNewLease(member.session);
             ((AcceptedPlaces) streams.get(i).place().places()).onPaid(streams.get(i));
         }
 

@@ -79,7 +79,9 @@ class TransferPacingTest {
         reportEvery(1_000, 2_000);
         world.run(16_000);
 
-        assertThat(alice.app().connect(bob.address).hasRoomFor(40_000)).isTrue();
+        int sentInFiveSeconds = (int) (5 * alice.tunnels().load().bulk().bytesPerSecond());
+        assertThat(alice.app().connect(bob.address).hasRoomFor(sentInFiveSeconds))
+                .isTrue();
     }
 
     @Test
