@@ -76,6 +76,7 @@ public final class HostStore implements Closeable {
     /** Items whose chunks are coming or going, so that their manifests are not read for each chunk. */
     private final LinkedHashMap<ItemId, Item> cache = new LinkedHashMap<>();
 
+    private Runnable onDamage = () -> {};
     private long position;
     private long fileBytes;
     private long letterBytes;
@@ -92,6 +93,11 @@ public final class HostStore implements Closeable {
             database.close();
             throw e;
         }
+    }
+
+    /** It is told of each loss under this store's lock, and so before anyone else can see it. */
+    synchronized void onDamage(Runnable listener) {
+        onDamage = listener;
     }
 
     synchronized Optional<KeyDirectory> directory() throws IOException {
@@ -149,13 +155,18 @@ public final class HostStore implements Closeable {
                 "SELECT proof, item FROM bodies JOIN items USING (id) WHERE id = ?",
                 row -> new Body(row.getLong(1), row.getBytes(2)),
                 id);
-        if (body.isEmpty()) return Optional.empty();
+        if (body.isEmpty() && state(id).map(State::deleted).orElse(true)) return Optional.empty();
         try {
+            if (body.isEmpty()) throw new Malformed("its body is missing");
             Item item = Item.read(new WireReader(body.get().bytes), newsroom);
             if (!item.id().equals(id)) throw new Malformed("its hash is wrong");
             return Optional.of(new Response.Found(body.get().proof, item));
         } catch (Malformed _) {
-            erase("id = ?", id);
+            try {
+                erase("id = ?", id);
+            } finally {
+                onDamage.run();
+            }
             return Optional.empty();
         }
     }
@@ -319,6 +330,7 @@ public final class HostStore implements Closeable {
     /** The item may have had a receipt, so it must not be taken for an abandoned upload. */
     private void truncate(ItemId id, long chunks) throws IOException {
         database.update("UPDATE items SET chunks = ?, moved = expires WHERE id = ?", chunks, id);
+        onDamage.run();
     }
 
     private static String letters(boolean withProvisional) {

@@ -8,6 +8,7 @@ import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Handover;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.protocol.Lineage;
 
 /** Extends one run's {@link Lineage} as it copies from its peers. Any thread may use it. */
@@ -17,11 +18,12 @@ final class LineageKeeper {
     private final Supplier<Roster.Terms> roster;
     private volatile Lineage lineage;
 
-    LineageKeeper(HostKey key, long run, Supplier<Roster.Terms> roster) {
+    LineageKeeper(HostKey key, Supplier<Roster.Terms> roster) {
         this.key = key;
         this.roster = roster;
         address = key.address();
-        lineage = new Lineage(run, key.roster().terms().hosts(), Map.of());
+        lineage = new Lineage(
+                Platform.current().random().nextLong(), key.roster().terms().hosts(), Map.of());
     }
 
     Lineage current() {

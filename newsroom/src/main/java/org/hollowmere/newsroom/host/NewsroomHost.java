@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Changes;
@@ -48,21 +49,24 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     /** A desk has a new address each time that it starts. */
     private static final int MAX_DESKS = 256;
 
+    private final HostKey key;
     private final Address address;
     private final NewsroomId newsroom;
     private final HostStore store;
     private final StoragePolicy storage;
-    /** Drawn at each start. A cursor from another run reads the log from its beginning, since the disk may be older. */
-    private final long runId = Platform.current().random().nextLong();
-
-    private final LineageKeeper lineages;
+    private final Scrubber scrubber;
     private final Map<Address, Replicator> peers = new ConcurrentHashMap<>();
     private final SequencedMap<Address, JournalistId> desks = new LinkedHashMap<>();
     private final OperatorWarnings warnings;
     private final Signal upkeepDue = new Signal();
     private volatile @Nullable RpcTransport network;
-    private volatile @Nullable Task upkeep;
+    private volatile List<Task> tasks = List.of();
     private volatile long startedAt;
+
+    /** Of the present run. A run ends when the host stops or finds damage, since its disk may then lack what it had. */
+    private volatile LineageKeeper lineages;
+
+    private volatile long runBeganAt;
     private volatile Optional<HostStatus> status = Optional.empty();
 
     /** Once set it stays: a host that joins the roster later knows nothing that this one should have known. */
@@ -72,21 +76,25 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     /** Takes over the store. */
     public NewsroomHost(HostKey key, HostStore store, long quotaBytes) throws IOException {
+        this.key = key;
         this.store = store;
         address = key.address();
         newsroom = key.roster().newsroom();
-        storage = new StoragePolicy(store, key, quotaBytes, runId, this::onChange);
-        lineages =
-                new LineageKeeper(key, runId, () -> storage.directory().roster().terms());
+        storage = new StoragePolicy(store, key, quotaBytes, this::runId, this::onChange);
+        lineages = new LineageKeeper(key, this::roster);
         warnings = new OperatorWarnings(address, storage);
+        scrubber = new Scrubber(store, this::onProgress);
     }
 
     /** Once the host's destination is ready. Until then it answers that it is catching up. */
     public void start(RpcTransport network) {
-        startedAt = Platform.current().nanoTime();
+        startedAt = runBeganAt = Platform.current().nanoTime();
+        store.onDamage(() -> beginNewRun(network));
         followRoster(network);
         this.network = network;
-        upkeep = Platform.current().start(() -> runUpkeep(network));
+        tasks = List.of(
+                Platform.current().start(() -> runUpkeep(network)),
+                Platform.current().start(() -> scrubber.run(network.timeouts())));
     }
 
     /** What the operator should put right. */
@@ -128,8 +136,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     @Override
     public void close() throws IOException {
-        Task task = upkeep;
-        if (task != null) task.interrupt();
+        store.onDamage(() -> {});
+        tasks.forEach(Task::interrupt);
         peers.values().forEach(Replicator::close);
         store.close();
     }
@@ -137,16 +145,21 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private Response answer(Address caller, Request request, RpcTransport network) throws IOException, Malformed {
         Today today = network.today();
         // Before anything is read, so that the answer is at least as fresh as it says.
-        Freshness freshness = freshness();
-        Lineage lineage = lineages.current();
-        Replicator peer = peers.get(caller);
+        Freshness freshness;
+        Lineage lineage;
+        Replicator peer;
+        synchronized (peers) {
+            freshness = freshness();
+            lineage = lineages.current();
+            peer = peers.get(caller);
+        }
+        long cursorRun = cursorRun(lineage, freshness);
         boolean reads = request instanceof Request.GetDirectory
                 || request instanceof Request.GetTombstones
                 || request instanceof Request.ListBoxes
                 || request instanceof Request.ListLetters;
         // The roster in an added host's key may never be published, and has no signature to show.
-        boolean isUnvouched = !storage.isRosterPublished()
-                && storage.directory().roster().terms().number() > 1;
+        boolean isUnvouched = !storage.isRosterPublished() && roster().number() > 1;
         if (reads && (isUnvouched || (peer == null && isCatchingUp(network))))
             return refused(Response.Refusal.CATCHING_UP);
         // A stale host's roster may still name someone who has left, and who can open a provisional letter.
@@ -156,7 +169,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 KeyDirectory directory = storage.directory().weeks(firstWeek, weeks);
                 // If a host has left this roster meanwhile, catching up has started again.
                 followRoster(network);
-                yield new Response.Published(Collections.min(List.of(freshness, freshness())), runId, directory);
+                yield new Response.Published(
+                        Collections.min(List.of(freshness, freshness())), lineage.run(), directory);
             }
             case Request.PutDirectory(KeyDirectory directory) -> {
                 storage.merge(directory, today);
@@ -181,28 +195,28 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 yield new Response.Tombstones(freshness, tombstones);
             }
             case Request.ListBoxes(Cursor after, List<MailboxTag> boxes) ->
-                listing(after, freshness, lineage, store.changesIn(boxes, positionOf(after, freshness)), false);
+                listing(after, freshness, lineage, store.changesIn(boxes, positionOf(after, cursorRun)), false);
             case Request.ListLetters(Cursor after, Credential credential) ->
                 admitDesk(caller, credential)
                         ? listing(
                                 after,
                                 freshness,
                                 lineage,
-                                store.letterChanges(positionOf(after, freshness), showsProvisional),
+                                store.letterChanges(positionOf(after, cursorRun), showsProvisional),
                                 true)
                         : refused(Response.Refusal.NOT_ALLOWED);
             case Request.Acknowledge(Cursor upTo, Credential credential, List<ItemId> except) -> {
                 if (!admitDesk(caller, credential)) yield refused(Response.Refusal.NOT_ALLOWED);
-                markFetched(positionOf(upTo, freshness), showsProvisional, except);
+                markFetched(positionOf(upTo, cursorRun), showsProvisional, except);
                 yield new Response.Done();
             }
             case Request.ListAll(Cursor after) ->
                 peer == null
                         ? refused(Response.Refusal.NOT_ALLOWED)
-                        : listing(after, freshness, lineage, store.allChanges(positionOf(after, freshness)), true);
+                        : listing(after, freshness, lineage, store.allChanges(positionOf(after, cursorRun)), true);
             case Request.CatchUp(Permit permit) -> {
-                if (permit.number() <= storage.directory().roster().terms().number())
-                    yield refused(Response.Refusal.NOT_ALLOWED);
+                if (permit.number() <= roster().number()) yield refused(Response.Refusal.NOT_ALLOWED);
+                scrubber.checkBefore(permit.number());
                 peers.values().forEach(Replicator::catchUpAgain);
                 onProgress();
                 yield new Response.Done();
@@ -227,7 +241,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         return new HostStatus(
                 freshness() == Freshness.CAUGHT_UP,
                 storage.usage().percent(),
-                storage.directory().roster().terms().expires() - today.network(),
+                roster().expires() - today.network(),
                 warnings().size(),
                 store.firstUnfetchedExpiry().stream()
                         .map(day -> day - today.network())
@@ -251,15 +265,18 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             noLongerStale |= others.stream().anyMatch(Replicator::hasCopiedCurrentLog)
                     || others.stream().allMatch(Replicator::hasCopiedLog);
             if (!noLongerStale) return Freshness.STALE;
-            return others.stream().allMatch(Replicator::isCaughtUp) ? Freshness.CAUGHT_UP : Freshness.COPYING;
+            boolean hasAll = scrubber.hasChecked() && others.stream().allMatch(Replicator::isCaughtUp);
+            return hasAll ? Freshness.CAUGHT_UP : Freshness.COPYING;
         }
     }
 
     /** The operator is told at once, and so are the other hosts, which may be waiting for one that is not stale. */
     private void onProgress() {
-        Freshness now = freshness();
-        if (now == lastFreshness) return;
-        lastFreshness = now;
+        synchronized (peers) {
+            Freshness now = freshness();
+            if (now == lastFreshness) return;
+            lastFreshness = now;
+        }
         upkeepDue.raise();
         peers.values().forEach(Replicator::onOwnChange);
     }
@@ -271,12 +288,13 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     }
 
     /** What a stale host lists is incomplete, so its cursors lapse when it is no longer stale. */
-    private long cursorRunId(Freshness freshness) {
-        return freshness == Freshness.STALE ? ~runId : runId;
+    private static long cursorRun(Lineage lineage, Freshness freshness) {
+        return freshness == Freshness.STALE ? ~lineage.run() : lineage.run();
     }
 
-    private long positionOf(Cursor cursor, Freshness freshness) {
-        return cursor.run() == cursorRunId(freshness) ? cursor.position() : 0;
+    /** A cursor from another run reads the log from its beginning, since the disk may be older. */
+    private static long positionOf(Cursor cursor, long cursorRun) {
+        return cursor.run() == cursorRun ? cursor.position() : 0;
     }
 
     private Response listing(
@@ -288,11 +306,12 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             if (change.deletion() != null) deletions.add(change.deletion());
             else entries.add(new Response.Listing.Entry(change.item(), change.chunks()));
         }
+        long cursorRun = cursorRun(lineage, freshness);
         return new Response.Listing(
                 new Cursor(
-                        cursorRunId(freshness),
+                        cursorRun,
                         changes.isEmpty()
-                                ? positionOf(after, freshness)
+                                ? positionOf(after, cursorRun)
                                 : changes.getLast().position()),
                 changes.size() == Response.Listing.PAGE,
                 freshness,
@@ -318,9 +337,40 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         peers.values().forEach(Replicator::onOwnChange);
     }
 
+    private long runId() {
+        return lineages.current().run();
+    }
+
+    private Roster.Terms roster() {
+        return storage.directory().roster().terms();
+    }
+
+    /** As after a restart, it copies from the start of every log, and neither it nor a peer can vouch for the last run. */
+    private void beginNewRun(RpcTransport network) {
+        LOG.warn("The newsroom host's disk has damaged some mail. It is copied again, if another host has it.");
+        synchronized (peers) {
+            lineages = new LineageKeeper(key, this::roster);
+            runBeganAt = Platform.current().nanoTime();
+            // Not the roster's: a host that has just left it is yet to be followed.
+            List<Address> hosts =
+                    Stream.concat(Stream.of(address), peers.keySet().stream()).toList();
+            peers.values().forEach(Replicator::close);
+            for (Address peer : roster().hosts()) {
+                if (peers.containsKey(peer)) peers.put(peer, replicate(peer, hosts, network));
+            }
+        }
+        onProgress();
+    }
+
+    private Replicator replicate(Address peer, List<Address> hosts, RpcTransport network) {
+        var replicator = new Replicator(network, storage, peer, this::onProgress, lineages.new Peer(peer, hosts));
+        replicator.start();
+        return replicator;
+    }
+
     private void followRoster(RpcTransport network) {
         synchronized (peers) {
-            Roster.Terms roster = storage.directory().roster().terms();
+            Roster.Terms roster = roster();
             List<Address> hosts = roster.hosts();
             for (Address peer : hosts) {
                 boolean isNew = noLongerStale && !peer.equals(address) && !peers.containsKey(peer);
@@ -333,11 +383,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 peers.clear();
             }
             for (Address peer : hosts) {
-                if (peer.equals(address) || peers.containsKey(peer)) continue;
-                var replicator =
-                        new Replicator(network, storage, peer, this::onProgress, lineages.new Peer(peer, hosts));
-                peers.put(peer, replicator);
-                replicator.start();
+                if (!peer.equals(address) && !peers.containsKey(peer)) peers.put(peer, replicate(peer, hosts, network));
             }
         }
     }
@@ -346,7 +392,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private boolean wasAddedDuringThisRun(Address peer, Roster.Terms roster, RpcTransport network) {
         try {
             long now = Math.max(network.now(), Platform.current().wallClock());
-            long began = now - Futures.since(startedAt).toMillis();
+            long began = now - Futures.since(runBeganAt).toMillis();
             return roster.changes()
                     .of(Changes.Kind.HOST_ADDED)
                     .anyMatch(added -> added.subject().equals(peer) && began < added.at() && added.at() <= now);

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.format.Days;
@@ -34,7 +35,7 @@ final class StoragePolicy {
     private final HostStore store;
     private final HostKey key;
     private final long quota;
-    private final long run;
+    private final LongSupplier run;
     private final Runnable onChange;
     private final RateMeter arrivals = new RateMeter(ARRIVALS_SPAN.toMillis());
     private volatile KeyDirectory directory;
@@ -42,7 +43,7 @@ final class StoragePolicy {
     private volatile boolean refusedForSpace;
     private boolean directoryUnsaved;
 
-    StoragePolicy(HostStore store, HostKey key, long quota, long run, Runnable onChange) throws IOException {
+    StoragePolicy(HostStore store, HostKey key, long quota, LongSupplier run, Runnable onChange) throws IOException {
         this.store = store;
         this.key = key;
         this.quota = quota;
@@ -186,9 +187,11 @@ final class StoragePolicy {
     }
 
     Response progress(ItemId id) throws IOException {
+        // First, so that no run signs for what the one before it lost.
+        long during = run.getAsLong();
         HostStore.State state = store.state(id).orElse(null);
         if (state == null || state.deleted()) return absent(id);
-        return new Response.Progress(state.chunks(), state.isWhole() ? Receipt.sign(key.seed(), id) : null, run);
+        return new Response.Progress(state.chunks(), state.isWhole() ? Receipt.sign(key.seed(), id) : null, during);
     }
 
     Response absent(ItemId id) throws IOException {
