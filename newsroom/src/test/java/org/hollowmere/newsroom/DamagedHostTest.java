@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.SourceKeys;
@@ -55,7 +56,7 @@ class DamagedHostTest {
             damageFile(newsroom);
 
             newsroom.admin.removeHost(2);
-            new Publication(newsroom.admin.history(), newsroom.network.join(), false, _ -> "").run();
+            new Publication(newsroom.admin.history(), newsroom.network.join(), Waiver.NONE, _ -> "").run();
             newsroom.stop(2);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());

@@ -18,6 +18,7 @@ import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterHistory;
+import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.KeyDirectory;
@@ -36,6 +37,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Publishing a roster undoes no other change, and loses no mail. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -55,7 +58,7 @@ class PublicationTest {
             var theirs = new ArrayList<Roster>();
             for (int renewals = 0; renewals < 3; renewals++) {
                 var publication = new Publication(
-                        spare.history(), newsroom.network.join(), false, roster -> "" + theirs.add(roster));
+                        spare.history(), newsroom.network.join(), Waiver.NONE, roster -> "" + theirs.add(roster));
                 assertThatThrownBy(publication::run)
                         .hasMessageContaining("It would add Ben, and remove Cy, and change the hosts.");
                 spare.renew(35, 30);
@@ -131,6 +134,37 @@ class PublicationTest {
             if (refused) publish(newsroom, newsroom.admin);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void abandoningADeadHostDoesNotDropOneThatAnswers(boolean deadFirst, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            List<Response.Listing.Entry> items = signMoveAfterLosingHostOne(newsroom, deadFirst);
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.GetChunk) throw new IOException("host 2 is slow");
+            };
+            assertThatThrownBy(() -> abandon(newsroom, newsroom.admin)).hasMessageContaining("still answers");
+
+            newsroom.network.tap = (_, _, _) -> {};
+            assertThat(abandon(newsroom, newsroom.admin)).hasSize(2);
+            newsroom.stop(2);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.itemsAt(3)).containsExactlyInAnyOrderElementsOf(items);
+        }
+    }
+
+    @Test
+    void aSeizedHostThatLetsNobodyCatchUpCanBeForcedOut(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            var refused = new Response.Refused(Response.Refusal.STORAGE_FAILED);
+            newsroom.tamper(2, (request, honest) -> request instanceof Request.GetDirectory ? honest : refused);
+            newsroom.admin.removeHost(2);
+            assertThatThrownBy(() -> abandon(newsroom, newsroom.admin))
+                    .isInstanceOfSatisfying(
+                            Problem.class, e -> assertThat(e.hint()).contains("--force"));
+            assertThat(publish(newsroom, newsroom.admin, Waiver.ALL_HOSTS)).hasSize(1);
         }
     }
 
@@ -379,7 +413,8 @@ class PublicationTest {
                     "a warning", () -> newsroom.host(1).warnings().toString().contains("Two copies"));
 
             var theirs = new ArrayList<Roster>();
-            var again = new Publication(spare.history(), newsroom.network.join(), true, each -> "" + theirs.add(each));
+            var again = new Publication(
+                    spare.history(), newsroom.network.join(), Waiver.SILENT_HOSTS, each -> "" + theirs.add(each));
             assertThatThrownBy(again::run).hasMessageContaining("It would add Ben");
             spare.adopt(theirs.getLast());
             assertThat(publish(newsroom, spare)).hasSize(3);
@@ -647,6 +682,20 @@ class PublicationTest {
         }
     }
 
+    /** Host 2 has restarted since, so it stays stale, and takes no roster from the keys of hosts 3 and 4. */
+    private static List<Response.Listing.Entry> signMoveAfterLosingHostOne(FakeNewsroom newsroom, boolean deadFirst)
+            throws Exception {
+        newsroom.hire("Ada");
+        newsroom.send(newsroom.newSource(), "tip", InMemory.random("a", 600_000));
+        List<Response.Listing.Entry> items = newsroom.itemsAt(1);
+        newsroom.stop(1);
+        newsroom.stop(2);
+        newsroom.start(2);
+        for (int added = 0; added < 2; added++) newsroom.start(newsroom.admin.addHost());
+        for (int old : deadFirst ? List.of(1, 2) : List.of(2, 1)) newsroom.admin.removeHost(old);
+        return items;
+    }
+
     /** Host 2 never heard of host 3, and host 1 has lost its disk. Host 3 is down. */
     private static JournalistStore forgetAThirdHostThatHasATip(FakeNewsroom newsroom) throws Exception {
         JournalistStore ada = newsroom.hire("Ada");
@@ -677,7 +726,7 @@ class PublicationTest {
     }
 
     private static Set<Address> abandon(FakeNewsroom newsroom, Administration folder) throws Problem {
-        return new Publication(folder.history(), newsroom.network.join(), true, _ -> "").run();
+        return publish(newsroom, folder, Waiver.SILENT_HOSTS);
     }
 
     /** A host that is refused introduces itself at once, and announces again when that has failed or succeeded. */
@@ -693,6 +742,10 @@ class PublicationTest {
     }
 
     private static Set<Address> publish(FakeNewsroom newsroom, Administration folder) throws Problem {
-        return new Publication(folder.history(), newsroom.network.join(), false, _ -> "").run();
+        return publish(newsroom, folder, Waiver.NONE);
+    }
+
+    private static Set<Address> publish(FakeNewsroom newsroom, Administration folder, Waiver waiver) throws Problem {
+        return new Publication(folder.history(), newsroom.network.join(), waiver, _ -> "").run();
     }
 }

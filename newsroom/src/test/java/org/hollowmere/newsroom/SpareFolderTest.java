@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.KeyDirectory;
@@ -58,7 +59,7 @@ class SpareFolderTest {
             for (int host = 2; host <= 3; host++) spare.removeHost(host);
             adopt(newsroom, spare);
 
-            assertThat(new Publication(spare.history(), newsroom.network.join(), false, _ -> "").run())
+            assertThat(new Publication(spare.history(), newsroom.network.join(), Waiver.NONE, _ -> "").run())
                     .hasSize(1);
             assertThat(newsroom.dial().directory(0).roster().terms().journalists())
                     .extracting(Journalist::name)
@@ -118,7 +119,7 @@ class SpareFolderTest {
             spare.renew(35, 3);
             spare.renew(35, 30);
             adopt(newsroom, spare);
-            new Publication(spare.history(), newsroom.network.join(), false, _ -> "").run();
+            new Publication(spare.history(), newsroom.network.join(), Waiver.NONE, _ -> "").run();
             assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
 
             newsroom.network.daysAhead = 10;
@@ -265,7 +266,7 @@ class SpareFolderTest {
         Disks.wipe(newsroom.disk(1));
         newsroom.start(1);
         for (int renewals = 0; renewals < 2; renewals++) spare.renew(90, retentionDays);
-        new Publication(spare.history(), newsroom.network.join(), true, _ -> "").run();
+        new Publication(spare.history(), newsroom.network.join(), Waiver.SILENT_HOSTS, _ -> "").run();
         newsroom.start(2);
         newsroom.awaitCaughtUp();
     }
@@ -273,7 +274,8 @@ class SpareFolderTest {
     /** As `publish` advises. Returns those who are left out. */
     private static List<Journalist> adopt(FakeNewsroom newsroom, Administration folder) throws Problem {
         var theirs = new ArrayList<Roster>();
-        var publication = new Publication(folder.history(), newsroom.network.join(), false, it -> "" + theirs.add(it));
+        var publication =
+                new Publication(folder.history(), newsroom.network.join(), Waiver.NONE, it -> "" + theirs.add(it));
         assertThatThrownBy(publication::run).hasMessageContaining("does not follow");
         return folder.adopt(theirs.getLast());
     }

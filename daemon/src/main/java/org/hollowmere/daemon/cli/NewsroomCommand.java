@@ -11,6 +11,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterHistory;
+import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Invitation;
@@ -191,8 +192,16 @@ final class NewsroomCommand {
             @Option(
                             names = "--abandon",
                             description =
-                                    "Do not wait for hosts that are silent or have not caught up. Mail that only a removed host has is lost.")
+                                    "Take silent hosts to be gone for good. If they are removed, mail that only they have is lost.")
                     boolean abandon,
+            // Removes a seized host, which could otherwise answer and never let the others catch up. Off because a
+            // host that answers may have the last copy of confirmed mail. Turn it on only for a host in other hands.
+            // See journal/bug-abandon-drops-live-host.md.
+            @Option(
+                            names = "--force",
+                            description =
+                                    "Wait for no host, even one that answers. Mail that only a removed host has is lost.")
+                    boolean force,
             @Mixin JoinOptions join)
             throws Problem {
         Path own = requireNonNullElse(file, folder.resolve("roster"));
@@ -202,7 +211,8 @@ final class NewsroomCommand {
         try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
             RpcTransport network = router.reach(new Invitation(roster.newsroom(), hosts, List.of()))
                     .network();
-            int told = new Publication(history, network, abandon, theirs -> offerToAdopt(theirs, own))
+            Waiver waiver = force ? Waiver.ALL_HOSTS : abandon ? Waiver.SILENT_HOSTS : Waiver.NONE;
+            int told = new Publication(history, network, waiver, theirs -> offerToAdopt(theirs, own))
                     .run()
                     .size();
             System.out.printf(

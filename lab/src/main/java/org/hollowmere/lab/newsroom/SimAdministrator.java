@@ -19,6 +19,7 @@ import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterHistory;
+import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Invitation;
@@ -166,7 +167,7 @@ final class SimAdministrator extends Person {
             spareIsAhead = true;
             if (abandon) diskLossesAtRemoval = -1;
             try {
-                new Publication(spare, dial(process).network(), abandon, _ -> "").run();
+                new Publication(spare, dial(process).network(), waiver(abandon), _ -> "").run();
                 world.log.count("spare folders published");
             } catch (Problem e) {
                 told(e.what());
@@ -205,7 +206,6 @@ final class SimAdministrator extends Person {
     }
 
     private void publish(Administration folder, SimProcess process, boolean insists) throws Problem, IOException {
-        // A hostile host can keep the others from ever catching up.
         Set<Address> informed = followAdvice(folder, dial(process).network(), insists || world.hasHostileHost());
         List<Integer> numbers = world.hosts.stream()
                 .filter(host -> informed.contains(host.key.address()))
@@ -227,7 +227,7 @@ final class SimAdministrator extends Person {
         if (abandon) diskLossesAtRemoval = -1;
         foreign = null;
         try {
-            return new Publication(folder.history(), network, abandon, this::onForeign).run();
+            return new Publication(folder.history(), network, waiver(abandon), this::onForeign).run();
         } catch (Problem e) {
             if (e.what().contains("is ahead")) {
                 told(e.what());
@@ -242,6 +242,12 @@ final class SimAdministrator extends Person {
             if (theirs != null) adopt(folder, theirs);
             return followAdvice(folder, network, abandon || insists);
         }
+    }
+
+    /** A hostile host can keep the others from ever catching up. */
+    private Waiver waiver(boolean abandon) {
+        if (!abandon) return Waiver.NONE;
+        return world.hasHostileHost() ? Waiver.ALL_HOSTS : Waiver.SILENT_HOSTS;
     }
 
     private void removeHostsAddedAfter(long time, Administration folder) throws Problem, IOException {

@@ -4,6 +4,7 @@ import static org.hollowmere.newsroom.admin.Administration.without;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Invitation;
@@ -34,7 +36,7 @@ import org.hollowmere.node.problem.Problem;
  * Gives a folder's newest roster to the hosts, unless that would undo another folder's changes or lose mail. It needs no
  * key.
  *
- * <p>The hosts are given only what a {@link Survey} allows. Several are removed one at a time, by publishing the rosters
+ * <p>The hosts are given only what a {@link RemovalRule} allows. Several are removed one at a time, by publishing the rosters
  * in between.
  */
 public final class Publication {
@@ -44,25 +46,26 @@ public final class Publication {
         String onForeign(Roster theirs) throws Problem;
     }
 
-    private static final String RISKS = " If a host is gone for good or was never started, or a removal cannot wait,"
-            + " --abandon publishes it now. That loses any mail which only a removed host has. And if another copy of this folder was used since,"
-            + " someone whom it removed can read new tips until a host that knows of it is back.";
+    private static final String RISKS =
+            " If a host is gone for good or was never started, or a journalist's removal cannot wait,"
+                    + " --abandon does without the silent hosts. That loses any mail which only they have. And if another copy of this folder was used since,"
+                    + " someone whom it removed can read new tips until a host that knows of it is back.";
 
     private final RosterHistory history;
     private final Roster newest;
     private final HostGroup hosts;
-    private final boolean abandon;
+    private final Waiver waiver;
     private final Conflict conflict;
     private final Set<Address> asked;
     private final List<Address> catchingUp = new ArrayList<>();
+    private final Set<Address> alive = ConcurrentHashMap.newKeySet();
 
     /** The number of the last roster that any host may have been given. */
     private int offered;
 
-    /** With {@code abandon}, the roster is given to whichever hosts answer, unless one shows that it would undo another. */
-    public Publication(RosterHistory history, RpcTransport network, boolean abandon, Conflict conflict) {
+    public Publication(RosterHistory history, RpcTransport network, Waiver waiver, Conflict conflict) {
         this.history = history;
-        this.abandon = abandon;
+        this.waiver = waiver;
         this.conflict = conflict;
         newest = history.newest();
         hosts = groupOf(newest, network);
@@ -83,16 +86,23 @@ public final class Publication {
 
     private Set<Address> publish() throws Problem {
         checkInDate(newest, hosts);
-        for (long movedAt = Platform.current().nanoTime(); ; pause()) {
+        Duration patience = hosts.network().timeouts().response();
+        long startedAt = Platform.current().nanoTime();
+        for (long movedAt = startedAt; ; pause()) {
             Survey survey = survey();
             checkOwn(survey);
-            if (abandon && newest.terms().hostsAddedAt() <= survey.time()) return offer(newest);
-            Optional<Roster> next = survey.allows(newest.terms()) ? Optional.of(newest) : nextStep(survey);
+            if (waiver == Waiver.ALL_HOSTS && newest.terms().hostsAddedAt() <= survey.time()) return offer(newest);
+            RemovalRule rule = waiver == Waiver.SILENT_HOSTS ? salvage(survey) : survey;
+            // A busy host may miss one survey.
+            if (rule instanceof Salvage salvage
+                    && salvage.dropsSilentHost(newest.terms())
+                    && !Futures.hasPassed(patience.dividedBy(2), startedAt)) continue;
+            Optional<Roster> next = rule.allows(newest.terms()) ? Optional.of(newest) : nextStep(rule);
             if (next.isEmpty()) {
-                if (Futures.hasPassed(hosts.network().timeouts().response(), movedAt)) throw refusal(survey);
+                if (Futures.hasPassed(patience, movedAt)) throw refusal(survey);
                 continue;
             }
-            if (!askToCatchUp(survey, next.get())) {
+            if (!askToCatchUp(rule, next.get())) {
                 Set<Address> informed = offer(next.get());
                 if (next.get().isSameAs(newest)) return informed;
             }
@@ -100,9 +110,18 @@ public final class Publication {
         }
     }
 
+    private Salvage salvage(Survey survey) throws Problem {
+        var salvage = new Salvage(survey, Set.copyOf(alive), Map.of());
+        if (survey.answers().isEmpty() || !salvage.dropsLiveHost(newest.terms())) return salvage;
+        Map<Address, List<Address>> copied = hosts.ask(
+                List.copyOf(survey.answers().keySet()),
+                host -> host.ask(new Request.GetCopied(), Response.Copied.class).hosts());
+        return new Salvage(survey, salvage.alive(), copied);
+    }
+
     /** A host that caught up long ago may lack what only the leaving one has signed for. False if all have been asked. */
-    private boolean askToCatchUp(Survey survey, Roster next) throws Problem {
-        List<Address> due = without(survey.successors(next.terms()), catchingUp);
+    private boolean askToCatchUp(RemovalRule rule, Roster next) throws Problem {
+        List<Address> due = without(rule.successors(next.terms()), catchingUp);
         if (due.isEmpty()) return false;
         var request = new Request.CatchUp(history.permitFor(next).orElseThrow(Publication::noPermit));
         return catchingUp.addAll(
@@ -153,9 +172,12 @@ public final class Publication {
     private Survey survey() throws Problem {
         while (true) {
             try {
-                var survey = new Survey(hosts.ask(List.copyOf(asked), Publication::directoryOf), hosts.now());
+                var survey = new Survey(hosts.ask(List.copyOf(asked), this::question), hosts.now());
                 Optional<Roster> inUse = survey.inUse();
-                if (!alsoAsk(inUse.isPresent() ? List.of(inUse.get()) : inDate())) return survey;
+                boolean more = alsoAsk(inUse.isPresent() ? List.of(inUse.get()) : inDate());
+                // Nobody is taken to be silent without having been asked.
+                if (waiver == Waiver.SILENT_HOSTS) more |= alsoAsk(survey.rosters()) || alsoAsk(after(inUse));
+                if (!more) return survey;
             } catch (Problem e) {
                 if (alsoAsk(inDate())) continue;
                 // Hosts that have nothing but their keys say so until they are given a roster.
@@ -165,11 +187,22 @@ public final class Publication {
         }
     }
 
+    private Response.Published question(HostClient host) throws IOException {
+        Response answer = host.ask(new Request.GetDirectory(0, 0));
+        alive.add(host.address());
+        return HostClient.as(Response.Published.class, answer);
+    }
+
     /** Says whether they name any host that has not been asked. */
     private boolean alsoAsk(List<Roster> rosters) {
         return asked.addAll(rosters.stream()
                 .flatMap(roster -> roster.terms().hosts().stream())
                 .toList());
+    }
+
+    private List<Roster> after(Optional<Roster> roster) throws Problem {
+        int number = roster.map(it -> it.terms().number()).orElse(0);
+        return inDate().stream().filter(it -> it.terms().number() > number).toList();
     }
 
     private List<Roster> inDate() throws Problem {
@@ -207,8 +240,8 @@ public final class Publication {
     }
 
     /** The newest that is safe now. It must not bring in anyone who was added by mistake and removed again. */
-    private Optional<Roster> nextStep(Survey survey) throws Problem {
-        Roster.Terms theirs = survey.inUse().map(Roster::terms).orElse(null);
+    private Optional<Roster> nextStep(RemovalRule rule) throws Problem {
+        Roster.Terms theirs = rule.inUse().map(Roster::terms).orElse(null);
         if (theirs == null) return Optional.empty();
         Roster.Terms ours = newest.terms();
         return inDate().stream()
@@ -216,7 +249,7 @@ public final class Publication {
                 .filter(step ->
                         ours.journalists().containsAll(without(step.terms().journalists(), theirs.journalists())))
                 .filter(step -> ours.hosts().containsAll(without(step.terms().hosts(), theirs.hosts())))
-                .filter(step -> survey.allows(step.terms()))
+                .filter(step -> rule.allows(step.terms()))
                 .findFirst();
     }
 
@@ -229,6 +262,12 @@ public final class Publication {
                             + Instant.ofEpochMilli(addedAt).truncatedTo(ChronoUnit.SECONDS)
                             + ", so the clock of the computer that signs is ahead.",
                     "Publish after that time. If that cannot wait, set the clock, remove that host and add another.");
+        }
+        if (waiver == Waiver.SILENT_HOSTS) {
+            return new Problem(
+                    refused + ": it removes a host that still answers, and whose mail the others have not all copied.",
+                    "Keep every host running, old and new, and publish again: they go on copying meanwhile. If that host"
+                            + " is in other hands, --force removes it now. That loses any mail which only a removed host has.");
         }
         Roster.Terms theirs = survey.inUse().map(Roster::terms).orElse(null);
         if (theirs == null) {

@@ -12,11 +12,12 @@ import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Response;
 
 /** What the hosts said at one time, and which rosters that makes it safe to give them. Silence counts for nothing. */
-record Survey(Map<Address, Response.Published> answers, long time) {
+record Survey(Map<Address, Response.Published> answers, long time) implements RemovalRule {
     /**
      * The newest roster of a host that it names, and that is not stale. A stale host may have an old disk.
      */
-    Optional<Roster> inUse() {
+    @Override
+    public Optional<Roster> inUse() {
         return answers.entrySet().stream()
                 .filter(host -> host.getValue().freshness() != Freshness.STALE)
                 .filter(host -> hostsOf(host.getValue()).contains(host.getKey()))
@@ -31,7 +32,8 @@ record Survey(Map<Address, Response.Published> answers, long time) {
     }
 
     /** Confirmed mail is on two hosts. So one may leave, if all answer and the others have caught up among them all. */
-    boolean allows(Roster.Terms next) {
+    @Override
+    public boolean allows(Roster.Terms next) {
         Roster.Terms now = inUse().map(Roster::terms).orElse(null);
         if (now == null || next.hostsAddedAt() > time) return false;
         var leaving = new HashSet<>(now.hosts());
@@ -55,7 +57,8 @@ record Survey(Map<Address, Response.Published> answers, long time) {
     }
 
     /** The hosts in use that stay, if any leaves. */
-    List<Address> successors(Roster.Terms next) {
+    @Override
+    public List<Address> successors(Roster.Terms next) {
         List<Address> now = inUse().map(roster -> roster.terms().hosts()).orElse(List.of());
         return next.hosts().containsAll(now)
                 ? List.of()

@@ -221,6 +221,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 onProgress();
                 yield new Response.Done();
             }
+            case Request.GetCopied() -> new Response.Copied(copiedPeers());
             case Request.Changed() -> {
                 if (peer == null) yield refused(Response.Refusal.NOT_ALLOWED);
                 peer.onPeerChanged();
@@ -267,6 +268,15 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             if (!noLongerStale) return Freshness.STALE;
             boolean hasAll = scrubber.hasChecked() && others.stream().allMatch(Replicator::isCaughtUp);
             return hasAll ? Freshness.CAUGHT_UP : Freshness.COPYING;
+        }
+    }
+
+    private List<Address> copiedPeers() {
+        synchronized (peers) {
+            if (!scrubber.hasChecked()) return List.of();
+            return roster().hosts().stream()
+                    .filter(host -> peers.get(host) instanceof Replicator peer && peer.isCaughtUp())
+                    .toList();
         }
     }
 

@@ -62,6 +62,9 @@ public sealed interface Request {
     /** Before a host is removed: catch up with the others afresh. */
     record CatchUp(Permit permit) implements Request {}
 
+    /** With which of the other hosts it has caught up. Its freshness cannot say, while one of them is dead. */
+    record GetCopied() implements Request {}
+
     static Request parse(byte[] bytes, NewsroomId newsroom) throws Malformed {
         var in = new WireReader(bytes);
         Encoding.version(in, VERSION, VERSION);
@@ -88,6 +91,7 @@ public sealed interface Request {
                                 Credential.read(in),
                                 Encoding.list(in, Response.Listing.PAGE, ItemId::read));
                     case 15 -> new CatchUp(Permit.read(in, newsroom));
+                    case 16 -> new GetCopied();
                     default -> throw new Malformed("unknown request");
                 });
     }
@@ -111,6 +115,7 @@ public sealed interface Request {
             case ListAll(Cursor after) -> after.write(out.u8(11));
             case Changed() -> out.u8(12);
             case CatchUp(Permit permit) -> permit.write(out.u8(15));
+            case GetCopied() -> out.u8(16);
             case GetTombstones(List<ItemId> items) -> Encoding.writeIds(out.u8(13), items);
             case Acknowledge(Cursor upTo, Credential credential, List<ItemId> except) -> {
                 credential.write(upTo.write(out.u8(14)));

@@ -1,7 +1,9 @@
 package org.hollowmere.newsroom.protocol;
 
 import java.util.List;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
@@ -12,6 +14,7 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Receipt;
+import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,9 @@ public sealed interface Response {
     record Published(Freshness freshness, long run, KeyDirectory directory) implements Response {}
 
     record Tombstones(Freshness freshness, List<Tombstone> tombstones) implements Response {}
+
+    /** The hosts with which this one has caught up. */
+    record Copied(List<Address> hosts) implements Response {}
 
     /** The item was not stored: its proof of work must be {@code times} the base effort. */
     record Price(int times) implements Response {}
@@ -107,6 +113,7 @@ public sealed interface Response {
                                 Encoding.list(in, Listing.PAGE, Deletion::read));
                     case 9 ->
                         new Tombstones(in.oneOf(Freshness.values()), Encoding.list(in, Listing.PAGE, Tombstone::read));
+                    case 10 -> new Copied(Encoding.list(in, Roster.MAX_HOSTS, _ -> new Address(in.bytes(Id.SIZE))));
                     default -> throw new Malformed("unknown response");
                 });
     }
@@ -120,6 +127,7 @@ public sealed interface Response {
                 directory.write(out.u8(3).u8(freshness.ordinal()).i64(run));
             case Tombstones(Freshness freshness, List<Tombstone> tombstones) ->
                 Encoding.writeList(out.u8(9).u8(freshness.ordinal()), tombstones, Tombstone::write);
+            case Copied(List<Address> hosts) -> Encoding.writeIds(out.u8(10), hosts);
             case Price(int times) -> out.u8(4).u16(times);
             case Progress(int chunks, Receipt receipt, long run) -> {
                 out.u8(5).u32(chunks).flag(receipt != null);
