@@ -25,10 +25,12 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.testing.Disks;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Publishing a roster undoes no other change, and loses no mail. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -152,6 +155,36 @@ class PublicationTest {
             newsroom.stop(2);
             newsroom.awaitCaughtUp();
             assertThat(newsroom.itemsAt(3)).containsExactlyInAnyOrderElementsOf(items);
+        }
+    }
+
+    @Test
+    void oldHostsThatComeBackAfterTheyWereAbandonedLearnOfTheNewOnes(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = abandonBothHosts(newsroom);
+            for (int old = 1; old <= 2; old++) newsroom.start(old);
+            Polling.await(
+                    "host 1 to be told",
+                    () -> newsroom.host(1).warnings().toString().contains("no longer in"));
+
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
+            assertThat(fetchFromNewHosts(newsroom, ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-host-cannot-know-its-successors.md")
+    void untilTheyHaveTheyConfirmNoTipThatIsLost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = abandonBothHosts(newsroom);
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.PutDirectory) throw new IOException("it is yet to come");
+            };
+            for (int old = 1; old <= 2; old++) newsroom.start(old);
+            if (catchThrowable(() -> newsroom.send(newsroom.newSource(), "tip")) != null) return;
+
+            newsroom.network.tap = (_, _, _) -> {};
+            assertThat(fetchFromNewHosts(newsroom, ada)).containsExactly("tip");
         }
     }
 
@@ -680,6 +713,24 @@ class PublicationTest {
             folder.renew(35, 30);
             assertThat(publish(newsroom, folder)).hasSize(1);
         }
+    }
+
+    /** They are down before they hear of hosts 3 and 4. */
+    private static JournalistStore abandonBothHosts(FakeNewsroom newsroom) throws Exception {
+        JournalistStore ada = newsroom.hire("Ada");
+        for (int old = 1; old <= 2; old++) newsroom.stop(old);
+        for (int old = 1; old <= 2; old++) {
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.admin.removeHost(old);
+        }
+        assertThat(abandon(newsroom, newsroom.admin)).hasSize(2);
+        fetchFromNewHosts(newsroom, ada);
+        return ada;
+    }
+
+    private static List<String> fetchFromNewHosts(FakeNewsroom newsroom, JournalistStore desk) throws Exception {
+        new HostSync(desk, new HostGroup(newsroom.network.join(), newsroom.admin.invite(List.of()))).sync();
+        return FakeNewsroom.texts(desk);
     }
 
     /** Host 2 has restarted since, so it stays stale, and takes no roster from the keys of hosts 3 and 4. */

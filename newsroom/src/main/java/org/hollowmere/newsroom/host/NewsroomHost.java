@@ -55,6 +55,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private final HostStore store;
     private final StoragePolicy storage;
     private final Scrubber scrubber;
+    private final RemovalNotices removalNotices;
     private final Map<Address, Replicator> peers = new ConcurrentHashMap<>();
     private final SequencedMap<Address, JournalistId> desks = new LinkedHashMap<>();
     private final OperatorWarnings warnings;
@@ -84,6 +85,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         lineages = new LineageKeeper(key, this::roster);
         warnings = new OperatorWarnings(address, storage);
         scrubber = new Scrubber(store, this::onProgress);
+        removalNotices = new RemovalNotices(() -> storage.directory().roster());
     }
 
     /** Once the host's destination is ready. Until then it answers that it is catching up. */
@@ -138,6 +140,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     public void close() throws IOException {
         store.onDamage(() -> {});
         tasks.forEach(Task::interrupt);
+        removalNotices.close();
         peers.values().forEach(Replicator::close);
         store.close();
     }
@@ -396,6 +399,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 if (!peer.equals(address) && !peers.containsKey(peer)) peers.put(peer, replicate(peer, hosts, network));
             }
         }
+        // Every host knows the first ones, and learns of its removal when one of those refuses it.
+        if (storage.isRosterPublished() && key.roster().terms().number() > 1) removalNotices.follow(network);
     }
 
     /** That a peer is new to this run is not enough: an old disk may have forgotten it, and the others never have heard. */
