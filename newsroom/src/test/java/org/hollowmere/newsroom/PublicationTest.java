@@ -25,12 +25,10 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SourceKeys;
-import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
-import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.testing.Disks;
@@ -168,7 +166,7 @@ class PublicationTest {
                     () -> newsroom.host(1).warnings().toString().contains("no longer in"));
 
             assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
-            assertThat(fetchFromNewHosts(newsroom, ada)).containsExactly("tip");
+            assertThat(fetch(newsroom, ada)).containsExactly("tip");
         }
     }
 
@@ -184,7 +182,7 @@ class PublicationTest {
             if (catchThrowable(() -> newsroom.send(newsroom.newSource(), "tip")) != null) return;
 
             newsroom.network.tap = (_, _, _) -> {};
-            assertThat(fetchFromNewHosts(newsroom, ada)).containsExactly("tip");
+            assertThat(fetch(newsroom, ada)).containsExactly("tip");
         }
     }
 
@@ -724,12 +722,13 @@ class PublicationTest {
             newsroom.admin.removeHost(old);
         }
         assertThat(abandon(newsroom, newsroom.admin)).hasSize(2);
-        fetchFromNewHosts(newsroom, ada);
+        ada.follow(newsroom.admin.invite(List.of()));
+        fetch(newsroom, ada);
         return ada;
     }
 
-    private static List<String> fetchFromNewHosts(FakeNewsroom newsroom, JournalistStore desk) throws Exception {
-        new HostSync(desk, new HostGroup(newsroom.network.join(), newsroom.admin.invite(List.of()))).sync();
+    private static List<String> fetch(FakeNewsroom newsroom, JournalistStore desk) throws Exception {
+        newsroom.sync(desk);
         return FakeNewsroom.texts(desk);
     }
 

@@ -56,6 +56,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private final StoragePolicy storage;
     private final Scrubber scrubber;
     private final RemovalNotices removalNotices;
+    private final boolean startedAlone;
+    private final boolean startedWithRoster;
     private final Map<Address, Replicator> peers = new ConcurrentHashMap<>();
     private final SequencedMap<Address, JournalistId> desks = new LinkedHashMap<>();
     private final OperatorWarnings warnings;
@@ -71,7 +73,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private volatile Optional<HostStatus> status = Optional.empty();
 
     /** Once set it stays: a host that joins the roster later knows nothing that this one should have known. */
-    private boolean noLongerStale;
+    private volatile boolean noLongerStale;
 
     private volatile Freshness lastFreshness = Freshness.STALE;
 
@@ -85,6 +87,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         lineages = new LineageKeeper(key, this::roster);
         warnings = new OperatorWarnings(address, storage);
         scrubber = new Scrubber(store, this::onProgress);
+        startedAlone = roster().hosts().equals(List.of(address));
+        startedWithRoster = storage.isRosterPublished();
         removalNotices = new RemovalNotices(() -> storage.directory().roster());
     }
 
@@ -265,6 +269,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     private Freshness freshness() {
         synchronized (peers) {
+            // With an empty disk it knows no journalist, and must not keep a new newsroom waiting.
+            if (awaitsForgottenPeers()) return startedWithRoster ? Freshness.STALE : Freshness.COPYING;
             Collection<Replicator> others = peers.values();
             noLongerStale |= others.stream().anyMatch(Replicator::hasCopiedCurrentLog)
                     || others.stream().allMatch(Replicator::hasCopiedLog);
@@ -272,6 +278,15 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             boolean hasAll = scrubber.hasChecked() && others.stream().allMatch(Replicator::isCaughtUp);
             return hasAll ? Freshness.CAUGHT_UP : Freshness.COPYING;
         }
+    }
+
+    /** A disk that names no other host may be older than one. That host calls once a minute, and is given time to. */
+    private boolean awaitsForgottenPeers() {
+        if (!startedAlone || noLongerStale || !peers.isEmpty()) return false;
+        RpcTransport started = network;
+        return started == null
+                || !Futures.hasPassed(
+                        started.timeouts().response().multipliedBy(3).dividedBy(2), startedAt);
     }
 
     private List<Address> copiedPeers() {
@@ -296,6 +311,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     /** Readers are asked to wait for the first try at copying, which usually spares them a warning. */
     private boolean isCatchingUp(RpcTransport network) {
+        if (startedWithRoster && awaitsForgottenPeers()) return true;
         return !peers.values().stream().allMatch(Replicator::hasTried)
                 && !Futures.hasPassed(network.timeouts().straggler().multipliedBy(2), startedAt);
     }
@@ -421,6 +437,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         try {
             for (int sweptOn = 0; ; Platform.current().sleep(timeouts.retry())) {
                 try {
+                    onProgress();
                     Today today = network.today();
                     if (today.earliest() != sweptOn && sweep(today)) sweptOn = today.earliest();
                     warnings.update(today, freshness(), !isCatchingUp(network), peers.values());
@@ -428,7 +445,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 } catch (IOException e) {
                     LOG.warn("Cannot check the newsroom host: {}", e.getMessage());
                 }
-                upkeepDue.await(lastFreshness == Freshness.STALE ? timeouts.straggler() : timeouts.response());
+                upkeepDue.await(noLongerStale ? timeouts.response() : timeouts.straggler());
             }
         } catch (InterruptedException _) {
             // The host is stopping.
