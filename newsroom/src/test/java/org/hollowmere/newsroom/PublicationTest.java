@@ -187,6 +187,24 @@ class PublicationTest {
     }
 
     @Test
+    void aSpareFolderThatKnowsNoneOfTheHostsFindsThemByTheInvitation(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Disks.copy(root.resolve("admin"), root.resolve("spare"));
+            abandonBothHosts(newsroom);
+            Administration spare = Administration.open(root.resolve("spare"), Days.of(newsroom.network.now()));
+            spare.renew(35, 30);
+
+            var theirs = new ArrayList<Roster>();
+            var first = new Publication(
+                    spare.history(), newsroom.network.join(), Waiver.NONE, roster -> "" + theirs.add(roster));
+            first.alsoAskHostsOf(newsroom.admin.invite(List.of()));
+            assertThatThrownBy(first::run).hasMessageContaining("does not follow from");
+            spare.adopt(theirs.getLast());
+            assertThat(publish(newsroom, spare)).hasSize(2);
+        }
+    }
+
+    @Test
     void aSeizedHostThatLetsNobodyCatchUpCanBeForcedOut(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             var refused = new Response.Refused(Response.Refusal.STORAGE_FAILED);

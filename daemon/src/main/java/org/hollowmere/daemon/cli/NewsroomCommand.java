@@ -19,6 +19,7 @@ import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
+import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.rpc.RpcTransport;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
@@ -202,6 +203,13 @@ final class NewsroomCommand {
                             description =
                                     "Wait for no host, even one that answers. Mail that only a removed host has is lost.")
                     boolean force,
+            @Option(
+                            names = "--invitation",
+                            paramLabel = "INVITATION",
+                            description =
+                                    "The newest link, or a file that holds it, if the hosts were replaced after this folder was copied.")
+                    @Nullable
+                    String invitation,
             @Mixin JoinOptions join)
             throws Problem {
         Path own = requireNonNullElse(file, folder.resolve("roster"));
@@ -212,9 +220,9 @@ final class NewsroomCommand {
             RpcTransport network = router.reach(new Invitation(roster.newsroom(), hosts, List.of()))
                     .network();
             Waiver waiver = force ? Waiver.ALL_HOSTS : abandon ? Waiver.SILENT_HOSTS : Waiver.NONE;
-            int told = new Publication(history, network, waiver, theirs -> offerToAdopt(theirs, own))
-                    .run()
-                    .size();
+            var publication = new Publication(history, network, waiver, theirs -> offerToAdopt(theirs, own));
+            if (invitation != null) publication.alsoAskHostsOf(Invitations.fromLinkOrFile(invitation));
+            int told = publication.run().size();
             System.out.printf(
                     "%d of %d hosts have roster %d.%n",
                     told, hosts.size(), roster.terms().number());

@@ -72,6 +72,13 @@ public final class Publication {
         asked = new LinkedHashSet<>(hosts.addresses());
     }
 
+    /** An old copy of the folder may know none of the present hosts. Only a signed roster that they show is believed. */
+    public void alsoAskHostsOf(Invitation newer) throws Problem {
+        if (!newer.newsroom().equals(newest.newsroom()))
+            throw new Problem("That invitation is another newsroom's.", "Give the newest one of this newsroom.");
+        asked.addAll(newer.hosts());
+    }
+
     /** Returns the hosts that have the newest roster. */
     public Set<Address> run() throws Problem {
         try {
