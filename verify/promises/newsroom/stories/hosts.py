@@ -287,3 +287,57 @@ async def wrong_clocks(room):
             later,
             inbox,
         )
+
+
+@story("hosts")
+async def a_file_that_nobody_has_read_is_damaged(room):
+    one, two = await room.open()
+    tip = await room.sent("s", file_of(700_000))
+    with open(next(one.dir.glob("newsroom/files/*")), "r+b") as file:
+        file.seek(300_000)
+        file.write(bytes(16))
+    await room.sign("remove-host", 2)
+    published = await room.publish()
+    two.kill()
+    inbox = await room.inbox("Ada")
+    room.claim("T38", published and whole(inbox, tip), "the good copy is copied before its host leaves", inbox)
+
+
+@story("hosts")
+async def the_newsroom_moves_after_a_host_has_died(room):
+    one, two = await room.open()
+    tip = await room.sent("s", file_of(300_000))
+    one.kill()
+    two.restart()
+    for number in 3, 4:
+        await room.sign("add-host")
+        room.host(number)
+    for number in 2, 1:
+        await room.sign("remove-host", number)
+    published = await room.publish(abandon=True)
+    two.kill()
+    await room.sign("invite")
+    await room.settled()
+    inbox = await room.inbox("Ada", "--invitation", room.stick / "invitation")
+    room.claim("T38", published and whole(inbox, tip), "only the dead host is abandoned", published, inbox)
+
+
+@story("hosts")
+async def abandoned_hosts_come_back(room):
+    old = await room.open()
+    for host in old:
+        host.kill()
+    for number in 3, 4:
+        await room.sign("add-host")
+        room.host(number)
+    for number in 1, 2:
+        await room.sign("remove-host", number)
+    await room.publish(abandon=True)
+    await room.sign("invite")
+    await room.inbox("Ada", "--invitation", room.stick / "invitation")
+    for host in old:
+        host.start()
+    await sleep(130)  # Two tries of the new hosts at telling them.
+    tip = await room.sent("s")
+    inbox = await room.inbox("Ada")
+    room.claim("T38", whole(inbox, tip), "the first invitation leads on to the new hosts", tip, inbox)

@@ -1,0 +1,20 @@
+# `publish --abandon` dropped a healthy host before its mail was copied
+
+    Findings: new
+    Status: fixed
+    Test: PublicationTest
+
+**How it showed.** Found by a tester of the operator's tools, on real processes. One of two hosts is dead, and the newsroom moves to two new ones as the guide says. `--abandon` dropped the other old host too, with the only copy of a confirmed tip.
+
+**Cause.** The option skipped every check, and not only those that a dead host makes impossible. Nor could the operator wait for a sign, since no host says that it has caught up while one is dead.
+
+**Fix.** `--abandon` now waives only hosts that stay silent for 30 s (`Salvage`). The new hosts are brought in by the rosters in between, asked to catch up afresh, and then asked with which hosts they have. A seized host can answer and yet hold that up for ever,
+so what the option used to do is now `--force`.
+
+**An option that lost.** Publishing the dead host's removal first needs no new request. But no such roster exists if the operator removed the live host first.
+
+**Cost.** One more request, *get copied*, and one more option. Dropping a silent host takes 30 s. `--force` drops every removed host at once, as its help and the guide say.
+
+**Checkers.** The search's administrator passes `--force` where a host is hostile, which is what `--abandon` did before.
+
+**Rerun.** RERUN2

@@ -1,0 +1,17 @@
+# A host whose disk named only itself was believed at once, and yet said that it had not caught up
+
+    Findings: new
+    Status: fixed
+    Test: LoneHostTest
+
+**How it showed.** Found by a tester of the operator's tools, on real processes. Host 1 is restored from a backup made while it was the only host. Host 3 is running, but calls only once a minute. Until then host 1 told a source that nothing was stored,
+and had a tip sealed to a journalist who had been removed. And the only host of a newsroom went on saying in `status` that it had not caught up, until something was stored.
+
+**Cause.** Having copied from every other host is true at once if there are none. And the freshness that `status` shows was updated only by copying.
+
+**Fix.** A host that starts alone waits 90 s for a call, and answers no reader meanwhile. With an empty disk it knows no journalist, so it answers, but does not say that it has caught up. The upkeep updates the freshness too.
+[If the other host stays away](bug-host-cannot-know-its-successors.md), the fault remains.
+
+**Cost.** A newsroom with one host is closed for 90 s after each restart.
+
+**Rerun.** RERUN3
