@@ -17,4 +17,5 @@ so what the option used to do is now `--force`.
 
 **Checkers.** The search's administrator passes `--force` where a host is hostile, which is what `--abandon` did before.
 
-**Rerun.** RERUN2
+**Rerun.** The tester's cases on real processes: host 2 restarted, host 2 on a slow line with 60 MB, and the control. The other order of removals is the story `the_newsroom_moves_after_a_host_has_died`.
+Of 1,500 new seeds of the search, 9601059 and 9601432 failed, as they do without this change: the judge wanted two receipts from a newsroom that was left with one host. It now wants one there.

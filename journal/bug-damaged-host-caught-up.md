@@ -17,4 +17,4 @@ the old one, so desks and sources are warned if the other copy was lost first. `
 **Cost.** Each start, and each removal, waits for one reading of the whole store. That was not measured on a large one. Meanwhile readers are told that there may be more. A host that cannot read a file at all does not catch up until it is deleted from `files`.
 Damage that is under a day old may not have been found when another disk is lost. That is two faults at once, and it is warned of.
 
-**Rerun.** RERUN1
+**Rerun.** The tester's five cases on real processes, which all keep the tip. One is now the story `a_file_that_nobody_has_read_is_damaged`.

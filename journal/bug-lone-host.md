@@ -14,4 +14,4 @@ and had a tip sealed to a journalist who had been removed. And the only host of 
 
 **Cost.** A newsroom with one host is closed for 90 s after each restart.
 
-**Rerun.** RERUN3
+**Rerun.** The tester's four cases on real processes. The one with host 3 paused holds only because it ends within the 90 s.
