@@ -336,7 +336,8 @@ final class Judge {
         mail.confirmedAt = world.scheduler.now();
         int lostMeanwhile = truth.diskLosses() - mail.earlierDiskLosses;
         mail.goodReceipts = receipts - lostMeanwhile - world.untrustedHosts(author);
-        if (recovered) log.check(Rule.RECOVERY, receipts >= 2, mail.author, "has one receipt for " + mail);
+        int wanted = Math.min(2, world.administrator.roster().terms().hosts().size());
+        if (recovered) log.check(Rule.RECOVERY, receipts >= wanted, mail.author, "has one receipt for " + mail);
         if (!truth.isOwed(mail)) return;
         int copies = truth.copies(mail);
         mail.hadTwoCopies = copies >= 2 || mail.goodReceipts >= 2;
