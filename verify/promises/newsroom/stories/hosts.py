@@ -324,7 +324,7 @@ async def the_newsroom_moves_after_a_host_has_died(room):
 
 @story("hosts")
 async def abandoned_hosts_come_back(room):
-    old = await room.open()
+    old = list(await room.open())
     for host in old:
         host.kill()
     for number in 3, 4:
