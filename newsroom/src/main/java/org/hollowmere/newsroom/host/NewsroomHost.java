@@ -292,8 +292,9 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private List<Address> copiedPeers() {
         synchronized (peers) {
             if (!scrubber.hasChecked()) return List.of();
-            return roster().hosts().stream()
-                    .filter(host -> peers.get(host) instanceof Replicator peer && peer.isCaughtUp())
+            return peers.entrySet().stream()
+                    .filter(peer -> peer.getValue().isCaughtUp())
+                    .map(Map.Entry::getKey)
                     .toList();
         }
     }
