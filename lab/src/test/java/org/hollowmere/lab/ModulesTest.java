@@ -54,7 +54,10 @@ class ModulesTest {
         noClasses()
                 .that()
                 .resideOutsideOfPackages(
-                        "org.hollowmere.daemon.mail", "org.hollowmere.newsroom..", "org.hollowmere.lab.newsroom..")
+                        "org.hollowmere.node.sqlite",
+                        "org.hollowmere.daemon.mail",
+                        "org.hollowmere.newsroom..",
+                        "org.hollowmere.lab.newsroom..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("org.sqlite..", "java.sql..")

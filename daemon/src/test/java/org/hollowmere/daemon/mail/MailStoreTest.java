@@ -13,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Address;
@@ -146,6 +148,44 @@ class MailStoreTest {
         store.remove(List.of(new Ack("a", 0)), store.newestId());
 
         assertThat(everythingOnDisk()).contains("still unread").doesNotContain("meet at nine");
+    }
+
+    /** SQLite moves rows between pages as their neighbours come and go. */
+    @Test
+    void anAcknowledgedMessageLeavesNoCopyAmongThoseThatStillWait() throws Exception {
+        var random = new Random(1);
+        var waiting = new ArrayList<String>();
+        for (int round = 0; round < 3; round++) {
+            var arrivals = new ArrayList<Arrival>();
+            for (int i = 0; i < 200; i++) {
+                waiting.add("<secret " + round + " " + i + ">");
+                arrivals.add(stored(waiting.getLast(), 0, waiting.getLast().repeat(random.nextInt(4, 40))));
+            }
+            store.store(arrivals, 0);
+            while (waiting.size() > 50) {
+                String read = waiting.remove(random.nextInt(waiting.size()));
+                store.remove(List.of(new Ack(read, 0)), store.newestId());
+                assertThat(everythingOnDisk().contains(read)).as(read).isFalse();
+            }
+        }
+        reopen();
+        assertThat(store.read(0).values()).map(StoredMessage::stream).isEqualTo(waiting);
+    }
+
+    @Test
+    void aMessageThatACrashUndidIsErasedAtTheNextStart(@TempDir Path afterACrash) throws Exception {
+        store(stored("a", 0, "x".repeat(500_000)), stored("b", 0, "still unread"));
+        store.remove(List.of(new Ack("a", 0)), store.newestId());
+        try (var killed = MailFile.open(file)) {
+            String insert = "INSERT INTO letters VALUES (NULL, 'c', 0, '', 0, '" + "meet at nine".repeat(9_000) + "')";
+            MailFile.execute(killed, "PRAGMA cache_size = 1", "BEGIN", insert);
+            crash(afterACrash, "-journal");
+        }
+
+        reopen();
+
+        assertThat(everythingOnDisk().contains("meet at nine")).isFalse();
+        assertThat(texts()).containsExactly("still unread");
     }
 
     @Test

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
@@ -18,13 +17,14 @@ import java.util.Optional;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.platform.Platform;
+import org.hollowmere.node.sqlite.Scrubber;
 import org.hollowmere.node.store.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An SQLite file in which a commit is synced, and what is deleted is overwritten. It has a rollback journal, since a
  * write-ahead log would keep deleted rows. The journal has copies of them too, so it keeps its blocks, and is
- * overwritten after each commit that deletes. For one thread at a time.
+ * overwritten after each commit that deletes, as are the copies in the file itself. For one thread at a time.
  */
 public final class Database implements Closeable {
     private static final List<String> SETTINGS = List.of(
@@ -57,10 +57,11 @@ public final class Database implements Closeable {
 
     private final Connection connection;
     private final Path journal;
+    private final Scrubber scrubber;
     private boolean inTransaction;
 
-    /** At first it may hold what a killed process deleted. */
-    private boolean journalHasDeletedRows = true;
+    /** At first the files may hold what a killed process, or an earlier version, deleted. */
+    private boolean hasDeletedRows = true;
 
     private Database(Path file) throws IOException {
         journal = journalOf(file);
@@ -69,6 +70,7 @@ public final class Database implements Closeable {
         } catch (SQLException e) {
             throw failure(e);
         }
+        scrubber = new Scrubber(connection, file);
     }
 
     /** A new file appears whole or not at all, so an empty or foreign one is damage, and is left as it is. */
@@ -85,7 +87,8 @@ public final class Database implements Closeable {
             long found = database.number("PRAGMA user_version");
             if (found == 0) throw new IOException("it is damaged or foreign");
             if (found != version) throw new OtherVersion();
-            for (String setting : SETTINGS) database.update(setting);
+            for (String setting : SETTINGS) database.execute(setting);
+            database.eraseDeletedRows();
             return database;
         } catch (IOException e) {
             database.close();
@@ -95,13 +98,9 @@ public final class Database implements Closeable {
 
     /** An {@link Id} is bound as its bytes. */
     public void update(String sql, @Nullable Object... values) throws IOException {
-        try (PreparedStatement statement = prepare(sql, values)) {
-            statement.execute();
-        } catch (SQLException e) {
-            throw failure(e);
-        }
-        journalHasDeletedRows |= sql.startsWith("DELETE");
-        if (journalHasDeletedRows && !inTransaction) overwriteJournal();
+        hasDeletedRows |= sql.startsWith("DELETE");
+        if (inTransaction) execute(sql, values);
+        else transaction(() -> execute(sql, values));
     }
 
     public <T> List<T> query(String sql, Row<T> reader, Object... values) throws IOException {
@@ -145,12 +144,14 @@ public final class Database implements Closeable {
     public void transaction(Changes changes) throws IOException {
         inTransaction = true;
         try {
-            update("BEGIN IMMEDIATE");
+            execute("BEGIN IMMEDIATE");
             changes.make();
-            update("COMMIT");
+            scrubber.beforeCommit();
+            execute("COMMIT");
         } catch (IOException | RuntimeException e) {
+            scrubber.onRollback();
             try {
-                update("ROLLBACK");
+                execute("ROLLBACK");
             } catch (IOException alreadyRolledBack) {
                 e.addSuppressed(alreadyRolledBack);
             }
@@ -158,7 +159,7 @@ public final class Database implements Closeable {
         } finally {
             inTransaction = false;
         }
-        if (journalHasDeletedRows) overwriteJournal();
+        if (hasDeletedRows) eraseDeletedRows();
     }
 
     @Override
@@ -173,9 +174,9 @@ public final class Database implements Closeable {
     private static void create(Path file, int version, List<String> schema) throws IOException {
         Path draft = PrivateFiles.newDraft(file);
         try (var database = new Database(draft)) {
-            database.update("PRAGMA journal_mode = OFF");
-            for (String command : schema) database.update(command);
-            database.update("PRAGMA user_version = " + version);
+            database.execute("PRAGMA journal_mode = OFF");
+            for (String command : schema) database.execute(command);
+            database.execute("PRAGMA user_version = " + version);
         }
         Platform.current().disk().publish(draft, file);
     }
@@ -185,18 +186,35 @@ public final class Database implements Closeable {
     }
 
     /** Only between transactions, when the journal is not needed. */
-    private void overwriteJournal() {
+    private void eraseDeletedRows() {
+        try {
+            try {
+                scrubber.scrub();
+            } finally {
+                overwriteJournal();
+            }
+            hasDeletedRows = false;
+        } catch (IOException | SQLException _) {
+            // The commit stands, and the next one tries again.
+        }
+    }
+
+    private void overwriteJournal() throws IOException {
+        if (Files.notExists(journal)) return;
         try (var channel = FileChannel.open(journal, StandardOpenOption.WRITE)) {
             long size = channel.size();
             while (channel.position() < size)
                 channel.write(ByteBuffer.allocate((int) Math.min(ZEROS, size - channel.position())));
             if (size > 0) Platform.current().disk().force(channel, journal);
             channel.truncate(0);
-            journalHasDeletedRows = false;
-        } catch (NoSuchFileException _) {
-            journalHasDeletedRows = false;
-        } catch (IOException _) {
-            // The commit stands, and the next one tries again.
+        }
+    }
+
+    private void execute(String sql, @Nullable Object... values) throws IOException {
+        try (PreparedStatement statement = prepare(sql, values)) {
+            statement.execute();
+        } catch (SQLException e) {
+            throw failure(e);
         }
     }
 

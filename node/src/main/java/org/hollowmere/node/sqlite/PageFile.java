@@ -1,0 +1,118 @@
+package org.hollowmere.node.sqlite;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The pages of a database, as in section 1 of SQLite's "Database File Format". They are numbered from 1. Nobody else
+ * may write to the file meanwhile.
+ */
+final class PageFile {
+    private static final int HEADER_BYTES = 100;
+    private static final int PAGE_SIZE = 16;
+    private static final int WRITE_VERSION = 18;
+    private static final int FIRST_TRUNK = 32;
+    private static final int AUTO_VACUUM = 52;
+
+    private static final int INDEX_INTERIOR = 2;
+    private static final int TABLE_INTERIOR = 5;
+    private static final int INDEX_LEAF = 10;
+    private static final int TABLE_LEAF = 13;
+    private static final int FIRST_FREEBLOCK = 1;
+    private static final int CELL_COUNT = 3;
+    private static final int CONTENT_START = 5;
+
+    /** Too large for the two bytes that give a page's size, or the start of its content. */
+    static final int LARGEST_PAGE = 1 << 16;
+
+    private final RandomAccessFile file;
+    private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    private final ByteBuffer page;
+    private final byte[] zeros;
+    private final int count;
+    private boolean written;
+
+    PageFile(RandomAccessFile file) throws IOException {
+        this.file = file;
+        file.readFully(header.array());
+        // A write-ahead log has newer pages than the file, and auto-vacuum has pages that could pass for a b-tree's.
+        if (header.get(WRITE_VERSION) != 1 || header.getInt(AUTO_VACUUM) != 0) {
+            throw new IOException("another program has turned on its write-ahead log or auto-vacuum");
+        }
+        int size = header.getChar(PAGE_SIZE) == 1 ? LARGEST_PAGE : header.getChar(PAGE_SIZE);
+        page = ByteBuffer.allocate(size);
+        zeros = new byte[size];
+        count = Math.toIntExact(file.length() / size);
+    }
+
+    int count() {
+        return count;
+    }
+
+    /** The leaves of the free list. Its trunks are not among them, since they hold the list. */
+    BitSet freePages() throws IOException {
+        var leaves = new BitSet();
+        var trunks = new BitSet();
+        for (int trunk = header.getInt(FIRST_TRUNK); exists(trunk) && !trunks.get(trunk); trunk = page.getInt(0)) {
+            trunks.set(trunk);
+            read(trunk);
+            int listed = Math.min(page.getInt(Integer.BYTES), zeros.length / Integer.BYTES - 2);
+            for (int i = 0; i < listed; i++) {
+                int leaf = page.getInt((2 + i) * Integer.BYTES);
+                if (exists(leaf)) leaves.set(leaf);
+            }
+        }
+        return leaves;
+    }
+
+    boolean isBlank(int number) throws IOException {
+        read(number);
+        return Arrays.equals(page.array(), zeros);
+    }
+
+    void zero(int number) throws IOException {
+        zero(number, 0, zeros.length);
+    }
+
+    /** Zeroes the gap between a b-tree page's cell pointers and its cells. Any other page, or a damaged one, is left. */
+    void zeroUnallocatedSpace(int number) throws IOException {
+        read(number);
+        // Overflow pages and trunks begin with the number of the next one, whatever else a sender has put in them.
+        if (page.getInt(0) <= count) return;
+        int pointers = switch (page.get(0)) {
+            case INDEX_LEAF, TABLE_LEAF -> 8;
+            case INDEX_INTERIOR, TABLE_INTERIOR -> 12;
+            default -> 0;
+        };
+        int from = pointers + Character.BYTES * page.getChar(CELL_COUNT);
+        int to = page.getChar(CONTENT_START) == 0 ? LARGEST_PAGE : page.getChar(CONTENT_START);
+        if (pointers == 0 || from >= to || to > zeros.length) return;
+        if (page.getChar(FIRST_FREEBLOCK) != 0 && page.getChar(FIRST_FREEBLOCK) < to) return;
+        for (int pointer = pointers; pointer < from; pointer += Character.BYTES) {
+            if (page.getChar(pointer) < to) return;
+        }
+        if (!Arrays.equals(page.array(), from, to, zeros, from, to)) zero(number, from, to);
+    }
+
+    void sync() throws IOException {
+        if (written) file.getFD().sync();
+    }
+
+    private boolean exists(int number) {
+        return number > 1 && number <= count;
+    }
+
+    private void read(int number) throws IOException {
+        file.seek((number - 1L) * zeros.length);
+        file.readFully(page.array());
+    }
+
+    private void zero(int number, int from, int to) throws IOException {
+        written = true;
+        file.seek((number - 1L) * zeros.length + from);
+        file.write(zeros, from, to - from);
+    }
+}
