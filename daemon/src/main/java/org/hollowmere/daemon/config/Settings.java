@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param client whether it only dials out, under a new identity at each start
  * @param relay whether it was asked to relay; {@link Role} says whether it does
  * @param publicLocation whether anyone may know where its destinations are
- * @param mailQuotaMib the most disk that each mailbox may fill
+ * @param mailQuotaMib the most disk that each mailbox may fill with messages, and again with their keys
  */
 public record Settings(
         Path data,

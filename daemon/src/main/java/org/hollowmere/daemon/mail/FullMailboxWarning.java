@@ -17,9 +17,12 @@ final class FullMailboxWarning {
     /** A small message may fit where a large one did not, so only time ends the warning. */
     private static final long SHOWN_FOR_MILLIS = Duration.ofDays(1).toMillis();
 
+    /** The gravest first. */
+    private static final List<Verdict> REFUSALS = List.of(Verdict.DISK_FULL, Verdict.OVER_QUOTA, Verdict.TOO_MANY_KEYS);
+
     private final String mailbox;
     private final LongSupplier clock;
-    private boolean diskFull;
+    private Verdict lastRefusal = Verdict.OVER_QUOTA;
     private long lastAt;
     private long shownUntil = Long.MIN_VALUE;
     private long nextLogAt = Long.MIN_VALUE;
@@ -30,8 +33,9 @@ final class FullMailboxWarning {
     }
 
     void note(List<Verdict> verdicts) {
-        if (!verdicts.contains(Verdict.DISK_FULL) && !verdicts.contains(Verdict.OVER_QUOTA)) return;
-        diskFull = verdicts.contains(Verdict.DISK_FULL);
+        Optional<Verdict> refusal = REFUSALS.stream().filter(verdicts::contains).findFirst();
+        if (refusal.isEmpty()) return;
+        lastRefusal = refusal.get();
         lastAt = clock.getAsLong();
         shownUntil = lastAt + SHOWN_FOR_MILLIS;
         if (lastAt < nextLogAt) return;
@@ -47,8 +51,11 @@ final class FullMailboxWarning {
     }
 
     private String advice() {
-        return diskFull
-                ? "Its disk was full, or could not be written. Free some space on it."
-                : "It had reached its quota. Read its mail, or raise --mail-quota-mib.";
+        return switch (lastRefusal) {
+            case DISK_FULL -> "Its disk was full, or could not be written. Free some space on it.";
+            case TOO_MANY_KEYS ->
+                "It had no room for more keys, which it keeps for 8 days, so it took only messages without a key. Raise --mail-quota-mib.";
+            default -> "It had reached its quota. Read its mail, or raise --mail-quota-mib.";
+        };
     }
 }

@@ -7,6 +7,7 @@ import static org.hollowmere.daemon.mail.MailStore.Verdict.LATE;
 import static org.hollowmere.daemon.mail.MailStore.Verdict.OVER_QUOTA;
 import static org.hollowmere.daemon.mail.MailStore.Verdict.SAFE;
 import static org.hollowmere.daemon.mail.MailStore.Verdict.SKIPPED;
+import static org.hollowmere.daemon.mail.MailStore.Verdict.TOO_MANY_KEYS;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.daemon.mail.MailStore.Ack;
 import org.hollowmere.daemon.mail.MailStore.Arrival;
 import org.hollowmere.daemon.mail.MailStore.Verdict;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MailStoreTest {
     private static final int QUOTA = 1 << 20;
@@ -100,6 +103,41 @@ class MailStoreTest {
         store.remove(List.of(new Ack("a", 0)), store.newestId());
 
         assertThat(store(stored("d", 0, big))).containsExactly(SAFE);
+    }
+
+    @Test
+    void theKeysOfMailThatWasReadTakeNoRoomFromMessages() throws Exception {
+        String big = "x".repeat(QUOTA * 9 / 10);
+        fillWithKeys();
+        assertThat(store(stored("a", 0, big))).containsExactly(SAFE);
+        store.remove(List.of(new Ack("a", 0)), store.newestId());
+        reopen();
+
+        assertThat(store(stored("b", 0, big), stored("c", 0, big))).containsExactly(SAFE, OVER_QUOTA);
+    }
+
+    @Test
+    void withNoRoomForKeysItConfirmsKnownOnesAndRefusesNewOnesUntilOldOnesExpire() throws Exception {
+        store(keyed(1, "first"));
+        fillWithKeys();
+        reopen();
+        var warning = new FullMailboxWarning("tips", () -> 0);
+
+        List<Verdict> verdicts = store(keyed(1, "again"), keyed(0, "new"));
+        warning.note(verdicts);
+
+        assertThat(verdicts).containsExactly(SAFE, TOO_MANY_KEYS);
+        assertThat(warning.warning().orElseThrow()).contains("no room for more keys");
+        assertThat(store.store(List.of(keyed(0, "new")), Duration.ofDays(9).toMillis()))
+                .containsExactly(SAFE);
+    }
+
+    @Test
+    @ExpectedToFail("Keys must be kept for a week, and do not say whose they are")
+    void oneSendersKeysLeaveRoomForAnothers() throws Exception {
+        fillWithKeys();
+
+        assertThat(store(keyed(1, "another sender's"))).containsExactly(SAFE);
     }
 
     @Test
@@ -254,6 +292,20 @@ class MailStoreTest {
 
         assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
         assertThat(texts()).containsExactly("sent again");
+    }
+
+    /** One sender sends until nothing more is taken, and the reader acknowledges all. */
+    private void fillWithKeys() throws SQLException {
+        long key = 0;
+        for (boolean taken = true; taken; ) {
+            assertThat(key).as("keys are bounded").isLessThan(QUOTA);
+            var batch = new ArrayList<Arrival>();
+            while (batch.size() < 1_000) {
+                batch.add(new Arrival(stored("flood", batch.size(), "x").stored(), Bytes.of(key++), deadline(() -> 0)));
+            }
+            taken = store.store(batch, 0).contains(SAFE);
+            store.remove(List.of(new Ack("flood", batch.size())), store.newestId());
+        }
     }
 
     private String everythingOnDisk() throws IOException {
