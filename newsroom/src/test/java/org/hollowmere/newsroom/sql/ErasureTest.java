@@ -27,7 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** What is deleted leaves no copy in the file, and what is not deleted is never touched. */
 @Tag("slow")
 class ErasureTest {
-    private static final List<String> SCHEMA = List.of("CREATE TABLE t (tag TEXT PRIMARY KEY, value BLOB NOT NULL)");
+    private static final List<String> SCHEMA =
+            List.of("CREATE TABLE t (tag TEXT PRIMARY KEY, value BLOB NOT NULL, sign INTEGER)");
     private static final Pattern TAG = Pattern.compile("<\\d{9}>");
     private static final int PAGE = 4096;
 
@@ -70,6 +71,18 @@ class ErasureTest {
                 }
             }
             assertIntact(database);
+        }
+    }
+
+    @Test
+    void aLaterChangeDoesNotBringCopiesBackFromTheCache() throws Exception {
+        try (Database database = open()) {
+            database.transaction(() -> insert(database, 3_000));
+            while (rows.size() > 100) {
+                database.transaction(() -> delete(database, rows.size() / 3));
+                database.update("UPDATE t SET sign = -sign");
+                assertThat(deletedButOnDisk()).isEmpty();
+            }
         }
     }
 
@@ -122,7 +135,7 @@ class ErasureTest {
         }
         var bytes = ByteBuffer.wrap(Files.readAllBytes(file));
         int firstTrunk = (bytes.getInt(32) - 1) * PAGE;
-        assertLeftAlone(bytes.putInt(firstTrunk + 8, 2));
+        assertLeftAlone(bytes.putInt(firstTrunk + 8, 2).array());
     }
 
     @Test
@@ -130,13 +143,15 @@ class ErasureTest {
         try (Database database = open()) {
             insert(database, 3);
         }
-        assertLeftAlone(ByteBuffer.wrap(Files.readAllBytes(file)).putChar(PAGE + 5, (char) (PAGE - 1)));
+        assertLeftAlone(ByteBuffer.wrap(Files.readAllBytes(file))
+                .putChar(PAGE + 5, (char) (PAGE - 1))
+                .array());
     }
 
-    private void assertLeftAlone(ByteBuffer damaged) throws IOException {
-        Files.write(file, damaged.array());
+    private void assertLeftAlone(byte[] damaged) throws IOException {
+        Files.write(file, damaged);
         open().close();
-        assertThat(file).hasBinaryContent(damaged.array());
+        assertThat(file).hasBinaryContent(damaged);
     }
 
     private Database open() throws IOException {
@@ -147,7 +162,7 @@ class ErasureTest {
         for (int i = 0; i < count; i++) {
             String tag = "<" + random.nextInt(100_000_000, 1_000_000_000) + ">";
             rows.put(tag, tag.repeat(random.nextInt(4, random.nextInt(50) == 0 ? 1_000 : 50)));
-            database.update("INSERT INTO t VALUES (?, ?)", tag, rows.get(tag));
+            database.update("INSERT INTO t VALUES (?, ?, 2)", tag, rows.get(tag));
         }
     }
 
