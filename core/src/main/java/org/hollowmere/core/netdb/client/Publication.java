@@ -297,7 +297,7 @@ public final class Publication {
         } else if (reply == NetDbReply.Status.NOT_FOUND) {
             resendRecord(replica);
         } else if (reply instanceof NetDbReply.Found(LeaseRecord held)) {
-            if (isOurs(held) && held.freshness().version() > version && listener.outranks(held.freshness())) return;
+            if (isOurs(held) && held.freshness().version() >= version && listener.outranks(held.freshness())) return;
             listener.onSuperseded();
             suspect(replica);
         } else {

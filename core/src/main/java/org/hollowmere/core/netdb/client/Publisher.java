@@ -147,6 +147,16 @@ public final class Publisher implements Publication.Listener {
         outrank(itsVersion);
     }
 
+    /** The address was open on this router a moment ago, and had reached this version. */
+    public void startAbove(long version) {
+        outrankedVersion = version;
+    }
+
+    /** The highest that it has made or had to outrank, or 0. */
+    public long highestVersion() {
+        return Math.max(outrankedVersion, current == null ? 0 : current.version());
+    }
+
     public void close() {
         closed = true;
         renewal.cancel();

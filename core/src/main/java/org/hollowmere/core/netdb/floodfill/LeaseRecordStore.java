@@ -1,5 +1,6 @@
 package org.hollowmere.core.netdb.floodfill;
 
+import java.util.Arrays;
 import java.util.List;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.netdb.record.BlindedKey;
@@ -22,6 +23,9 @@ public final class LeaseRecordStore {
     private final Environment env;
     private final ExpiringMap<BlindedKey, LeaseRecord> settled;
     private final RandomEvictionMap probation;
+
+    /** So that a renewal or an update is not verified again when it is put. */
+    private @Nullable LeaseRecord lastVerified;
 
     public LeaseRecordStore(Environment env, int capacity) {
         this.env = env;
@@ -61,13 +65,13 @@ public final class LeaseRecordStore {
         return probation.mayHaveLostOne();
     }
 
-    /** The held record with this signature, not yet verified. Null if that version is not held. */
+    /** The held record with this signature. Null unless the signature covers it. */
     @Nullable
     LeaseRecord renewedBy(FreshnessSignature freshness) {
         LeaseRecord held = held(freshness.key());
-        return held == null || held.freshness().version() != freshness.version()
-                ? null
-                : new LeaseRecord(freshness, held.ciphertext());
+        if (held == null || held.freshness().version() != freshness.version()) return null;
+        var renewed = new LeaseRecord(freshness, held.ciphertext());
+        return isAuthentic(renewed) ? renewed : null;
     }
 
     /** Null unless the held record has the key part that this signature covers. */
@@ -75,14 +79,16 @@ public final class LeaseRecordStore {
     LeaseRecord updatedBy(FreshnessSignature freshness, byte[] leasePart) {
         LeaseRecord held = held(freshness.key());
         LeaseRecord updated = held == null ? null : held.updated(freshness, leasePart);
-        return updated != null && updated.isAuthentic(env.crypto()) ? updated : null;
+        return updated != null && isAuthentic(updated) ? updated : null;
     }
 
     public NetDbReply.Status put(LeaseRecord record) throws Malformed {
         FreshnessSignature freshness = record.freshness();
         LeaseRecord held = held(freshness.key());
         if (!isFresh(freshness)) return NetDbReply.Status.UNSURE;
-        if (!record.isAuthentic(env.crypto())) throw new Malformed("forged record");
+        if (!isAuthentic(record)) throw new Malformed("forged record");
+        // Two incarnations can make the same version in one second. The later is told, and makes a higher one.
+        if (held != null && isRival(record, held)) return NetDbReply.Status.SUPERSEDED;
         if (held == null || replaces(freshness, held.freshness()))
             return keep(record) ? NetDbReply.Status.STORED : NetDbReply.Status.UNSURE;
         return freshness.version() < held.freshness().version()
@@ -94,6 +100,17 @@ public final class LeaseRecordStore {
         List<LeaseRecord> all = settled.values();
         all.addAll(probation.all());
         return all;
+    }
+
+    private static boolean isRival(LeaseRecord record, LeaseRecord held) {
+        return record.freshness().version() == held.freshness().version()
+                && !Arrays.equals(record.ciphertext(), held.ciphertext());
+    }
+
+    private boolean isAuthentic(LeaseRecord record) {
+        if (!record.equals(lastVerified) && !record.isAuthentic(env.crypto())) return false;
+        lastVerified = record;
+        return true;
     }
 
     /** After the clocks went back, a version's later signatures bear earlier times. A lower version never wins. */

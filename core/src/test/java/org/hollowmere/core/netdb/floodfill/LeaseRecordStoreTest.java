@@ -39,6 +39,24 @@ class LeaseRecordStoreTest implements NetworkTime {
         assertThat(store.fresh(before.freshness().key())).isSameAs(renewed);
     }
 
+    @Test
+    void anotherRecordOfTheSameVersionIsSuperseded() throws Malformed {
+        LeaseRecord first = signed(2, now);
+        store.put(first);
+
+        assertThat(store.put(signed(2, now, new byte[101]))).isEqualTo(SUPERSEDED);
+        assertThat(store.put(signed(2, now + 1_000, new byte[101]))).isEqualTo(SUPERSEDED);
+        assertThat(store.fresh(first.freshness().key())).isSameAs(first);
+    }
+
+    @Test
+    void aRenewalOfAnotherRecordOfTheSameVersionFindsNothing() throws Malformed {
+        store.put(signed(2, now));
+
+        assertThat(store.renewedBy(signed(2, now, new byte[101]).freshness())).isNull();
+        assertThat(store.renewedBy(signed(2, now + 1_000).freshness())).isNotNull();
+    }
+
     @Override
     public boolean isSynchronised() {
         return true;
@@ -50,7 +68,10 @@ class LeaseRecordStoreTest implements NetworkTime {
     }
 
     private LeaseRecord signed(long version, long madeAt) {
-        byte[] ciphertext = new byte[100];
+        return signed(version, madeAt, new byte[100]);
+    }
+
+    private LeaseRecord signed(long version, long madeAt, byte[] ciphertext) {
         return new LeaseRecord(FreshnessSignature.make(owner, version, madeAt, ciphertext, env.crypto()), ciphertext);
     }
 }
