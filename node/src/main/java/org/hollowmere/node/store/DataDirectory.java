@@ -135,6 +135,7 @@ public record DataDirectory(Path root) {
         if (!Arrays.equals(exportKeys(name), exported)) {
             throw new Problem("There are other keys named " + name + " here already.", "Choose another name.");
         }
+        markUsed(name);
     }
 
     /** Also frees a name whose key file is lost. False if the file was a link, so that the keys remain elsewhere. */
@@ -227,9 +228,10 @@ public record DataDirectory(Path root) {
         } catch (IOException e) {
             throw Problem.cannot("use the key file " + file, e, CHECK_DISK);
         } catch (Malformed e) {
+            String discard = format == FileFormat.DESTINATION_KEY ? "use `hollowmere keys delete`" : "move it away";
             throw new Problem(
                     "The key file " + file + " is damaged: " + e.getMessage() + ".",
-                    "It has been left as it is. Restore it from a backup, or move it away to start with a new key.");
+                    "It has been left as it is. Restore it from a backup, or " + discard + " to start with a new key.");
         }
     }
 

@@ -87,6 +87,27 @@ class DataDirectoryTest {
         assertThat(directory.destinationKeys("site")).isNotEqualTo(keys);
     }
 
+    @Test
+    void importedKeysThatAreLostBeforeTheirFirstUseAreNotReplaced() throws Exception {
+        directory.destinationKeys("original");
+        directory.importKeys("site", directory.exportKeys("original"));
+        Files.delete(directory.destinationKeyFile("site"));
+
+        assertThatThrownBy(() -> directory.destinationKeys("site")).hasMessageContaining("lost its key");
+    }
+
+    @Test
+    void theAdviceOnDamagedKeysFreesTheirName() throws Exception {
+        Seed keys = directory.destinationKeys("site");
+        Files.writeString(directory.destinationKeyFile("site"), "junk");
+        assertThatThrownBy(() -> directory.destinationKeys("site"))
+                .isInstanceOfSatisfying(
+                        Problem.class, problem -> assertThat(problem.hint()).contains("keys delete"));
+
+        directory.deleteKeys("site");
+        assertThat(directory.destinationKeys("site")).isNotEqualTo(keys);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void deletingKeysLeavesALinkedCopyWhole(boolean symbolic, @TempDir Path backups) throws Exception {
