@@ -189,6 +189,9 @@ public final class Client implements Closeable {
         writing.lock();
         try {
             while (line.hasRemaining()) channel.write(line);
+        } catch (IOException _) {
+            // The reading thread fails the request, after the router's last lines, which may say why it has hung up.
+            if (channel.isOpen()) channel.shutdownOutput();
         } finally {
             writing.unlock();
         }
@@ -216,6 +219,7 @@ public final class Client implements Closeable {
     }
 
     private void onEvent(Fields line) throws IOException {
+        if ("stopped".equals(line.all().get("event"))) throw new MailboxStopped(line.text("error"), line.text("hint"));
         Event event = line.all().containsKey("event") ? Event.of(line) : null;
         long deadline = line.all().get("deadline") instanceof Long given ? given : Long.MAX_VALUE;
         try {

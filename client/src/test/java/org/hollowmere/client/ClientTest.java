@@ -67,6 +67,18 @@ class ClientTest {
     }
 
     @Test
+    void aRequestThatCannotBeWrittenFailsWithTheRoutersLastWord() throws IOException {
+        router.shutdownInput();
+        var unwritten = client.ack("a", 0);
+        say("{'event':'stopped','error':'storage','hint':'The mail is damaged.'}");
+        router.shutdownOutput();
+
+        assertThatThrownBy(() -> Client.await(unwritten))
+                .isNotInstanceOf(Refusal.class)
+                .hasMessage("storage: The mail is damaged.");
+    }
+
+    @Test
     void findsAReplyBehindMoreEventsThanItWouldOtherwiseHold() throws IOException {
         var reply = client.request("status");
         String message = "{'event':'message','stream':'a','from':'x','seq':0,'data':'" + "A".repeat(1 << 20) + "'}";

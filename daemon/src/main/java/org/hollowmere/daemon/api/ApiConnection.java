@@ -34,6 +34,7 @@ final class ApiConnection implements LongLines.Connection {
     private final SelectionKey key;
     private final Timer keepalive;
     private boolean ioScheduled;
+    private boolean hangingUp;
     private boolean closed;
 
     ApiConnection(
@@ -50,7 +51,7 @@ final class ApiConnection implements LongLines.Connection {
         this.onClosed = onClosed;
         this.longLines = longLines;
         outputQueue = new OutputQueue(services.arrivals(), this::scheduleIo);
-        session = new ApiSession(services, outputQueue, waitingSends, this::scheduleIo, this::close);
+        session = new ApiSession(services, outputQueue, waitingSends, this::scheduleIo, this::hangUp);
         keepalive = loop.timer(() -> outputQueue.add(Json.object("event", "keepalive")));
         key = loop.register(channel, SelectionKey.OP_READ, this::onReady);
     }
@@ -78,9 +79,13 @@ final class ApiConnection implements LongLines.Connection {
         if (closed) return;
         try {
             boolean flushed = outputQueue.flush(channel, scratch);
+            if (hangingUp && flushed) {
+                close();
+                return;
+            }
             boolean wantsInput = takeRequests();
             key.interestOps((wantsInput ? SelectionKey.OP_READ : 0) | (flushed ? 0 : SelectionKey.OP_WRITE));
-            if (wantsInput || !flushed || closed || session.waitsForDisk()) keepalive.cancel();
+            if (wantsInput || !flushed || closed || session.isLoading()) keepalive.cancel();
             else keepalive.after(KEEPALIVE_MILLIS);
             session.onFlushed();
         } catch (IOException e) {
@@ -90,6 +95,7 @@ final class ApiConnection implements LongLines.Connection {
 
     /** Handles the requests that have arrived. True if the session could accept more. */
     private boolean takeRequests() throws IOException {
+        if (hangingUp) return false;
         // A turn is not held through back-pressure, which would pass that on to other connections.
         while (!closed && (longLines.hasTurn(this) || (outputQueue.hasRoomForReplies() && session.canTakeRequests()))) {
             if (!lines.next(this::onLine)) return !lines.isInLongLine() || longLines.request(this);
@@ -118,6 +124,14 @@ final class ApiConnection implements LongLines.Connection {
 
     private ApiReply replyTo(Map<String, Object> request) {
         return new ApiReply(request.get("id"), outputQueue, () -> loop.router().networkSize());
+    }
+
+    /** Ends the session now, and the connection once its output is written, since the last line says why. */
+    private void hangUp() {
+        hangingUp = true;
+        longLines.release(this);
+        session.close();
+        scheduleIo();
     }
 
     private void drop(IOException cause) {

@@ -44,8 +44,9 @@ final class ApiSession {
         return !waitsForDisk() && labelledStreams.canTakeMore();
     }
 
-    boolean waitsForDisk() {
-        return readingLabels || (pendingOpen != null && binding == null && offer == null);
+    /** Whether requests wait only for an {@code open} that is still at the disk, and has not been answered. */
+    boolean isLoading() {
+        return waitsForDisk() && pendingOpen != null && !pendingOpen.isAnswered();
     }
 
     void onRequest(ApiRequest request) {
@@ -84,6 +85,10 @@ final class ApiSession {
     void close() {
         releaseDestination();
         lookupAndPing.close();
+    }
+
+    private boolean waitsForDisk() {
+        return readingLabels || (pendingOpen != null && binding == null && offer == null);
     }
 
     private void send(ApiRequest request) throws Rejection {

@@ -118,8 +118,8 @@ final class MailboxBinding implements DestinationBinding, Reader {
             pendingOpen.fail(Rejection.of(problem));
             return;
         }
+        hangUp.run(); // This ends its streams, whose events come first.
         outputQueue.event("stopped", "error", "storage", "hint", problem.what() + " " + problem.hint());
-        hangUp.run();
     }
 
     @Override

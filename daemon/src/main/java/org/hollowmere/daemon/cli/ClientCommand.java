@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Json;
+import org.hollowmere.client.MailboxStopped;
 import org.hollowmere.client.Refusal;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine.Mixin;
@@ -32,6 +33,8 @@ abstract class ClientCommand implements Callable<Integer> {
             return 0;
         } catch (Refusal e) {
             throw failure(e.code(), new Problem("That failed: " + e.code() + ".", e.hint()));
+        } catch (MailboxStopped e) {
+            throw failure(e.code(), new Problem("The mailbox has stopped: " + e.code() + ".", e.hint()));
         } catch (IOException e) {
             throw failure("no_router", Problem.cannot("continue", e, CHECK_ROUTER));
         }

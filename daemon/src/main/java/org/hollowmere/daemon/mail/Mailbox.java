@@ -23,6 +23,9 @@ public final class Mailbox implements Destination.Listener {
     /** What must be loaded from disk before a mailbox can go online. */
     record Contents(String name, Seed keys, MailStore store, long newestId) {}
 
+    /** A reader's requests wait for the stored labels, and each must be answered within 55 s. */
+    private static final long LONGEST_RETRYING_MILLIS = 40_000;
+
     private final String name;
     private final RouterLoop loop;
     private final Worker diskWorker;
@@ -78,21 +81,10 @@ public final class Mailbox implements Destination.Listener {
 
     /**
      * Finds the labels that earlier readers chose, and that mail still has: at most {@code limit} from the disk, and
-     * those of mail on its way there. If the disk fails, the reader is stopped instead.
+     * those of mail on its way there. If the disk keeps failing, the reader is stopped instead.
      */
     public void findReadersLabels(int limit, Consumer<List<String>> found) {
-        MailboxCursor asker = Objects.requireNonNull(cursor);
-        List<String> queued = groupCommit.queuedReadersLabels();
-        diskWorker.run(
-                () -> store.readersLabels(limit),
-                labels -> {
-                    labels.addAll(queued);
-                    if (asker == cursor) found.accept(labels);
-                },
-                failure -> {
-                    onTrouble.accept(failure);
-                    if (asker == cursor) asker.reader().onStopped(MailFile.explain(failure, store.file()));
-                });
+        findLabelsFor(Objects.requireNonNull(cursor), limit, loop.now() + LONGEST_RETRYING_MILLIS, found);
     }
 
     /** The stream on which messages with this label arrived, if it is still open. */
@@ -163,6 +155,23 @@ public final class Mailbox implements Destination.Listener {
 
     MailStore store() {
         return store;
+    }
+
+    private void findLabelsFor(MailboxCursor asker, int limit, long giveUpAt, Consumer<List<String>> found) {
+        if (asker != cursor) return;
+        List<String> queued = groupCommit.queuedReadersLabels();
+        diskWorker.run(
+                () -> store.readersLabels(limit),
+                labels -> {
+                    labels.addAll(queued);
+                    if (asker == cursor) found.accept(labels);
+                },
+                failure -> {
+                    onTrouble.accept(failure);
+                    if (asker != cursor) return;
+                    if (loop.now() >= giveUpAt) asker.reader().onStopped(MailFile.explain(failure, store.file()));
+                    else loop.after(MailboxCursor.RETRY_MILLIS, () -> findLabelsFor(asker, limit, giveUpAt, found));
+                });
     }
 
     private void onStored(List<Verdict> verdicts) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
 public final class MailboxCursor {
     private static final int MAX_WAITING_ACKS = 65_536;
-    private static final long RETRY_MILLIS = 1_000;
+    static final long RETRY_MILLIS = 1_000;
 
     /** Told that an acknowledgement is on disk, or why it is not. */
     @FunctionalInterface

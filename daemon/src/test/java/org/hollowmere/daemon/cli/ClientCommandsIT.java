@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The real commands, with the test in the router's place. */
 @Timeout(240)
@@ -32,6 +31,8 @@ class ClientCommandsIT {
             new Seed(new byte[Seed.SIZE]).address(new SodiumCrypto()).revealText();
     private static final String OPENED = "{'id':0,'ok':true,'address':'" + ADDRESS + "'}";
     private static final String ACCEPTED = "{'id':1,'ok':true,'seq':0}";
+    private static final String MESSAGE =
+            "{'event':'message','stream':'%s','from':'x','seq':0,'deadline':%d,'data':'%s'}";
 
     @AutoClose
     private ServerSocketChannel router;
@@ -64,27 +65,43 @@ class ClientCommandsIT {
     }
 
     @Test
-    @ExpectedToFail("A write that has blocked cannot be taken back")
-    void listenWithBlockedOutputFinishesNoMessageAfterItsDeadline() throws Exception {
+    void listenSaysWhyItsMailboxHasStopped() throws Exception {
+        try (Run listen = Run.start("listen", "a", "--mailbox", "--json", "--data", data);
+                SocketChannel connection = router.accept()) {
+            new BufferedReader(Channels.newReader(connection, UTF_8)).readLine();
+            say(connection, OPENED + "\n{'event':'stopped','error':'storage','hint':'The mail is damaged.'}");
+            connection.shutdownOutput();
+            Run.Result result = listen.finish();
+
+            assertThat(result.exitCode()).isNotZero();
+            assertThat(result.out()).contains("\"error\":\"storage\"");
+            assertThat(result.err()).contains("The mail is damaged.");
+        }
+    }
+
+    @Test
+    void listenWithBlockedOutputBeginsNoMessageAfterItsDeadline() throws Exception {
         Process listen = new ProcessBuilder(
                         LocalRouter.launcher().toString(), "listen", "a", "--json", "--data", data.toString())
                 .start();
         try (SocketChannel connection = router.accept();
                 BufferedReader printed = listen.inputReader(UTF_8)) {
-            new BufferedReader(Channels.newReader(connection, UTF_8)).readLine();
+            var requests = new BufferedReader(Channels.newReader(connection, UTF_8));
+            requests.readLine();
             say(connection, OPENED);
             printed.readLine();
-            Duration life = Duration.ofSeconds(3);
+            Duration life = Duration.ofSeconds(1);
             String moreThanAPipeHolds = "A".repeat(1 << 20);
-            say(
-                    connection,
-                    "{'event':'message','stream':'s','from':'x','seq':0,'deadline':%d,'data':'%s'}"
-                            .formatted(System.currentTimeMillis() + life.toMillis(), moreThanAPipeHolds));
+            say(connection, MESSAGE.formatted("blocking", Long.MAX_VALUE, moreThanAPipeHolds));
+            say(connection, MESSAGE.formatted("late", System.currentTimeMillis() + life.toMillis(), ""));
+            say(connection, MESSAGE.formatted("timely", Long.MAX_VALUE, ""));
             Thread.sleep(life.plusSeconds(1));
-            connection.shutdownOutput();
 
-            assertThat(printed.lines().anyMatch(line -> line.contains(moreThanAPipeHolds)))
-                    .isFalse();
+            assertThat(printed.readLine()).contains(moreThanAPipeHolds);
+            assertThat(requests.readLine()).contains("\"ack\"", "blocking");
+            say(connection, "{'id':1,'ok':true}");
+            assertThat(printed.readLine()).contains("timely");
+            assertThat(requests.readLine()).contains("\"ack\"", "timely");
         } finally {
             listen.destroyForcibly();
         }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,6 +139,34 @@ class MailboxIT {
             client.openMailbox("another");
         }
         assertThat(file).hasContent("not a database ".repeat(1000));
+    }
+
+    @Test
+    void aReaderThatIsBehindHearsThatItsMailboxHasStopped() throws Exception {
+        String address = create(5);
+        try (Client source = NETWORK.connect(SENDER)) {
+            source.openThrowaway();
+            for (int seq = 0; seq < 3; seq++) {
+                Client.await(source.send("s", address, Probe.make(seq, 600_000)));
+                assertThat(source.next()).isEqualTo(new Event.Delivered("s", seq));
+            }
+        }
+        try (Connection mail =
+                DriverManager.getConnection("jdbc:sqlite:" + NETWORK.data(5).resolve("mail/box.db"))) {
+            MailFile.execute(mail, "UPDATE letters SET checksum = checksum + 1 WHERE seq = 2");
+        }
+
+        try (var reader = new Wire(NETWORK.data(5));
+                Client observer = NETWORK.connect(5)) {
+            reader.say("{'id':0,'op':'open','name':'box','mailbox':true}").readLine();
+            assertThat(reader.readLine()).containsEntry("seq", 0L);
+            Run.await(
+                    "the damage to be found",
+                    () -> observer.status().texts("mailboxes").isEmpty());
+
+            assertThat(reader.readLine()).containsEntry("seq", 1L);
+            assertThat(reader.readLine()).containsEntry("event", "stopped");
+        }
     }
 
     @Test

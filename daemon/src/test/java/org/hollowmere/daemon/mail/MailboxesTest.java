@@ -35,6 +35,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(240)
 @EnabledOnOs(OS.LINUX)
 class MailboxesTest {
+    private static final String OPEN = "{'id':0,'op':'open','name':'box','mailbox':true}";
     private static final int QUOTA = 1 << 20;
 
     private Daemon daemon;
@@ -95,13 +96,25 @@ class MailboxesTest {
         Mailbox mailbox = openNow();
         mailbox.store().store(List.of(arrival(0, "confirmed")), 0);
         var reader = new FakeReader();
-        String lock = "import sqlite3, sys, time; db = sqlite3.connect(sys.argv[1]); db.execute('BEGIN EXCLUSIVE');"
-                + " print('locked', flush=True); time.sleep(7)";
-        try (Run outsider = Run.program("python3", "-c", lock, file)) {
-            outsider.awaitLine("locked");
+        try (Run _ = lockMail()) {
             daemon.loop().execute(() -> mailbox.attach(reader).proceed());
 
             assertThat(reader.shown.poll(1, TimeUnit.MINUTES)).isNotNull();
+        }
+    }
+
+    @Test
+    void aReaderThatConnectsWhileTheMailIsLockedStaysConnected() throws Exception {
+        String status = "{'id':1,'op':'status'}";
+        try (var first = new Wire(daemon.directory().root())) {
+            first.say(OPEN, status).readLine();
+        }
+
+        try (Run _ = lockMail();
+                var reader = new Wire(daemon.directory().root())) {
+            assertThat(reader.say(OPEN, status).readLine())
+                    .containsEntry("id", 1L)
+                    .containsEntry("ok", true);
         }
     }
 
@@ -160,7 +173,7 @@ class MailboxesTest {
         String send = "{'id':1,'op':'send','stream':'%s','to':'" + to + "','data':''}";
 
         try (var reader = new Wire(daemon.directory().root())) {
-            reader.say("{'id':0,'op':'open','name':'box','mailbox':true}", send.formatted("a"));
+            reader.say(OPEN, send.formatted("a"));
             assertThat(reader.readLine()).containsEntry("error", "stream_closed");
             assertThat(reader.say(send.formatted(StreamLabels.next())).readLine())
                     .containsEntry("error", "stream_closed");
@@ -187,6 +200,15 @@ class MailboxesTest {
             }
         }
         return count;
+    }
+
+    /** Another program holds the mail file, for longer than SQLite waits. */
+    private Run lockMail() throws Exception {
+        String lock = "import sqlite3, sys, time; db = sqlite3.connect(sys.argv[1]); db.execute('BEGIN EXCLUSIVE');"
+                + " print('locked', flush=True); time.sleep(7)";
+        Run outsider = Run.program("python3", "-c", lock, file);
+        outsider.awaitLine("locked");
+        return outsider;
     }
 
     private Mailbox openNow() throws Exception {
