@@ -11,3 +11,5 @@
 **Fix.** Such a key is hashed as UTF-16, behind a byte that UTF-8 never has. Other keys have the hashes that they had. Such a label is refused.
 
 **Cost.** A message with such a key that is sent both before and after the upgrade is stored twice. **Rerun.** The tester's script, on real processes.
+
+**Attacked.** A second reader reran it, and every message was stored. By reading, `send --key` cannot merge keys either, since an argument that cannot be decoded is refused. Nothing was found.

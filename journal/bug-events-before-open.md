@@ -13,3 +13,5 @@
 **Cost.** A `delivered` can wait for the address to be published. That is at most 55 s from the `open`, and so within the message's 60 s.
 
 **Rerun.** The tester's script: the reply came first on all three connections.
+
+**Attacked.** A second reader reran it, with the same result. By reading, no `message` can pass the events that wait, since the first one answers the `open`. Only `keepalive` can precede the reply, and it is no event of the destination. Nothing was found.

@@ -13,3 +13,6 @@
 **Cost.** A new event, which clients were already told to ignore. The name is free after up to 250 ms, and not at once.
 
 **Rerun.** The tester's script: the name was free at the first try, after half a second.
+
+**Attacked.** A second reader reran it, and the name was free within a second. By reading, `Client`, the commands, the guides' programs, the lab, the audit and the drivers for sieges and power cuts all ignore `keepalive`. The promise checker would take one for an event before the reply to `open`, but its load waits for that reply before it sends.
+`Wire` passes over the event in every test, which loses nothing that is promised. It now also comes while [an answered `open` waits for its mailbox's disk](bug-locked-mail-ends-its-reader.md).

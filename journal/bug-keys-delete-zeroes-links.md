@@ -13,3 +13,5 @@
 **Cost.** Whoever wants a linked copy gone must delete it too.
 
 **Rerun.** On real processes, both kinds of copy stayed whole.
+
+**Attacked.** A second reader ran the command on a hard link, a symbolic link and a lost key. Both copies stayed whole. The draft was only read. Nothing was found.

@@ -13,3 +13,5 @@
 **Cost.** A router whose `[serve]` names such a site does not start, as with a damaged key. Whoever removes a key by hand leaves its name on the disk until `keys delete`. Older keys get their mark at their next use, and a wholly empty data directory is a first start.
 
 **Rerun.** On real processes, `serve` is refused and names the file.
+
+**Attacked.** A second reader damaged, moved, deleted and imported keys under a real router. A used name was refused until `keys delete`. [An imported name had no mark, and the advice on a damaged key had become untrue](bug-imported-key-lost-unnoticed.md). Both are mended.

@@ -9,3 +9,5 @@
 **Cause.** A failed read was noted, but tried again only at the next event of any kind.
 
 **Fix.** It is tried again each second. **Cost.** None. **Rerun.** The tester's script, on real processes.
+
+**Attacked.** A second reader reran it, and it failed 4 times of 4: the cure for a reused label, which was made at the same time, [stopped the reader first](bug-locked-mail-ends-its-reader.md). With that mended, it passes.

@@ -13,3 +13,5 @@
 **Cost.** Such a message is always `unknown`, with the reason `not_ready`, even where the core could have said `not_delivered`.
 
 **Rerun.** The tester's script: every message got its outcome.
+
+**Attacked.** A second reader reran it: each of four messages got one `failed`, and then `closed`. By reading, no outcome can come twice. Nothing was found.

@@ -15,3 +15,5 @@
 **What failed.** The tests first passed without the fix, because `FakeRouter` answered the lookups of a closed destination. It now fails them, as the router does.
 
 **Rerun.** The tester's script: 9 of 9 arrived.
+
+**Attacked.** A second reader reran that script, and 9 of 9 arrived. By reading, no check for a flushed session can fall between the end of a lookup and the stream's first message. Datagrams were not run. Nothing was found.

@@ -14,3 +14,5 @@ A client that left while it waited was given its session all the same, which the
 **Cost.** A refusal can come 16 s later. `open` and `serve` on the application socket do not wait: for them the place is simply taken.
 
 **Rerun.** On real processes, three returns of three were refused before the fix, and none after it. A testnet ignores `--max-addresses`, so the limit was `--max-tunnels`, which gives the same refusal.
+
+**Attacked.** A second reader filled a real router with sessions, and replaced one five times, 20 ms after it had closed. None was refused. A client that leaves while it waits was only read. Nothing was found.

@@ -11,3 +11,5 @@
 **Fix.** Only `not_found` is. The others are `I2P_ERROR`, with the reason in `MESSAGE`.
 
 **Cost.** SAM's specification lists no such result for a lookup, so a client may report it less clearly. **Rerun.** The tester's script, on real processes.
+
+**Attacked.** A second reader reran it. With the line down, and for 72 of 200 lookups at once, the result was `I2P_ERROR`, and never `KEY_NOT_FOUND`. The results of `STREAM CONNECT` were read. Nothing was found.

@@ -11,3 +11,5 @@
 **Fix.** It waits until that has closed by itself. `closeNow` is gone.
 
 **Cost.** The new session can take up to 15 s longer. **Rerun.** The tester's script, on real processes.
+
+**Attacked.** A second reader reran it: 9 of 9 transfers were whole. Two clients that wait for the same keys were only read. Nothing was found.

@@ -11,3 +11,5 @@
 **Fix.** From the moment that it writes the request, `send` reports a lost connection with `"outcome": "unknown"`, and says so in words. The error is still `no_router`. A known outcome is always reported.
 
 **Cost.** None. **Rerun.** The same kill, on real processes.
+
+**Attacked.** A second reader ended a real router with SIGKILL, and with SIGTERM, once the far application had the message. `send` said `unknown` both times. Nothing was found.

@@ -11,3 +11,5 @@
 **Fix.** Those bytes now begin a write, and a Unix socket takes the start of a write whole or not at all. If a kernel does split them, the connection is closed as before, since the other choice is a late message.
 
 **Cost.** One write for each message, where several shared one. That was not timed. **Rerun.** The tester's script, on real processes.
+
+**Attacked.** A second reader reran it: all six lines were withdrawn, and no connection was closed. The test's socket takes the same bytes as before in the older tests. The cost is still not timed. Another hang-up on a slow reader was found, [when its mailbox stops](bug-stopped-never-heard.md).

@@ -15,3 +15,5 @@
 **Cost.** A window whose reader takes under 64 KiB a minute keeps its size while the sender keeps it full. The quota on windows still bounds that.
 
 **Rerun.** The tester's script: all seven transfers were whole.
+
+**Attacked.** A second reader reran it, and all seven transfers were whole. The window's arithmetic was read, and no rate under 1,000 bytes a second was run. Nothing was found.

@@ -13,3 +13,7 @@ That this is what happened in the failed run is inferred.
 **A wrong guess** was that too many of the address's replicas were possible guards, which a reader may not ask. Those are not replicas in a small table, and no simulated lookup timed out once its network had settled.
 
 **Fix.** Both tests first wait, for at most three minutes, until a lookup is denied. They then require what they did. They no longer require a denial in a network's first minute or so, which nothing promises. The router is unchanged.
+
+**Second reader.** Both tests are as strict as before about everything that is promised. This was judged by reading.
+Their assertions are unchanged and are made once, so SOCKS must still say "host unreachable", and the message must still fail as `not_delivered` with `not_found`. The wait uses a destination of its own on the same router, and each destination has its own cache of denials, so the test still makes a first lookup. It fails if the address is found, or is never denied.
+What is no longer required is a denial from a young network. R36 and R54 ask that a denial be true, and set no time for one. The wait passes over any other refusal, and the outcome of a message to an absent address in a network's first minute is no longer seen here; R1 and R2 have tests of their own.
