@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Finds what a PDF shows only on the screen, or only on paper. mat2 draws its pages for a printer, so the copy would lack
@@ -16,8 +17,14 @@ final class PrintDifferences {
     private static final int PRINT = 4;
     private static final int NO_VIEW = 32;
 
-    /** Without an appearance of their own, these cover nothing. */
+    /** Without an appearance of their own, these cover nothing, if their border is thin. */
     private static final Set<String> OUTLINES = Set.of("/Link", "/Popup");
+
+    /** A border's width, in points. Editors offer up to 3. */
+    private static final String THIN = "(0*[0-3](\\.\\d*)?|\\.\\d+)";
+
+    /** The radii of its corners, its width, and perhaps its dashes. A shorter array draws nothing. */
+    private static final Pattern THIN_BORDER = Pattern.compile("\\[( [\\d.]+){0,2}( " + THIN + "( \\[.*)?)? ]");
 
     /** mat2 draws none of these, whatever their flags. */
     private static final Set<String> NEVER_PRINTED = Set.of("/Link", "/Popup", "/Screen", "/Movie", "/Sound", "/3D");
@@ -25,6 +32,8 @@ final class PrintDifferences {
     private boolean found;
     private boolean hasLayerStates;
     private boolean hasLayersOff;
+    private boolean hasStyledOutline;
+    private boolean hasWideStyle;
 
     private PrintDifferences() {}
 
@@ -35,11 +44,17 @@ final class PrintDifferences {
             if (part.format() == FileFormat.PDF) PdfDictionaries.forEach(part.content(), search::inspect);
         });
         // A layer's state for the screen or for paper overrides its default, but only in some programs.
-        return search.found || (search.hasLayerStates && search.hasLayersOff);
+        boolean layers = search.hasLayerStates && search.hasLayersOff;
+        // A border's style is a dictionary of its own, and may be any annotation's.
+        return search.found || layers || (search.hasStyledOutline && search.hasWideStyle);
     }
 
     private void inspect(Map<String, String> dictionary) {
         if (dictionary.containsKey("/Rect")) found |= annotationDiffers(dictionary);
+        String kind = dictionary.getOrDefault("/Subtype", "");
+        hasStyledOutline |= OUTLINES.contains(kind) && dictionary.containsKey("/BS");
+        if (kind.isEmpty() && dictionary.getOrDefault("/Type", "/Border").equals("/Border"))
+            hasWideStyle |= !dictionary.getOrDefault("/W", "1").matches(THIN);
         for (String use : Set.of("/ViewState", "/PrintState")) {
             hasLayerStates |= dictionary.containsKey(use);
             hasLayersOff |= !dictionary.getOrDefault(use, "/ON").equals("/ON");
@@ -50,12 +65,15 @@ final class PrintDifferences {
 
     private static boolean annotationDiffers(Map<String, String> annotation) {
         String kind = annotation.getOrDefault("/Subtype", "");
-        if (OUTLINES.contains(kind) && !annotation.containsKey("/AP")) return false;
+        if (OUTLINES.contains(kind) && !annotation.containsKey("/AP"))
+            return !THIN_BORDER
+                    .matcher(annotation.getOrDefault("/Border", "[ ]"))
+                    .matches();
         // A redaction that was marked and never applied is drawn by its editor, and by few others.
         if (kind.equals("/Redact")) return true;
         String written = annotation.getOrDefault("/F", "0");
-        // Flags that are in another object may be any.
-        if (!written.matches("\\d{1,9}")) return true;
+        // A kind or flags that are in another object may be any.
+        if (kind.endsWith(" R") || !written.matches("\\d{1,9}")) return true;
         int flags = Integer.parseInt(written);
         boolean seen = (flags & NO_VIEW) == 0;
         boolean printed = (flags & PRINT) != 0 && !NEVER_PRINTED.contains(kind);
