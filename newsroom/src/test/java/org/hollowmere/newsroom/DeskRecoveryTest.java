@@ -15,13 +15,20 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.format.FilesKey;
+import org.hollowmere.newsroom.format.FilesLink;
+import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.format.UndecryptableFiles;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -220,6 +227,27 @@ class DeskRecoveryTest {
             try (var files = Files.list(root.resolve("Ada/attachments"))) {
                 assertThat(files).hasSize(1);
             }
+        }
+    }
+
+    @Test
+    void filesThatTheirSenderSpoiledRaiseNoAlarmAboutTheDisk(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys stranger = newsroom.newSource();
+            HostGroup hosts = newsroom.dial();
+            int today = hosts.dayForWriting();
+            var key = new FilesKey(new Seed(new byte[Seed.SIZE]), today, today + 1, 1000);
+            var files = UndecryptableFiles.under(key, hosts.newsroom());
+            Upload.store(hosts, files.item(), _ -> files.chunk(), Upload.ProgressListener.NONE);
+            var listed = List.of(new Letter.Attachment("a", key.length(), false));
+            var tip = new Letter(stranger.thread(), null, 0, 0, today, "", listed, FilesLink.of(key, files.item()));
+            newsroom.sendWithFilesOf(tip, stranger, "junk");
+
+            newsroom.sync(ada);
+            Backup.write(ada, root.resolve("backup"));
+            assertThat(saved(ada, stranger, root)).isEmpty();
+            assertThat(ada.warnings().texts()).singleElement().asString().contains("were never sent");
         }
     }
 

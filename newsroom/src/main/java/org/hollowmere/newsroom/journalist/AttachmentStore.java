@@ -45,7 +45,16 @@ public final class AttachmentStore {
     /** Downloads leave this much of the disk free, so that a stranger's files cannot crowd out letters. */
     private static final long DISK_TO_SPARE = 256 << 20;
 
-    /** It cannot be read, through a fault of this disk or of its sender. The desk's other files can. */
+    /** A chunk is as its sender uploaded it, and does not decrypt. No other host has a better one. */
+    static final class Undecryptable extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Undecryptable(Malformed cause) {
+            super(cause);
+        }
+    }
+
+    /** It cannot be read. The desk's other files can. */
     static final class Damaged extends IOException {
         private static final long serialVersionUID = 1;
 
@@ -164,7 +173,7 @@ public final class AttachmentStore {
 
     /**
      * Fetches from one host what is still missing of the first {@code limit} bytes, padding included. Whatever arrived is
-     * kept for the next try.
+     * kept for the next try. Only chunks that decrypt are kept, so one that fails later has been damaged here.
      *
      * @throws UncheckedIOException if the desk's disk fails, so that this is not taken for a host's failure
      */
@@ -173,6 +182,11 @@ public final class AttachmentStore {
         var options = Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
         try (var channel = onDisk(() -> FileChannel.open(partOf(files), options, PrivateFiles.OWNER_ONLY))) {
             host.getChunks(item, onDisk(() -> keepSoundChunks(channel, item)), end, (index, chunk) -> {
+                try {
+                    var _ = files.key().open(index, chunk);
+                } catch (Malformed e) {
+                    throw new Undecryptable(e);
+                }
                 for (var rest = ByteBuffer.wrap(chunk); rest.hasRemaining(); ) {
                     var _ = onDisk(() -> channel.write(rest, (long) index * Manifest.SEALED_CHUNK + rest.position()));
                 }
