@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source who does as a failure advises has the tip arrive once, with its files. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -497,6 +498,56 @@ class SendingAgainTest {
             for (int times = 0; times < 2; times++) newsroom.send(source, "tip", FILE);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "tip");
+        }
+    }
+
+    @Test
+    void alsoAfterAColleagueHasDeletedTheThreadAndItsNumbersHaveStartedAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "hello");
+            newsroom.sync(ada);
+            newsroom.sync(ben);
+            ben.inbox().onListed(ben.inbox().threads());
+            assertThat(newsroom.connect(ben).delete(List.of(source.thread().id())))
+                    .isTrue();
+            for (int times = 0; times < 2; times++) newsroom.send(source, "tip", FILE);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("hello", "tip", "tip");
+        }
+    }
+
+    @Test
+    void aSourceWhoChangesTheirMindTwiceHasTheLastWordShown(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = sendOnlyToTheFirstHost(newsroom);
+            newsroom.send(source, "publish", FILE);
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            newsroom.send(source, "stop");
+            newsroom.send(source, "publish", FILE);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).hasSize(4).endsWith("stop", "publish");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("the numbers are those of a source who saw the first, and meant to say it again")
+    void aTipArrivesOnceThoughTwoOthersWereWrittenBeforeItWasSentAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = sendOnlyToTheFirstHost(newsroom);
+            newsroom.send(source, "one");
+            newsroom.send(source, "two");
+            newsroom.send(source, "tip", FILE);
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("tip", "one", "two");
         }
     }
 

@@ -67,15 +67,19 @@ final class Repeats {
 
     /**
      * A source who could see the first meant to send it twice. One who could not has used its number again, for this or
-     * another tip. And if the first is known to be lost or deleted, the journalist must be told of this one.
+     * another tip. If any other number lies between, they may have changed their mind twice, and must have the last word.
+     * And if the first is known to be lost or deleted, the journalist must be told of this one.
      */
     private static boolean isSentAgain(Entry first, Entry tip, List<Entry> thread) {
         if (first.has(Mark.FILES_LOST) || first.has(Mark.DELETED_ELSEWHERE)) return false;
         if (!areClose(first, tip)) return false;
+        if (first.number() == tip.number()) return true;
         int lower = Math.min(first.number(), tip.number());
-        return first.number() == tip.number()
-                || thread.stream()
+        return Math.abs(first.number() - tip.number()) == 1
+                && thread.stream()
                         .filter(other -> !other.reply() && other.fingerprint() != tip.fingerprint())
+                        // A deleted tip's number is free again.
+                        .filter(other -> !other.has(Mark.DELETED_ELSEWHERE))
                         .anyMatch(other -> other.number() == lower && areClose(other, tip));
     }
 
