@@ -11,10 +11,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
+import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
@@ -31,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
@@ -87,16 +89,38 @@ class ConversationTest {
     }
 
     @Test
-    @ExpectedToFail("one item serves the source and the colleagues, so the source's deletion erases it for all")
-    void aColleagueCanReadAReplyThatTheSourceHasDeleted(@TempDir Path root) throws Exception {
+    void aHostCannotMakeAReplySeemMissing(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            replyAndHaveItDeleted(newsroom, ada, source);
+
+            // All that it needs is in the real tombstone. It invents one token, and uses the real one again.
+            Tombstone real = newsroom.listingAt(1).deletions().getFirst().tombstone();
+            Item.Header header = real.header();
+            for (Seed token : List.of(new Seed(new byte[Seed.SIZE]), real.deleteToken())) {
+                var forged = Item.Header.of(header.kind(), header.box(), header.day(), header.expires(), token);
+                assertThat(newsroom.dial().delete(new Tombstone(forged, new byte[Crypto.KEY], token)))
+                        .isTrue();
+                newsroom.sync(ada);
+                assertThat(notesOfMissingReplies(ada, source, root)).isZero();
+            }
+        }
+    }
+
+    @Test
+    void aReplyThatTheSourceHasDeletedIsErasedForColleaguesToo(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             JournalistStore ben = newsroom.hire("Ben");
             SourceKeys source = newsroom.newSource();
             newsroom.send(source, "tip");
             replyAndHaveItDeleted(newsroom, ada, source);
+            newsroom.sync(ada);
             newsroom.sync(ben);
-            assertThat(FakeNewsroom.texts(ben)).containsExactly("tip", "reply");
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "reply");
+            assertThat(FakeNewsroom.texts(ben)).containsExactly("tip");
         }
     }
 

@@ -141,7 +141,8 @@ public final class SealedLetter {
             Function<Item.Header, Own> forAuthor,
             RandomGenerator random) {
         Roster roster = directory.roster();
-        Seed deleteToken = Seed.generate(random);
+        Seed drawn = Seed.generate(random);
+        Seed deleteToken = letter.isReply() ? letter.thread().replyToken(drawn, letter.day()) : drawn;
         byte[] contentKey = Bytes.random(random, Crypto.KEY);
         int day = letter.day();
         var header = Item.Header.of(Item.Kind.LETTER, MailboxTag.of(boxKey), day, roster.expiryOfItem(day), deleteToken)

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.format;
 
+import java.security.MessageDigest;
+import java.util.Arrays;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
@@ -23,6 +25,21 @@ public record ThreadKeys(byte[] signingKey, Seed boxKey, EncryptionKey replyKey)
 
     public MailboxTag replyBox(int day) {
         return MailboxTag.of(replyBoxKey(day));
+    }
+
+    /** Whether one who knows these keys made it for a reply of that day. A host knows the box, and not the keys. */
+    public boolean isReplyToken(Seed deleteToken, int day) {
+        return MessageDigest.isEqual(
+                deleteToken.reveal(), replyToken(deleteToken, day).reveal());
+    }
+
+    /** The first half of what was drawn, and a MAC of that half. */
+    Seed replyToken(Seed drawn, int day) {
+        byte[] token = drawn.reveal();
+        int half = Seed.SIZE / 2;
+        byte[] mac = Suite.derive(replyBoxKey(day).reveal(), "reply delete token", Arrays.copyOf(token, half));
+        System.arraycopy(mac, 0, token, half, half);
+        return new Seed(token);
     }
 
     Seed replyBoxKey(int day) {

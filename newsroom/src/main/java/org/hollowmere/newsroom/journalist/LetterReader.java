@@ -99,11 +99,9 @@ final class LetterReader implements LogFetcher.Reader {
 
     @Override
     public void onTombstones(List<Tombstone> tombstones) {
-        List<Item.Header> neverFetched = tombstones.stream()
+        List<Tombstone> neverFetched = tombstones.stream()
                 .filter(tombstone -> !inbox.hasSeen(tombstone.item(roster.newsroom())))
-                .map(Tombstone::header)
-                .filter(header -> header.kind() == Item.Kind.LETTER && !inbox.mayHaveForgotten(header.expires()))
-                .filter(header -> header.day() >= roster.oldestStoredDay(today.network()) && !today.isInFuture(header))
+                .filter(tombstone -> isOfRecentLetter(tombstone.header()))
                 .toList();
         try {
             // So that no thread is deleted meanwhile.
@@ -138,6 +136,13 @@ final class LetterReader implements LogFetcher.Reader {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private boolean isOfRecentLetter(Item.Header header) {
+        return header.kind() == Item.Kind.LETTER
+                && !inbox.mayHaveForgotten(header.expires())
+                && header.day() >= roster.oldestStoredDay(today.network())
+                && !today.isInFuture(header);
     }
 
     private void receive(Item item) throws IOException {
