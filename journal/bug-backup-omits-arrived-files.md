@@ -13,3 +13,5 @@
 **Also.** The tester read in the code that a backup needs room on the desk's own disk, and that its error then named the target. The error now names the desk's folder (`aBackupThatFailsInTheDesksFolderNamesThatFolder`), and the guide says that the room is needed. The copy of the vault stays there, since only there can the next unlock erase what a killed backup has left.
 
 **Cost.** A backup is larger by the partial files. An older program restores it without them.
+
+**Attacked.** A second reader ran the first case again on real processes, and read the change. Nothing was found.

@@ -14,3 +14,5 @@ The desk showed the third tip before the second reply, and called the thread ans
 **A sibling.** After a thread has left the hosts its numbers start again, and a reply's count no longer shows which of the new tips it answers. There the order of arrival at the desk decides.
 
 **Cost.** None; no format changed. **Rerun.** The tester's script, on real processes.
+
+**Attacked.** A second reader read the change, and ran the tester's script again on real processes. Nothing was lost or out of order.

@@ -1,11 +1,20 @@
 # A source who deletes a reply erases it for colleagues who have not fetched it
 
     Findings: new
-    Status: open
+    Status: not a bug
     Test: ConversationTest
 
-**How it shows.** Found by a tester of the clients, on real processes. The source's guide advises deleting each reply once it is read. A colleague who fetches after that is [told that a reply is missing](bug-deleted-reply-leaves-no-gap.md), and only the desks that had it can say what it was. `aColleagueCanReadAReplyThatTheSourceHasDeleted` is expected to fail.
+**How it shows.** Found by a tester of the clients, on real processes. The source's guide advises deleting each reply once it is read. A colleague who fetches after that is [told that a reply is missing](bug-deleted-reply-leaves-no-gap.md), and only the desks that had it can say what it was.
 
-**Cause.** One item serves the source and the colleagues. So two promises conflict: that a confirmed reply reaches the colleagues (T3), and that what the hosts have confirmed as erased is never fetched again (T25). The program keeps the second, and the simulator and the check on real processes both demand that of a deleted reply.
+**The conflict.** A confirmed reply reaches the colleagues (T3), and what the hosts have confirmed as erased is never fetched again (T25). For a colleague who first asks after the erasure, both cannot hold.
 
-**A cure that has not been built.** The author could seal the same letter again without the source's slot, and desks could take the second as a repeat. Its files would need a second upload. Then a reply that a source has deleted would stay on the hosts until it expires, open to any stolen desk, and both checkers would have to allow that. A reply could also reach the colleagues and not the source.
+**Why the erasure wins.** Decided by a second reader, who wrote none of this code.
+
+- Every cure gives that colleague the reply afterwards, or refuses the erasure. A second item for the colleagues, or erasing only the source's slot, leaves the text on the hosts for a month, open to any stolen desk or backup. Having the author's desk send it again is fetching it again. Waiting until every desk has it lets one absent journalist keep a source from deleting.
+- The list was written with this reading. Its checker owes a letter to nobody once its deletion has begun, and reports T25 if a desk first gets a reply that its source has deleted. T1 says "until it expires or is deleted". T3 leaves those words out, but cannot outlast expiry either.
+- Nothing is lost by a fault, or unnoticed. A person asked for the erasure, the author keeps a copy, and the colleague is told. A journalist's deletion does the same to tips.
+- It is the source whose safety is at stake.
+
+The fault was that nobody was told. Both guides and the threat model now say it, and `aReplyThatTheSourceHasDeletedIsErasedForColleaguesToo` replaces the test that was expected to fail.
+
+**Cost.** If the author's desk is lost before a colleague has fetched the reply or a backup has it, nobody has it.

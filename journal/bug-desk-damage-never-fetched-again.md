@@ -17,3 +17,5 @@
 **What lost.** Renaming the file to `NAME.part` would cut off the sound chunks after the bad one, which may be the last copy. `REINDEX` alone would lose a letter whose wrong bit is in the table's copy of its tag.
 
 **Cost.** A damaged item is fetched whole. A backup reads the files twice. Damage in a file is noticed when it is saved or backed up, and not at each check. An older program cannot open a desk that holds the new warning unshown.
+
+**Attacked.** By a second reader. The wrong bits in a file and in the index were run again on real processes, and both were mended. [A sender could raise the alarm](bug-sender-raises-disk-alarm.md). The rebuilding of the index was otherwise only read.

@@ -11,3 +11,5 @@
 **Fix.** It remembers which items did not open, and excepts them too. `aDeskThatCannotOpenATipDoesNotEndItsNotice` shows it.
 
 **Cost.** A desk cannot tell junk from a tip for others, so junk that nobody can open keeps the notice coming until it expires. A desk with over 1,000 exceptions acknowledges nothing, as before. Both err towards a notice too many. Hosts learn which items a desk could not open. The record of a seen item has one more byte, which older programs ignore.
+
+**Attacked.** By a second reader, on real processes. The first case now gives the notice, and a newcomer does not bring it back for a tip that a colleague has fetched. Nothing was found.

@@ -13,3 +13,6 @@
 **What lost.** Drawing both and comparing them needs a renderer besides mat2, and a tolerance that a small name could pass. The first cure trusted the Print flag. A trial of 29 kinds of annotation showed that Poppler never prints links, pop-ups, screens or 3D pictures.
 
 **Cost.** Some harmless files are held back: a form with a button that does not print, and a PDF that opens without a password but has encrypted object streams. Eight manuals, from several programs, all passed.
+
+**Attacked.** A second reader sent the first eight files and 24 more on real processes, and compared the ink in the source's file and the journalist's. Three hand-made ones lost their cover and showed the name: two links with a black border of 70 points, and an annotation whose kind was in another object.
+Such files are now held back, as is one with a link whose border is in another object. Their cases in the same test failed before. Only Poppler was used as the viewer.

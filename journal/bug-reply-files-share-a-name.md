@@ -11,3 +11,5 @@
 **Fix.** A source's files are saved as a desk's are, by `SavedFiles`, which numbers a name that is taken.
 
 **Cost.** None. **Rerun.** The tester's script, on real processes.
+
+**Attacked.** A second reader read the change, and ran the tester's script again on real processes. Nothing was lost or out of order.

@@ -11,3 +11,5 @@
 **Fix.** `desk restore` and `desk init` refuse a folder that has a `desk.db-journal`, as every used desk has. A restore that was killed leaves none, so it can be run again. `noDeskIsMadeInTheFolderOfOneWhoseVaultWasMovedAway` shows it.
 
 **Cost.** Whoever has removed only `desk.db` must choose another folder.
+
+**Attacked.** A second reader ran the first case again on real processes: the restore is refused, and says why. Nothing was found.

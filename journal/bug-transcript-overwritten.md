@@ -14,3 +14,5 @@ Notes that had been added to the file were lost too. That broke T48.
 **Cost.** A transcript whose earlier lines have changed, as when a pending file has been fetched, is saved as `2-messages.txt` beside the old one.
 
 **Rerun.** The tester's script, on real processes.
+
+**Attacked.** A second reader read the change, and ran the tester's script again on real processes. Nothing was lost or out of order. `desk read` prints the whole thread, but does not say so when `messages.txt` stays as it was and the new transcript takes a number.
