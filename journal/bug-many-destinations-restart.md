@@ -4,7 +4,7 @@
     Status: open
     Test: StarvedRestartTest, ShortOfCpuTest, PacingTest, RefusedBuildsTest, CongestedTunnelTest, VerifiedRouterInfosTest, StartUpIT
 
-A restart can take over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took up to 56 s in the last runs, where it had taken 76 s.
+A restart can take over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took 46 s in the last run, where it had taken 76 s.
 
 **How it showed.** Row R42 of [the check of the promises](promise-checks.md), in the plans `one-core` and `two-cores`. Each restarted router reopens 13 destinations, and on one core gets about 44 ms of CPU a second.
 
@@ -81,6 +81,21 @@ prekeys that nobody can use. The JDK's AOT cache would shorten the cold start, a
 **Attacked.** A second reader found two new bugs: [destinations with no tunnel](bug-first-tunnels-lost-priority.md), and [bursts that overflow a modem](bug-bursts-overflow-modem.md). Forcing the shortage of CPU, which stops hedging,
 did no harm: with half of the network dead, 64 destinations were reached in 10 to 12 s. By reading, a hop that reports a queue can only move traffic off its own tunnel, and a guard that delays others only among tunnels that exist.
 A profile of the cold start is flat: of 1.8 s until twelve destinations are ready, the compiler has 0.75, the router's thread 0.6 and the main thread 0.4.
-`StarvedRestartTest` runs on one thread in virtual time, so the machine cannot change its result. Its first draw took 27 to 57 s on six seeds, where 25 would pass, and all five draws must pass.
+`StarvedRestartTest` runs on one thread in virtual time, so the machine cannot change its result. Its first draw took 27 to 57 s on six seeds, where 25 would pass, and every draw must pass.
 On seed 5 the simulated restart misses the 45 s even with no cold start, so that is not the only cause: `sim scenarios/open/starved.json --seed 50000001 --crypto stand-in`.
 With the new fixes, `one-core` 7105 took 51.8 s on real processes, once. At 2c825c9a, seed 8203 took 46.2 s.
+
+## Nearer, but not cured
+
+At 94481485 the five draws of `StarvedRestartTest` all passed. The cause is [the cure for surges](bug-crowd-transfers-time-out.md), which holds back long messages, and those are half of this plan's.
+The simulator still charges all the work: these routers have one core, so their proofs of work run on their own thread as before.
+
+| the slowest of 40 addresses in each draw, where 25 would pass | s |
+| --- | --- |
+| ecedcdbb, with proofs on workers | 35.3, 32.4 |
+| d8c2f236, bulk transfers start near their floor | 30.5, 27.5, 29.2, 28.7, 28.7 |
+| 6ff0a10c, long messages are held back | 27.8, 22.6, 25.9, 23.7, 28.8 |
+| 94481485, the rest of that work | 24.2, 23.3, 21.8, 24.3, 21.1 |
+| e8f3111a, the next five draws | 24.9, 22.4, 26.0, 26.3, 23.4 |
+
+So the five passed by chance, and the test now has thirty, which begin with the same five. On real processes at e8f3111a, `one-core` 9501 missed once in eight restarts, with 46.1 s. It had its cores to itself, on a busy machine.
