@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.newsroom.attachment.SavedFiles;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.journalist.Export;
@@ -63,9 +64,16 @@ class SavingTest {
         assertThat(saved()).singleElement().asString().contains("first tip", "second tip");
 
         Files.writeString(folder.resolve(Export.TRANSCRIPT), "my notes", StandardOpenOption.APPEND);
+        var remarks = new ArrayList<String>();
         Export.write(ada, thread, folder);
-        Export.write(ada, thread, folder);
+        Export.write(ada, thread, folder, remarks::add);
         assertThat(saved()).hasSize(2).anyMatch(text -> text.contains("my notes"));
+        assertThat(remarks).singleElement().asString().contains("2-messages.txt");
+    }
+
+    @Test
+    void whatAKilledProgramLeavesIsNotHidden() throws Exception {
+        assertThat(Files.isHidden(SavedFiles.newDraft(folder))).isFalse();
     }
 
     @Test

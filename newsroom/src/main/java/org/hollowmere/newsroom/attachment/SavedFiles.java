@@ -16,10 +16,10 @@ public final class SavedFiles {
 
     private SavedFiles() {}
 
-    /** An empty file under a name that nothing else has. The caller deletes it if it is still there in the end. */
+    /** An empty file under a name that nothing else has, which the caller deletes in the end. A program that is killed leaves it, in plain text, so it is not hidden. */
     public static Path newDraft(Path folder) throws IOException {
         PrivateFiles.createDirectories(folder);
-        return Files.createTempFile(folder, ".", ".draft");
+        return Files.createTempFile(folder, "unfinished-", ".draft");
     }
 
     /** Returns where the draft's content now is: under the wanted name, or with a number before it if that is taken. */

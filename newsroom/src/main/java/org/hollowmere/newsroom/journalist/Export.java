@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.attachment.SavedFiles;
 import org.hollowmere.newsroom.format.Encoding;
@@ -37,8 +38,13 @@ public final class Export {
 
     private Export() {}
 
-    /** Replaces no file but an earlier transcript that this one continues. */
     public static List<Saved> write(JournalistStore desk, ThreadId thread, Path folder) throws Problem {
+        return write(desk, thread, folder, _ -> {});
+    }
+
+    /** Replaces no file but an earlier transcript that this one continues. If another is in its way, it says so. */
+    public static List<Saved> write(JournalistStore desk, ThreadId thread, Path folder, Consumer<String> remark)
+            throws Problem {
         try {
             Contents contents = desk.inbox().contents(thread);
             String heading = Text.of("desk_transcript", thread.name(), Encoding.hex(thread)) + "\n\n";
@@ -56,7 +62,8 @@ public final class Export {
                         transcript.write(describe(stored, saved.getLast()));
                     }
                 }
-                SavedFiles.saveContinuation(draft, folder.resolve(TRANSCRIPT));
+                Path place = SavedFiles.saveContinuation(draft, folder.resolve(TRANSCRIPT));
+                if (!place.endsWith(TRANSCRIPT)) remark.accept(Text.of("desk_transcript_moved", place, TRANSCRIPT));
             } finally {
                 Files.deleteIfExists(draft);
             }
