@@ -59,6 +59,37 @@ class AdministrationTest {
     }
 
     @Test
+    void adoptedHostsKeepTheirNumbersAfterAnAdditionWasCutShort(@TempDir Path root) throws Exception {
+        Administration stick = Administration.create(root.resolve("stick"), "The Courier", 1, 30, TODAY);
+        Administration spare = copy(root);
+        stick.addHost();
+        spare.history().write(stick.rosterFile()); // The key was written, and the roster was not.
+        stick = Administration.open(root.resolve("stick"), TODAY);
+        stick.addHost();
+        stick.addHost();
+        spare.adopt(stick.roster());
+
+        assertThat(spare.hosts()).containsOnlyKeys(1, 3, 4).isEqualTo(stick.hosts());
+    }
+
+    @Test
+    void andAfterEachCopyHasAdoptedTheOthersHosts(@TempDir Path root) throws Exception {
+        Administration stick = Administration.create(root.resolve("stick"), "The Courier", 1, 30, TODAY);
+        Administration spare = copy(root);
+        spare.addHost();
+        stick.addHost();
+        stick.addHost();
+        stick.adopt(spare.roster());
+        int last = stick.addHost();
+        spare.adopt(stick.roster());
+
+        assertThat(spare.hosts())
+                .containsEntry(3, stick.hosts().get(3))
+                .containsOnlyKeys(1, 2, 3, 101, last)
+                .containsEntry(last, stick.hosts().get(last));
+    }
+
+    @Test
     void ofTwoCommandsAtOnceTheSecondIsRefused(@TempDir Path folder) throws Exception {
         Administration.create(folder, "The Courier", 3, 30, TODAY);
         Administration.edit(folder, TODAY, first -> {

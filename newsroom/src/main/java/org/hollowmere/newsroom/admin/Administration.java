@@ -190,16 +190,20 @@ public final class Administration {
     public String describeHost(int number) {
         if (Files.exists(hostFile(number))) return hostFile(number).toString();
         return "its key is in another copy of this folder"
-                + (number < HostFiles.FIRST_MADE_UP ? "" : ", under a number that is not known here");
+                + (HostFiles.isMadeUp(number) ? ", under a number that is not known here" : "");
     }
 
     /** Returns the new host's number. A number is never used twice, so an old key is never mistaken for a new. */
     public int addHost() throws Problem {
         int number = hostFiles.nextNumber();
         Seed seed = Seed.generate(Platform.current().random());
-        var hosts = new ArrayList<>(roster().terms().hosts());
-        hosts.add(seed.address(Platform.current().crypto()));
-        Roster next = next(hosts, roster().terms().journalists());
+        Address host = seed.address(Platform.current().crypto());
+        Roster.Terms old = roster().terms();
+        var hosts = new ArrayList<>(old.hosts());
+        hosts.add(host);
+        var added = new Change(
+                Kind.HOST_ADDED, host, old.number() + 1, Platform.current().wallClock(), number);
+        Roster next = next(old, added.roster(), hosts, old.journalists(), List.of(added));
         try {
             hostFiles.writeKey(number, HostKey.ofAddedHost(seed, next, roster()));
         } catch (IOException e) {
@@ -282,7 +286,7 @@ public final class Administration {
         }
         Roster.Terms terms = theirs.terms();
         try {
-            hostFiles.adopt(roster().terms(), terms);
+            hostFiles.adopt(terms);
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
@@ -334,16 +338,21 @@ public final class Administration {
 
     private Roster next(Roster.Terms old, int number, List<Address> hosts, List<Journalist> journalists)
             throws Problem {
-        int expires = Math.max(old.expires(), today + DEFAULT_ROSTER_DAYS);
         long now = Platform.current().wallClock();
         var changes = new ArrayList<Change>();
-        for (Address host : without(hosts, old.hosts())) changes.add(new Change(Kind.HOST_ADDED, host, number, now));
         for (Address host : without(old.hosts(), hosts)) changes.add(new Change(Kind.HOST_REMOVED, host, number, now));
         for (Journalist each : without(old.journalists(), journalists))
             changes.add(new Change(Kind.JOURNALIST_REMOVED, each.id(), number, now));
         for (Journalist each : without(journalists, old.journalists()))
             changes.add(new Change(Kind.JOURNALIST_ADDED, each.id(), number, now));
         if (changes.isEmpty()) changes.add(new Change(Kind.RENEWED, roster().newsroom(), number, now));
+        return next(old, number, hosts, journalists, changes);
+    }
+
+    private Roster next(
+            Roster.Terms old, int number, List<Address> hosts, List<Journalist> journalists, List<Change> changes)
+            throws Problem {
+        int expires = Math.max(old.expires(), today + DEFAULT_ROSTER_DAYS);
         return sign(
                 root,
                 old.with(number, expires, hosts, journalists, old.changes().and(changes)));

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -14,7 +13,6 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Changes.Change;
 import org.hollowmere.newsroom.format.Changes.Kind;
 import org.hollowmere.newsroom.format.Encoding;
@@ -29,7 +27,9 @@ import org.hollowmere.node.store.PrivateFiles;
  */
 record HostFiles(Path folder) {
     /** A host whose number in the other copy is unknown, or is taken here, gets one that no machine is known by. */
-    static final int FIRST_MADE_UP = 101;
+    private static final int FIRST_MADE_UP = 101;
+
+    private static final int LAST_MADE_UP = 200;
 
     private static final String ADDRESS_ONLY = ".address";
     private static final Pattern NAME = Pattern.compile("host-(\\d+)(\\.key|" + Pattern.quote(ADDRESS_ONLY) + ")");
@@ -42,29 +42,29 @@ record HostFiles(Path folder) {
         PrivateFiles.replace(keyFile(number), Bytes.ascii(key.revealText() + "\n"));
     }
 
-    int nextNumber() throws Problem {
-        return after(all());
+    static boolean isMadeUp(int number) {
+        return FIRST_MADE_UP <= number && number <= LAST_MADE_UP;
     }
 
-    /** Numbers the hosts that only the other copy has added, as it did: in the order in which it added them. */
-    void adopt(Roster.Terms own, Roster.Terms theirs) throws IOException, Problem {
+    int nextNumber() throws Problem {
         NavigableMap<Integer, Address> hosts = all();
-        if (listsAllSinceTheFork(own.changes(), theirs.changes())) {
-            List<Id> onlyHere = theirs.changes().missedOf(own.changes()).stream()
-                    .filter(change -> change.kind() == Kind.HOST_ADDED)
-                    .map(Change::subject)
-                    .toList();
-            var shared = new TreeMap<>(hosts);
-            shared.values().removeIf(onlyHere::contains);
-            int number = after(shared);
-            for (Change added : theirs.changes().of(Kind.HOST_ADDED).toList()) {
-                if (!(added.subject() instanceof Address host) || hosts.containsValue(host)) continue;
-                if (!hosts.containsKey(number)) writeAddress(hosts, number, host);
-                number++;
-            }
+        int next = hosts.isEmpty() ? 1 : hosts.lastKey() + 1;
+        return isMadeUp(next) ? LAST_MADE_UP + 1 : next;
+    }
+
+    /** Takes the numbers that the other copy signed. Counting its additions would not do, since it may have skipped one. */
+    void adopt(Roster.Terms theirs) throws IOException, Problem {
+        NavigableMap<Integer, Address> hosts = all();
+        for (Change added : theirs.changes().of(Kind.HOST_ADDED).toList()) {
+            int number = added.hostNumber();
+            var host = (Address) added.subject();
+            if (number > 0 && !hosts.containsKey(number) && !hosts.containsValue(host))
+                writeAddress(hosts, number, host);
         }
+        int madeUp = FIRST_MADE_UP;
         for (Address host : theirs.hosts()) {
-            if (!hosts.containsValue(host)) writeAddress(hosts, Math.max(FIRST_MADE_UP, after(hosts)), host);
+            while (hosts.containsKey(madeUp)) madeUp++;
+            if (!hosts.containsValue(host)) writeAddress(hosts, madeUp, host);
         }
     }
 
@@ -91,16 +91,8 @@ record HostFiles(Path folder) {
         }
     }
 
-    private static boolean listsAllSinceTheFork(Changes own, Changes theirs) {
-        return theirs.since() <= own.since() || own.oldestFirst().stream().anyMatch(theirs.oldestFirst()::contains);
-    }
-
     private void writeAddress(NavigableMap<Integer, Address> hosts, int number, Address host) throws IOException {
         PrivateFiles.replace(folder.resolve("host-" + number + ADDRESS_ONLY), host.reveal());
         hosts.put(number, host);
-    }
-
-    private static int after(NavigableMap<Integer, Address> hosts) {
-        return hosts.isEmpty() ? 1 : hosts.lastKey() + 1;
     }
 }

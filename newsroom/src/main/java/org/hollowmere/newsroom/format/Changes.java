@@ -30,21 +30,39 @@ public record Changes(int since, List<Change> oldestFirst) {
         RENEWED
     }
 
-    /** The {@code roster} that made it was signed {@code at} these Unix milliseconds, by the signer's clock. */
-    public record Change(Kind kind, Id subject, int roster, long at) {
+    /**
+     * The {@code roster} that made it was signed {@code at} these Unix milliseconds, by the signer's clock.
+     *
+     * @param hostNumber by which people know an added host, or 0 if that was not signed
+     */
+    public record Change(Kind kind, Id subject, int roster, long at, int hostNumber) {
+        /** Stands for the kind of an addition that ends with the host's number. */
+        private static final int NUMBERED_HOST_ADDED = 128;
+
+        public Change(Kind kind, Id subject, int roster, long at) {
+            this(kind, subject, roster, at, 0);
+        }
+
         static Change read(WireReader in) throws Malformed {
-            Kind kind = in.oneOf(Kind.values());
+            int code = in.u8();
+            boolean numbered = code == NUMBERED_HOST_ADDED;
+            if (!numbered && code >= Kind.values().length) throw new Malformed("unknown code");
+            Kind kind = numbered ? Kind.HOST_ADDED : Kind.values()[code];
             byte[] id = in.bytes(Id.SIZE);
             Id subject = switch (kind) {
                 case HOST_ADDED, HOST_REMOVED -> new Address(id);
                 case JOURNALIST_REMOVED, JOURNALIST_ADDED -> new JournalistId(id);
                 case RETENTION_CHANGED, RENEWED -> new NewsroomId(id);
             };
-            return new Change(kind, subject, Encoding.number(in), in.i64());
+            var change = new Change(kind, subject, Encoding.number(in), in.i64(), numbered ? Encoding.number(in) : 0);
+            if (numbered && change.hostNumber == 0) throw new Malformed("hosts are numbered from 1");
+            return change;
         }
 
         void write(WireWriter out) {
-            out.u8(kind.ordinal()).bytes(subject.reveal()).u32(roster).i64(at);
+            out.u8(hostNumber == 0 ? kind.ordinal() : NUMBERED_HOST_ADDED);
+            out.bytes(subject.reveal()).u32(roster).i64(at);
+            if (hostNumber != 0) out.u32(hostNumber);
         }
     }
 
