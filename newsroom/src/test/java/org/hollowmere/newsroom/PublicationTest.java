@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.rpc.Timeouts;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.testing.Disks;
@@ -153,6 +155,25 @@ class PublicationTest {
             newsroom.stop(2);
             newsroom.awaitCaughtUp();
             assertThat(newsroom.itemsAt(3)).containsExactlyInAnyOrderElementsOf(items);
+        }
+    }
+
+    @Test
+    void aHostSaysThatItWasRemovedAsSoonAsItHears(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.awaitCaughtUp();
+            newsroom.stop(2);
+            Timeouts usual = newsroom.network.timeouts;
+            newsroom.network.timeouts =
+                    new Timeouts(usual.retry(), usual.straggler(), Duration.ofHours(1), usual.outage());
+            newsroom.start(2);
+            Polling.await("host 2 to settle", () -> newsroom.host(2).warnings().isEmpty());
+
+            newsroom.admin.removeHost(2);
+            var removal = new KeyDirectory(newsroom.admin.roster(), List.of());
+            newsroom.host(2).answer(newsroom.key(1).address(), new Request.PutDirectory(removal).toBytes());
+            Polling.await(
+                    "the warning", () -> newsroom.host(2).warnings().toString().contains("no longer in"));
         }
     }
 

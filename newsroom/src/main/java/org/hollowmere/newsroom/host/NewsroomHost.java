@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
@@ -62,6 +63,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private final SequencedMap<Address, JournalistId> desks = new LinkedHashMap<>();
     private final OperatorWarnings warnings;
     private final Signal upkeepDue = new Signal();
+    private final AtomicLong lastDigest = new AtomicLong();
     private volatile @Nullable RpcTransport network;
     private volatile List<Task> tasks = List.of();
     private volatile long startedAt;
@@ -363,6 +365,9 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private void onChange() {
         RpcTransport started = network;
         if (started != null) followRoster(started);
+        // Some warnings are about the roster, such as that this host has left it.
+        long digest = storage.directoryDigest();
+        if (lastDigest.getAndSet(digest) != digest) upkeepDue.raise();
         onProgress();
         peers.values().forEach(Replicator::onOwnChange);
     }
