@@ -16,6 +16,8 @@ final class UnlistedChanges {
     /** The subject of changes that have none. The signed terms do not name their newsroom. */
     private static final NewsroomId NOBODY = new NewsroomId(new byte[Id.SIZE]);
 
+    private static final int FIRST_ROSTER = 1;
+
     private final Roster.Terms winner;
     private final Roster.Terms fork;
     private final List<Change> inferred = new ArrayList<>();
@@ -25,10 +27,7 @@ final class UnlistedChanges {
         this.fork = fork;
     }
 
-    /**
-     * Never empty. A host that the fork lacks is not taken to be removed: the winner's side may have added it, unlisted
-     * too, and it may have the only copy of some mail.
-     */
+    /** Never empty. */
     static List<Change> between(Roster.Terms winner, Roster.Terms fork) {
         var changes = new UnlistedChanges(winner, fork);
         for (Journalist each : winner.journalists()) {
@@ -39,6 +38,12 @@ final class UnlistedChanges {
         }
         for (Address host : fork.hosts()) {
             if (!winner.hosts().contains(host)) changes.infer(Kind.HOST_ADDED, host, Kind.HOST_REMOVED);
+        }
+        // Otherwise the winner's side may have added the host, unlisted too, and it may have the only copy of some
+        // mail.
+        boolean winnerListsAll = winner.changes().since() == FIRST_ROSTER;
+        for (Address host : winner.hosts()) {
+            if (winnerListsAll && !fork.hosts().contains(host)) changes.infer(Kind.HOST_REMOVED, host, Kind.HOST_ADDED);
         }
         boolean changedRetention = winner.retentionDays() != fork.retentionDays()
                 && winner.changes().of(Kind.RETENTION_CHANGED).findAny().isEmpty();

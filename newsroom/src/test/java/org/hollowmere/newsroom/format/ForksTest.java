@@ -91,6 +91,38 @@ class ForksTest {
         assertThat(spare.merge(Example.roster(2, ada)).terms().journalists()).containsExactly(ada);
     }
 
+    @Test
+    void aFirstHostThatVersion2RemovedStaysRemoved() throws Malformed {
+        Roster spare = next(next(first, ada, ben), ada, ben);
+        Roster removal = withOneHost(Example.roster(2, ada, ben));
+        assertThat(spare.merge(removal).terms().hosts())
+                .isEqualTo(removal.terms().hosts());
+    }
+
+    /** The lower was signed on top of a roster that had one host, by a copy that never knew the second. */
+    @Test
+    void aHostThatVersion2AddedOutlastsACopyThatOnlyRenewed() throws Malformed {
+        Roster stick = next(next(Example.roster(2, ada), ada), ada);
+        assertThat(stick.merge(withOneHost(Example.roster(3, ada))).terms().hosts())
+                .hasSize(2);
+    }
+
+    /** The same bytes as above, but here the lower was signed on top of roster 2, and removed the host. */
+    @Test
+    @ExpectedToFail("a roster of version 2 does not show whether it has removed a host or never knew it")
+    void aHostThatVersion2RemovedStaysRemovedByALaterCopy() throws Malformed {
+        Roster spare = next(next(Example.roster(2, ada), ada), ada);
+        assertThat(spare.merge(withOneHost(Example.roster(3, ada))).terms().hosts())
+                .hasSize(1);
+    }
+
+    private static Roster withOneHost(Roster roster) throws Malformed {
+        Roster.Terms old = roster.terms();
+        return Roster.sign(
+                Example.ROOT,
+                old.with(old.number(), old.expires(), old.hosts().subList(0, 1), old.journalists(), old.changes()));
+    }
+
     private static Roster next(Roster roster, Journalist... journalists) throws Malformed {
         Roster.Terms old = roster.terms();
         int number = old.number() + 1;
