@@ -5,9 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.RosterHistory;
+import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Days;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +97,21 @@ class AdministrationTest {
     }
 
     @Test
+    void adoptRemovesAFirstHostThatVersion2RemovedButNoneThatItAdded(@TempDir Path folder) throws Exception {
+        Administration spare = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        Roster first = spare.roster();
+        spare.addHost();
+        List<Address> hosts = spare.roster().terms().hosts();
+        new RosterHistory(List.of(ofVersion2(folder, 2, hosts), first), List.of()).write(spare.rosterFile());
+        Roster stick = ofVersion2(folder, 3, hosts.subList(0, 1));
+        spare = Administration.open(folder, TODAY);
+        for (int renewals = 0; renewals < 2; renewals++) spare.renew(35, 30);
+        spare.adopt(spare.roster().merge(stick));
+
+        assertThat(spare.hosts()).containsOnlyKeys(1, 3);
+    }
+
+    @Test
     void ofTwoCommandsAtOnceTheSecondIsRefused(@TempDir Path folder) throws Exception {
         Administration.create(folder, "The Courier", 3, 30, TODAY);
         Administration.edit(folder, TODAY, first -> {
@@ -100,6 +122,12 @@ class AdministrationTest {
         Administration.edit(folder, TODAY, second -> second.removeHost(2));
 
         assertThat(Administration.open(folder, TODAY).hosts()).containsOnlyKeys(1);
+    }
+
+    private static Roster ofVersion2(Path folder, int number, List<Address> hosts) throws Exception {
+        var root = new Seed(FileFormat.ROOT_KEY.unwrap(Files.readAllBytes(folder.resolve("root.key"))));
+        Roster.Terms old = Administration.open(folder, TODAY).roster().terms();
+        return Roster.sign(root, old.with(number, old.expires(), hosts, List.of(), Changes.noneSince(number)));
     }
 
     private static Administration copy(Path root) throws Exception {

@@ -304,12 +304,27 @@ public final class Administration {
             adopted = adopted.then(next(terms, number++, terms.hosts(), terms.journalists()));
             terms = adopted.newest().terms();
         }
+        for (Address removed : firstHostsRemoved(theirs)) {
+            List<Address> staying = without(terms.hosts(), List.of(removed));
+            if (staying.isEmpty() || staying.equals(terms.hosts())) continue;
+            adopted = adopted.then(next(terms, number++, staying, terms.journalists()));
+            terms = adopted.newest().terms();
+        }
         Roster last = next(terms, number, terms.hosts(), terms.journalists());
         history = adopted;
         save(last);
         return Stream.concat(Stream.of(own), theirs.forks().stream())
                 .flatMap(fork -> hiresLeftOut(fork.terms()))
                 .distinct()
+                .toList();
+    }
+
+    /** Every copy began with the first roster. So one that lacks a host of that has removed it, though version 2 does not say so. */
+    private List<Address> firstHostsRemoved(Roster theirs) {
+        Roster.Terms oldest = history.newestFirst().getLast().signed();
+        if (oldest.number() > 1) return List.of();
+        return Stream.concat(Stream.of(roster(), theirs), theirs.forks().stream())
+                .flatMap(each -> without(oldest.hosts(), each.signed().hosts()).stream())
                 .toList();
     }
 
