@@ -26,9 +26,10 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
     /** This long before it expires, hosts and desks start to warn. */
     public static final int WARNING_DAYS = 10;
 
-    /** One with no changes and no forks is still written as version 2. */
-    private static final int VERSION = 3;
+    /** Each is written in the oldest version that can hold it. A program takes what it cannot read in its own for a forgery. */
+    private static final int VERSION = 4;
 
+    private static final int CHANGES_VERSION = 3;
     private static final int PLAIN_VERSION = 2;
 
     /** A retention that an earlier roster had. Mail of that many {@code days} can be stored {@code until} that day. */
@@ -117,6 +118,13 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
             return out.toBytes();
         }
 
+        private int version() {
+            if (isPlain()) return PLAIN_VERSION;
+            boolean hasNewKinds = changes.oldestFirst().stream()
+                    .anyMatch(change -> change.kind() == Changes.Kind.RENEWED || change.hostNumber() > 0);
+            return hasNewKinds ? VERSION : CHANGES_VERSION;
+        }
+
         private boolean isPlain() {
             return changes.equals(Changes.noneSince(number));
         }
@@ -138,7 +146,7 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
         int version = Encoding.version(in, PLAIN_VERSION, VERSION);
         var newsroom = new NewsroomId(in.bytes(Id.SIZE));
         var all = new ArrayList<>(List.of(readSigned(in, newsroom)));
-        if (version == VERSION) all.addAll(Encoding.list(in, Forks.MAX, _ -> readSigned(in, newsroom)));
+        if (version != PLAIN_VERSION) all.addAll(Encoding.list(in, Forks.MAX, _ -> readSigned(in, newsroom)));
         return Forks.merge(all);
     }
 
@@ -149,9 +157,10 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
     }
 
     public void write(WireWriter out) {
-        boolean plain = signed.isPlain() && forks.isEmpty();
-        writeSigned(out.u8(plain ? PLAIN_VERSION : VERSION).bytes(newsroom.reveal()));
-        if (!plain) Encoding.writeList(out, forks, Roster::writeSigned);
+        int version = signed.version();
+        for (Roster fork : forks) version = Math.max(version, Math.max(CHANGES_VERSION, fork.signed.version()));
+        writeSigned(out.u8(version).bytes(newsroom.reveal()));
+        if (version != PLAIN_VERSION) Encoding.writeList(out, forks, Roster::writeSigned);
     }
 
     /** Those that hold: the signed ones, with the changes of the forks. */

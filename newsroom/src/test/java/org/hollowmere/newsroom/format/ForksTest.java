@@ -54,6 +54,23 @@ class ForksTest {
         assertThat(Encoding.bytesOf(next(first, ada)::write)[0]).isEqualTo((byte) 3);
     }
 
+    /** Programs of version 3 would take it for a forgery. */
+    @Test
+    void aRosterWithAChangeThatVersion3LacksIsOfVersion4AndSoIsItsWinner() throws Malformed {
+        Roster.Terms old = first.terms();
+        Roster winner = next(next(first, ada), ada);
+        for (Change change : List.of(
+                new Change(Kind.RENEWED, first.newsroom(), 2, 0),
+                new Change(Kind.HOST_ADDED, old.hosts().getLast(), 2, 0, 2))) {
+            Changes changes = old.changes().and(List.of(change));
+            Roster roster =
+                    Roster.sign(Example.ROOT, old.with(2, old.expires(), old.hosts(), old.journalists(), changes));
+            assertThat(roster.terms().changes()).isEqualTo(changes);
+            assertThat(Encoding.bytesOf(roster::write)[0]).isEqualTo((byte) 4);
+            assertThat(Encoding.bytesOf(winner.merge(roster)::write)[0]).isEqualTo((byte) 4);
+        }
+    }
+
     @Test
     void aRemovalThatVersion2DidNotListOutlastsAnOlderCopy() throws Malformed {
         Roster removal = Example.roster(2, ada);
