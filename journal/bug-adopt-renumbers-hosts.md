@@ -9,7 +9,13 @@ Host 5 was seized, and `remove-host 5` removed host 6. The seized host got the n
 
 **Cause.** `adopt` gave each unknown host the next free number, and did not count those that had come and gone.
 
-**Fix.** `HostFiles` numbers them in the order in which the other copy added them, removed ones included, which is what that copy did. Where the roster does not list all of its changes, or the number is taken, the host gets one from 101 up, and `show` says so.
-Signing the numbers into the roster was rejected: two copies can give one number to two hosts in any case.
+**A first cure failed.** It numbered them in the order in which the other copy had added them, removed ones included.
 
-**Cost.** None; no format changed. **Rerun.** The tester's story, on real processes.
+**Attacked.** A tester showed, with the real commands, that `remove-host N` could still remove another host. The other copy skips a number if an `add-host` is killed between its two writes, and the count is also wrong once each copy has adopted hosts of the other's.
+
+**Fix.** The roster signs the number with the addition, and `HostFiles` takes it from there. If none was signed, or it is taken, the host gets one from 101 to 200, which no key is given, and `show` says so.
+Two copies can still each give one number to a machine. It then means the folder's own.
+
+**Cost.** Four bytes for each added host, and such a roster has version 4. A host that an earlier program added is adopted under a number from 101 up.
+
+**Rerun.** The first tester's story and both of the second's, on real processes. The two tests for those failed before. With the first cure the story removed the right host, but [that host said so late](bug-removed-host-warns-late.md).

@@ -16,3 +16,6 @@ host 1 hears of the removal, and later loses its disk. The reply was gone, and t
 **Rerun.** `aFullHostDoesNotVouchForAReplyThatItHadNoRoomFor`, which failed before. `oneThatHadRoomDoes` shows that the warning is not raised otherwise.
 
 **Attacked.** By its author, by reading. A hostile peer can keep a host from catching up by showing new handovers, as it could by changing its run.
+
+**Attacked again,** by a tester. On real processes host 3's disk was filled, host 2 was forced out, and host 1 lost its disk: the source was warned. With room on host 3 the reply was shown, with no warning.
+There both hosts heard of the removal at once. The order that showed the bug needs host 3 to hear first, and has run only in the test. Reading found nothing.

@@ -19,3 +19,6 @@ A host introduces itself only to one that has the very roster before its own. If
 **Rerun.** `norCanANewHostWithTheRosterInItsKey`, which failed before.
 
 **Attacked.** By its author, by reading. Two new hosts that work together need the roster before the first of them. A new host has no signed roster that names it, so it cannot mislead `publish` about the one in use.
+
+**Attacked again,** by a tester, on real processes. With the program from before the cure, the bytes of host 4's key, given to `publish`, removed host 2. Now they are no roster, and host 4 waits for `publish`.
+Two added hosts joined with no `publish`, and each came back from an empty disk. Keys from two earlier programs worked after an upgrade, with `publish`, and after a lost disk. Nothing was found.

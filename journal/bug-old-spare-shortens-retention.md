@@ -13,7 +13,7 @@ On day 90 the source was shown no reply, though it was stored. A desk erases its
 `anOldSpareThatShortens…` failed before.
 
 **Mended further.** If the signer's own roster has run out, it is counted from the new roster's expiry, since that can be published until then. `norIfItWasSignedLongBefore…` failed before.
-After such a shortening desks keep keys, and sources ask for boxes, by the longer retention for as many more days as the new roster lasts. Nothing was run on real processes.
+After such a shortening desks keep keys, and sources ask for boxes, by the longer retention for as many more days as the new roster lasts.
 
 **What was left.** The spare shortens while its own roster is in date, or renews the shortened roster later, and is then forced. The signer cannot know whether its shortening was published, so the cure belongs in the merge.
 
@@ -28,3 +28,6 @@ A forced spare that has missed only a renewal now makes the hosts warn, and need
 **Rerun.** `norIfTheShorteningRanOut…` and the three tests after it, which failed before.
 
 **Attacked.** By its author. A fork that only renews does not undo a longer retention, and no roster of a folder's own past becomes a fork, not even a step of `adopt`. Both have tests.
+
+**Attacked again,** by a tester, on real processes with shifted clocks. A reply of day 60 was looked for on day 75, after a spare that had shortened twice was forced, and after a renewal that brought the expiry forward.
+Both hid it before the cure, and neither does now. But [earlier programs took a renewed roster for a forgery](bug-renewal-taken-for-forgery.md). A full list of changes was only read.

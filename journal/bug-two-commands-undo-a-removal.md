@@ -11,3 +11,5 @@
 **Fix.** A command that writes to the folder holds a lock, and a second is refused. `show` and `publish` need none. Routers, desks and this folder now share one `LockFile`.
 
 **Cost.** An empty file, `lock`, in the folder. **Rerun.** The tester's script, on real processes.
+
+**Attacked.** A tester ran that script again: in 8 rounds of 10 one command was refused, and in none was a confirmed removal undone. By reading, every command that signs opens the folder under the lock.
