@@ -31,3 +31,6 @@ A forced spare that has missed only a renewal now makes the hosts warn, and need
 
 **Attacked again,** by a tester, on real processes with shifted clocks. A reply of day 60 was looked for on day 75, after a spare that had shortened twice was forced, and after a renewal that brought the expiry forward.
 Both hid it before the cure, and neither does now. But [earlier programs took a renewed roster for a forgery](bug-renewal-taken-for-forgery.md). A full list of changes was only read.
+
+**Checkers.** Seed 9501102 of the search then failed, and its administrator was changed. A host was added and removed, and both others lost their disks. `publish` rightly refused, and advised `--abandon`, which the administrator now takes there too.
+A second reader found that no rule of the judge changed, that `publish` can never succeed in that state without the option, and that 300 seeds count the same before and after.
