@@ -3,6 +3,7 @@ package org.hollowmere.core.backup;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.Malformed;
@@ -40,8 +42,13 @@ final class BackupDepositor {
     private static final long FIRST_REVIEW_MILLIS = 500;
     private static final long MAX_REVIEW_MILLIS = 30_000;
 
+    /** It outlasts a dial. */
+    private static final long REVIEW_AFTER_DEATH_MILLIS = 5_000;
+
     /** A dial is repeated after this time too, so a holder that is up answers if anyone is heard within it. */
     private static final long LINE_CHECK_MILLIS = 500;
+
+    private static final int MAX_GONE = 128;
 
     private record Deposit(long renewAt, boolean namesHolder, RouterId signer) {}
 
@@ -59,6 +66,9 @@ final class BackupDepositor {
     /** Those of the last run, or whose links have failed, until they are dialled again. A holder sees us stop and start, so few should ever be one. */
     private final List<Contact> formerHolders = new ArrayList<>();
 
+    /** Holders that have died, and may still be listed. They would otherwise be preferred again at once. */
+    private final ExpiringMap<RouterId, Boolean> gone;
+
     /** Whether the router has had guards, or been a relay. It stays true when all guards have just died. */
     private boolean established;
 
@@ -74,6 +84,7 @@ final class BackupDepositor {
         this.source = source;
         this.bootstrap = bootstrap;
         this.lists = lists;
+        gone = new ExpiringMap<>(env.timers(), RENEW_MILLIS, MAX_GONE);
         review = env.timers().after(0, this::review);
     }
 
@@ -115,7 +126,9 @@ final class BackupDepositor {
             extra.release();
             // Or each failure of our own line would show this router to ten more relays.
             boolean isGone = holder.dialledAt <= connectedAt && !extra.isProven();
-            if (source.isUnlisted() && established && !isGone) restoreHolder(holder.contact);
+            if (!source.isUnlisted()) continue;
+            if (isGone) onGone(holder.contact);
+            else if (established) restoreHolder(holder.contact);
         }
         if (!lists.isEmpty()) {
             if (established && wantsExtra) {
@@ -127,6 +140,12 @@ final class BackupDepositor {
         if (source.isUnlisted()) checkLine(env.now());
         review.after(env.jitter(interval));
         interval = Math.min(interval * 3 / 2, MAX_REVIEW_MILLIS);
+    }
+
+    /** Many may have died with it, so its successor is checked soon. */
+    private void onGone(Contact holder) {
+        gone.put(holder.id(), true);
+        interval = Math.min(interval, REVIEW_AFTER_DEATH_MILLIS);
     }
 
     private void checkLine(long from) {
@@ -165,11 +184,21 @@ final class BackupDepositor {
                 .distinct()
                 .filter(holder -> !isBootstrapPeer(holder))
                 .toList());
-        for (Contact relay : env.sample(candidates, candidates.size())) {
+        for (Contact relay : bestFirst(candidates)) {
             if (counted.size() >= wanted) return;
             if (isBootstrapPeer(relay.id()) || relay.id().equals(links.id()) || counted.contains(relay.id())) continue;
             if (addExtraHolder(relay.withoutZeroRttKey())) counted.add(relay.id());
         }
+    }
+
+    /** A far end that was also a holder would see a tunnel and this router's link fall silent together. */
+    private List<Contact> bestFirst(List<Contact> candidates) {
+        List<Contact> shuffled = env.sample(candidates, candidates.size());
+        if (!source.isUnlisted()) return shuffled;
+        return shuffled.stream()
+                .sorted(Comparator.comparing((Contact relay) -> gone.has(relay.id()))
+                        .thenComparing(source::exposureTo))
+                .toList();
     }
 
     private boolean addExtraHolder(Contact relay) {

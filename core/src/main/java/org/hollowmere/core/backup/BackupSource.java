@@ -7,6 +7,17 @@ import org.hollowmere.core.link.Link;
 
 /** What backing up and restoring need of the rest of the router. */
 public interface BackupSource {
+    /** What a relay would newly see of an unlisted router as a holder of its backups. The least comes first. */
+    enum Exposure {
+        /** It is a guard. */
+        NONE,
+        ADDRESS,
+        /** It may become a far end. */
+        ADDRESS_AND_PERHAPS_TUNNELS,
+        /** It is one, or lately was. */
+        ADDRESS_AND_TUNNELS
+    }
+
     /** The links that carry our own tunnels. */
     List<Link> guardLinks();
 
@@ -29,6 +40,8 @@ public interface BackupSource {
 
     /** Whether this peer may see the router's address. */
     boolean mayDial(Contact peer);
+
+    Exposure exposureTo(Contact relay);
 
     /** Fetches the {@linkplain PeerBackups#answerThroughProxy lists} of a signer that may not. */
     void askThroughProxy(Contact signer, Consumer<byte[]> onAnswer);

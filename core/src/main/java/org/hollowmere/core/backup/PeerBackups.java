@@ -53,12 +53,17 @@ public final class PeerBackups {
         restorer.start();
     }
 
+    /** Those that it has chosen beside the guards that carry its tunnels. */
+    public List<Contact> holders() {
+        return depositor.holdersToSave();
+    }
+
     /** The lists cannot be fetched again once their signers are dead, so they are kept on disk. An empty blob ends them, and the holders follow. */
     public byte[] save() {
         var out = new WireWriter();
         for (PeerList list : lists.all()) out.blob(list.toBytes());
         out.blob(new byte[0]);
-        depositor.holdersToSave().forEach(holder -> holder.write(out));
+        holders().forEach(holder -> holder.write(out));
         return out.toBytes();
     }
 

@@ -15,6 +15,7 @@ import org.hollowmere.core.wire.Internet;
  * @param client whether it only dials out: it issues no router info, and so is never listed, relays nothing, answers no
  *     requests, and adds no guards when its first ones refuse it
  * @param server whether a client-only router hosts a service, for which it keeps peer backups and does add guards
+ * @param errand whether a client-only router is started to call a newsroom, so that its start dates that call
  * @param maxGuards how many guards its destinations may use under load; whoever floods one can bring them all into use
  * @param maxAddresses how many destinations a client-only router may publish, each with memory of its own; or {@link
  *     #SHARED_MEMORY}
@@ -27,6 +28,7 @@ public record RouterConfig(
         int maxTunnels,
         boolean client,
         boolean server,
+        boolean errand,
         int maxGuards,
         int maxAddresses) {
     public static final int NO_LIMIT = Links.NO_LIMIT;
@@ -50,7 +52,17 @@ public record RouterConfig(
             int upKbit,
             int maxTunnels,
             boolean client) {
-        this(endpoint, internet, floodfill, upKbit, maxTunnels, client, false, DEFAULT_MAX_GUARDS, SHARED_MEMORY);
+        this(
+                endpoint,
+                internet,
+                floodfill,
+                upKbit,
+                maxTunnels,
+                client,
+                false,
+                false,
+                DEFAULT_MAX_GUARDS,
+                SHARED_MEMORY);
     }
 
     /**
@@ -58,6 +70,21 @@ public record RouterConfig(
      */
     public static RouterConfig client(Endpoint endpoint, Internet internet, int upKbit, int maxTunnels) {
         return new RouterConfig(endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true);
+    }
+
+    /** The client-only router of a source or a desk. */
+    public static RouterConfig errand(Endpoint endpoint, Internet internet, int upKbit) {
+        return new RouterConfig(
+                endpoint,
+                internet,
+                FloodfillPolicy.NEVER,
+                upKbit,
+                DEFAULT_MAX_TUNNELS,
+                true,
+                false,
+                true,
+                DEFAULT_MAX_GUARDS,
+                SHARED_MEMORY);
     }
 
     /** A client-only router at a lasting address, as any is unless it is asked to relay. No other has a reason to dial it. */
@@ -70,17 +97,20 @@ public record RouterConfig(
                 maxTunnels,
                 true,
                 true,
+                false,
                 DEFAULT_MAX_GUARDS,
                 SHARED_MEMORY);
     }
 
     public RouterConfig withMaxGuards(int count) {
-        return new RouterConfig(endpoint, internet, floodfill, upKbit, maxTunnels, client, server, count, maxAddresses);
+        return new RouterConfig(
+                endpoint, internet, floodfill, upKbit, maxTunnels, client, server, errand, count, maxAddresses);
     }
 
     public RouterConfig withMaxAddresses(int count) {
         assert client || count == SHARED_MEMORY : "a relay has no memory to spare";
-        return new RouterConfig(endpoint, internet, floodfill, upKbit, maxTunnels, client, server, maxGuards, count);
+        return new RouterConfig(
+                endpoint, internet, floodfill, upKbit, maxTunnels, client, server, errand, maxGuards, count);
     }
 
     /** Whether it is a person's own, which comes and goes, and must leave no trace of that with others. */

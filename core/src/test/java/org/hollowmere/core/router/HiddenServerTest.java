@@ -116,6 +116,52 @@ class HiddenServerTest {
     }
 
     @Test
+    void andAddsNoneWhileItsGuardsCarryNoTunnels() {
+        var network = new VirtualNetwork(8, 40);
+        Machine server = hiddenServer(network, network.floodfills.subList(0, 3));
+        server.host();
+        network.run(120_000);
+        Set<Endpoint> before = holdersOf(server, network);
+        server.guards().forEach(guard -> before.add(guard.endpoint()));
+
+        cutOff(server, network, 60_000);
+
+        assertThat(holdersOf(server, network)).hasSizeGreaterThanOrEqualTo(10).isSubsetOf(before);
+    }
+
+    /** It would see a tunnel and the server's link fall silent together, and so whose tunnel that was. */
+    @Test
+    void noHolderIsAFarEndOfItsTunnels() {
+        var network = new VirtualNetwork(8, 16);
+        for (int start = 0; start < 10; start++) {
+            Machine server = hiddenServer(network, network.floodfills.subList(0, 3));
+            App first = server.host();
+            network.run(60_000);
+            App second = server.host();
+
+            assertThat(holdersOf(server, network))
+                    .hasSizeGreaterThanOrEqualTo(10)
+                    .doesNotContainAnyElementsOf(Stream.concat(first.paths.stream(), second.paths.stream())
+                            .map(path -> path.getLast().endpoint())
+                            .toList());
+            network.evict(server.endpoint);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-holder-as-far-end-among-few.md")
+    void norAmongTwelveRelays() {
+        var network = new VirtualNetwork(4, 8);
+        Machine server = hiddenServer(network, network.floodfills.subList(0, 3));
+        App app = server.host();
+        network.run(60_000);
+
+        assertThat(app.paths)
+                .noneMatch(path ->
+                        holdersOf(server, network).contains(path.getLast().endpoint()));
+    }
+
+    @Test
     void butReplacesThoseThatDie() {
         var network = new VirtualNetwork(8, 40);
         Machine server = hiddenServer(network, network.floodfills.subList(0, 3));

@@ -11,7 +11,9 @@ import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
+import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -54,6 +56,73 @@ class SecondRoleTest {
                     .noneMatch(packet -> packet.from().equals(laptop.endpoint) && farEnds.contains(packet.to()));
             network.evict(laptop.endpoint);
         }
+    }
+
+    @Test
+    void norDialledFromAShortOne() throws Refused {
+        App host = network.relays.getLast().host();
+        Machine endpoint = machineOf(host.paths.getFirst().getLast());
+        List<Machine> low = lowestRelays();
+
+        assertThat(dialledForATip(List.of(endpoint, low.get(0), low.get(1)), host))
+                .doesNotContain(endpoint.endpoint);
+    }
+
+    @Test
+    void unlessTheOtherCardsAreDead() throws Refused {
+        App host = network.relays.getLast().host();
+        Machine endpoint = machineOf(host.paths.getFirst().getLast());
+        List<Machine> low = lowestRelays();
+        low.subList(0, 2).forEach(card -> network.evict(card.endpoint));
+
+        assertThat(dialledForATip(List.of(endpoint, low.get(0), low.get(1)), host))
+                .contains(endpoint.endpoint);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-card-cannot-be-spared.md")
+    void norWhenOnlyOneCardIsNoFarEnd() throws Refused {
+        App host = network.relays.getLast().host();
+        List<Machine> farEnds = host.paths.stream()
+                .map(path -> machineOf(path.getLast()))
+                .distinct()
+                .toList();
+
+        assertThat(dialledForATip(
+                        List.of(farEnds.get(0), farEnds.get(1), lowestRelays().getFirst()), host))
+                .doesNotContain(farEnds.get(0).endpoint, farEnds.get(1).endpoint);
+    }
+
+    @Test
+    void cardsThatAreMostOfTheFloodfillsAreNotAskedForAHostThatIsUp() {
+        var small = new VirtualNetwork(4, 24);
+        App host = small.relays.getLast().host();
+        small.run(5_000);
+        List<Machine> cards = small.floodfills.subList(0, 3);
+        for (int visit = 0; visit < VISITS; visit++) {
+            Machine laptop =
+                    small.join(cards.stream().map(Machine::introduction).toList());
+            laptop.becomeClient();
+            laptop.hostUnpublished().resolve(host);
+        }
+
+        assertThat(cards).allMatch(card -> lookups(card) == 0);
+    }
+
+    /** It does not call as it starts, and its applications are promised that "not found" is true. */
+    @Test
+    void aPersonalRouterHearsItsCardsBeforeItBelievesADenial() {
+        Machine laptop = visit(network.floodfills.subList(0, 3));
+        laptop.becomePersonalRouter();
+
+        assertThat(failuresAmongFiveLiars(laptop)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-card-cannot-be-spared.md")
+    void soDoesASource() {
+        assertThat(failuresAmongFiveLiars(visit(network.floodfills.subList(0, 3))))
+                .isEmpty();
     }
 
     @Test
@@ -127,6 +196,47 @@ class SecondRoleTest {
         }
 
         assertThat(unmasked).isLessThan(VISITS / 2);
+    }
+
+    private List<Endpoint> dialledForATip(List<Machine> cards, App host) throws Refused {
+        List<VirtualNetwork.Packet> packets = network.capture();
+        Machine laptop = visit(cards);
+        laptop.hostUnpublished().tell(host, new byte[100]);
+        return packets.stream()
+                .filter(packet -> packet.from().equals(laptop.endpoint))
+                .map(VirtualNetwork.Packet::to)
+                .distinct()
+                .toList();
+    }
+
+    /** Without the last relay, which is the host. */
+    private List<Machine> lowestRelays() {
+        List<Contact> others = network.relays.stream()
+                .limit(network.relays.size() - 1)
+                .map(Machine::contact)
+                .toList();
+        return RelayRoles.unlikelyFarEnds(others, 2, Internet.PUBLIC).stream()
+                .map(this::machineOf)
+                .toList();
+    }
+
+    private List<Reason> failuresAmongFiveLiars(Machine laptop) {
+        App host = network.relays.getLast().host();
+        App reader = laptop.hostUnpublished();
+        network.run(90_000);
+        network.floodfills.subList(3, 8).forEach(liar -> liar.deniesRecords = true);
+        var failures = new ArrayList<Reason>();
+        reader.destination().resolve(host.destination().address(), -1, new Resolver.Answer() {
+            @Override
+            public void onFound(LeaseSet leaseSet) {}
+
+            @Override
+            public void onFailed(Reason reason) {
+                failures.add(reason);
+            }
+        });
+        network.run(30_000);
+        return failures;
     }
 
     private Machine floodfillBeside(Endpoint relay) {

@@ -16,6 +16,7 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A saved peer that is dialled learns where an unlisted router is, so none may be while its cards and guards are up. */
 @Tag("slow")
@@ -97,6 +98,20 @@ class StandInTest {
         network.cutOff.add(desk.endpoint);
         desk.restart();
         network.run(30_000);
+        network.cutOff.clear();
+        List<VirtualNetwork.Packet> packets = network.capture();
+        desk.hostUnpublished();
+
+        assertThat(strangersDialled(desk, packets)).hasSizeLessThanOrEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-late-line-shows-a-start.md")
+    void orOnlyAFewSecondsLate() {
+        Machine desk = desk();
+        network.cutOff.add(desk.endpoint);
+        desk.restart();
+        network.run(7_000);
         network.cutOff.clear();
         List<VirtualNetwork.Packet> packets = network.capture();
         desk.hostUnpublished();

@@ -69,8 +69,7 @@ public final class ClientRouter implements AutoCloseable {
         try {
             var anywhere = new InetSocketAddress(InetAddress.ofLiteral(ipv4 ? "0.0.0.0" : "::"), 0);
             UdpSocket socket = UdpSocket.bind(anywhere);
-            var config = RouterConfig.client(
-                    UdpSocket.endpointOf(anywhere), internet, joining.upKbit(), RouterConfig.DEFAULT_MAX_TUNNELS);
+            var config = RouterConfig.errand(UdpSocket.endpointOf(anywhere), internet, joining.upKbit());
             var random = new KeystreamRandom(crypto);
             var loop = new RouterLoop(
                     socket,

@@ -114,7 +114,8 @@ final class Lookup {
                 tunnelRpc.nearestForLookup(table, key.revealPrefix(), Replication.FARTHEST),
                 env.random(),
                 tunnelRpc::isLastResort);
-        sparesCards = candidates.holdsForMostOfNearest(replica -> !tunnelRpc.sawVisitBegin(replica));
+        sparesCards = candidates.holdsForAnyOfNearest(
+                replica -> !tunnelRpc.sawVisitBegin(replica) && !tunnelRpc.mayBeGuard(replica.contact()));
     }
 
     void round() {

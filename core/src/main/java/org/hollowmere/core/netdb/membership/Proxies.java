@@ -82,20 +82,21 @@ public final class Proxies {
      */
     public void drawCardsForOneVisit() {
         keepsCards = usesCards;
-        if (cards.size() <= CARDS_OF_A_VISIT) return;
+        if (cards.size() <= WANTED) return;
         Map<Long, List<Contact>> bySubnet =
                 cards.stream().collect(Collectors.groupingBy(this::subnet, LinkedHashMap::new, Collectors.toList()));
         List<Contact> oneOfEach = bySubnet.values().stream()
                 .map(members -> env.sample(members, 1).getFirst())
                 .toList();
         cards.clear();
-        // A far end of the newsroom's tunnels sees it being called, or answering, and the visitor cannot avoid that
-        // one.
+        // A far end of the newsroom's tunnels sees it answer, and the visitor cannot avoid that one.
         cards.addAll(env.sample(RelayRoles.unlikelyFarEnds(oneOfEach, CARDS_OF_A_VISIT, internet), CARDS_OF_A_VISIT));
         exposedTo.retainAll(cards);
+        // The spare of a short list may well be one, so it is dialled only if it has to stand in.
+        cards.retainAll(RelayRoles.unlikelyFarEnds(oneOfEach, WANTED, internet));
     }
 
-    /** A live view of the cards, and of the other peers that have been dialled in their place. */
+    /** A live view of the cards that were drawn, and of the other peers that have been dialled in their place. */
     public Set<Contact> exposedTo() {
         return Collections.unmodifiableSet(exposedTo);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.CoDel;
@@ -58,7 +59,7 @@ public final class CircuitManager {
     private final LongObjectHashMap<Circuit> byId = new LongObjectHashMap<>();
     private final Map<TunnelObserver.BuildResult, Long> results = new EnumMap<>(TunnelObserver.BuildResult.class);
 
-    /** Null unless this router is a visitor. */
+    /** Null unless this router is a source's or a desk's. */
     private @Nullable Set<Contact> cardsOfVisit;
 
     public CircuitManager(Environment env, Internet internet, Links links, RelayList relays) {
@@ -148,6 +149,11 @@ public final class CircuitManager {
     /** See {@link PathSelector#avoidAsFarEnds}. */
     public void avoidAsFarEnds(Set<Contact> cards) {
         selector.avoidAsFarEnds(cards);
+    }
+
+    /** See {@link PathSelector#avoidHoldersAsFarEnds}. */
+    public void avoidHoldersAsFarEnds(Supplier<List<Contact>> holders) {
+        selector.avoidHoldersAsFarEnds(holders);
     }
 
     /** See {@link Tunnels#sawVisitBegin}. The set may grow. */

@@ -17,8 +17,8 @@ public interface Tunnels {
     boolean mayBeGuard(Contact floodfill);
 
     /**
-     * Whether this router counts as one that has seen a visitor start, as its card or guard. A visitor calls its newsroom
-     * seconds later, so that router should see nothing of the call.
+     * Whether this router counts as one that has seen a source or a desk start, as its card or guard. Those call their
+     * newsroom seconds later, so that router should see nothing of the call.
      */
     default boolean sawVisitBegin(Contact router) {
         return false;

@@ -2,8 +2,10 @@ package org.hollowmere.core.tunnel.path;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,6 +43,7 @@ public final class PathSelector {
     private final Reputation reputation;
     private final RelayRoles roles;
     private Set<Contact> cards = Set.of();
+    private Supplier<List<Contact>> holders = List::of;
 
     public PathSelector(RandomGenerator random, Internet internet, RelayList relays, Reputation reputation) {
         this.random = random;
@@ -59,6 +62,11 @@ public final class PathSelector {
         this.cards = cards;
     }
 
+    /** The holders of its backups see as much. They are more, so the rule gives way for them first. */
+    public void avoidHoldersAsFarEnds(Supplier<List<Contact>> holders) {
+        this.holders = holders;
+    }
+
     /**
      * The guard and two more, no two from one subnet. Each relay's chance is multiplied by the destination's
      * {@code preference} for it. They come from the destination's {@code own} relays, if it has enough.
@@ -71,7 +79,7 @@ public final class PathSelector {
         while (path.size() < Onion.HOPS) {
             Role role = Role.values()[path.size()];
             RelayList.Entry next =
-                    draw(role == Role.FAR_END ? withoutCards(from) : from, rateClass, path, role, preference);
+                    draw(role == Role.FAR_END ? withoutWitnesses(from) : from, rateClass, path, role, preference);
             if (next == null) return null;
             path.add(next.contact());
         }
@@ -98,20 +106,26 @@ public final class PathSelector {
         return List.of(guard, middle == null ? guard : middle.contact(), farEnd.contact());
     }
 
-    /** Cards stay if they are most of the working far ends, or the few others, who may be hostile, would end every tunnel. */
-    private List<RelayList.Entry> withoutCards(List<RelayList.Entry> from) {
-        if (cards.isEmpty()) return from;
-        Set<Long> cardSubnets = cards.stream().map(this::subnet).collect(Collectors.toSet());
+    private List<RelayList.Entry> withoutWitnesses(List<RelayList.Entry> from) {
+        List<RelayList.Entry> others =
+                without(Stream.concat(cards.stream(), holders.get().stream()).toList(), from);
+        return others.size() < from.size() ? others : without(cards, from);
+    }
+
+    /** They stay if they are most of the working far ends, or the few others, who may be hostile, would end every tunnel. */
+    private List<RelayList.Entry> without(Collection<Contact> witnesses, List<RelayList.Entry> from) {
+        if (witnesses.isEmpty()) return from;
+        Set<Long> avoided = witnesses.stream().map(this::subnet).collect(Collectors.toSet());
         Set<Long> farEnds = from.stream()
                 .map(RelayList.Entry::contact)
                 .filter(relay -> roles.allow(relay, Role.FAR_END) && !reputation.isBanned(relay.id()))
                 .map(this::subnet)
                 .collect(Collectors.toSet());
         long others =
-                farEnds.stream().filter(subnet -> !cardSubnets.contains(subnet)).count();
+                farEnds.stream().filter(subnet -> !avoided.contains(subnet)).count();
         if (others < MIN_OTHER_FAR_ENDS || 2 * others < farEnds.size()) return from;
         return from.stream()
-                .filter(relay -> !cardSubnets.contains(subnet(relay.contact())))
+                .filter(relay -> !avoided.contains(subnet(relay.contact())))
                 .toList();
     }
 
