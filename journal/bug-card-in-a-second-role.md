@@ -15,10 +15,13 @@
 
 **Cause.** Only the source's own far ends were kept apart from its cards.
 
-**Fix.** Roles follow from public positions, so a visit draws its cards among those that are unlikely to be anyone's far ends. And a visitor has one rule, `sawVisitBegin`, for whatever counts as one of its cards or guards.
-Such a gateway is used only when the other leases have failed. Such a floodfill is treated as unreachable for a lookup's first 3 s, if most replicas are others.
+**Fix.** Roles follow from public positions, so a visit draws its cards among those that are unlikely to be anyone's far ends. And a source or a desk has one rule, `sawVisitBegin`, for whatever counts as one of its cards or guards.
+Such a gateway is used only when the other leases have failed. Such a floodfill is treated as unreachable for a lookup's first 3 s, if any replica is another.
 
 **Cost.** Where three replicas are passed over, "not found" takes 3 s and rests on five denials, as when three are silent. A lookup that only cards can answer takes 3 s longer. A transfer may have one lease fewer, and a host can tell which it was.
-An attacker with two machines can choose a low position, and is then drawn from a long list 1.5 times as often. Not run on real processes.
+An attacker with two machines can choose a low position, and is then drawn from a long list 1.5 times as often.
 
-**Elsewhere.** [A second machine, or a short list of cards](bug-second-machine-matches-times.md), still allows the match.
+**Attacked.** On real processes, by a second reader. With all twenty relays on its list, `tip send` sent to six or seven, none of them a possible far end. But five lying floodfills made `router --client` [say "not found" of a live address](bug-unasked-cards-false-denial.md).
+The rules for gateways were only read.
+
+**Elsewhere.** [A second machine](bug-second-machine-matches-times.md) still allows the match, and so do [some lists of cards](bug-card-cannot-be-spared.md).

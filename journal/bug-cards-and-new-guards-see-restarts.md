@@ -24,6 +24,9 @@ I had feared that the packets to the cards were needed to keep a NAT open for mi
 - Signed calls have a new type, 26. A card of an older commit does not answer it, so the peer lists of its routers age.
 
 **Simulated.** `sim --explore --seed 95100000` failed none of 300 seeds with `--unlisted`, and none of 200 without. No restart took over 20 s. On the first hundred unlisted seeds the median join took 2.7 s, where it had taken 2.6.
-The packets of real processes were not recorded again.
+
+**Attacked.** On real processes, by a second reader. The `unlisted` plan of the router's promises kept them on seed 9301, apart from the stated limit of R30; the slowest of 12 restarts took 9.9 s.
+Among twenty relays, the packets of two hosts and a third unlisted router were recorded. No card saw any of nine restarts; 10 to 12 relays saw each, and 13 the end of an outage of 40 s. With ten relays dead, its guards among them, a restarted router was reached in 8 s.
+`tip send` took 4 to 6 s in that half-dead network, and a desk with guards dialled only those four. It found [holders that were far ends, and grew in number](bug-holder-as-far-end.md), and [a late line that all twenty saw](bug-late-line-shows-a-start.md).
 
 **Elsewhere.** [Guards, holders and up to two others](bug-few-see-every-restart.md) still see it.

@@ -6,7 +6,7 @@
 
 An unlisted router's four guards see it restart, and its line come back. In a small network so do six more holders of its backups. Any of them that knows its address can match the two. Among twenty relays that is half, so host there only what need not stay hidden.
 
-**How it showed.** Found by someone who tried again to unmask a published address, [on real processes](unmasking-again.md). What was seen by choice [has been mended](bug-cards-and-new-guards-see-restarts.md). I believe that the rest follows from promise 4. A second reader has yet to check that.
+**How it showed.** Found by someone who tried again to unmask a published address, [on real processes](unmasking-again.md). What was seen by choice [has been mended](bug-cards-and-new-guards-see-restarts.md). Most of the rest follows from promise 4.
 
 **Guards.** The address is offline while its tunnels are, and their first hops see them end and begin.
 
@@ -21,6 +21,10 @@ So the number is a trade against promise 4, and only `--client`, which gives tha
 
 **The return of its line.** A router that hears nobody cannot tell a failed line from the death of all whom it has tried. Promise 4 covers the second, so it must go on trying others, and one whom it is trying when the line returns sees that.
 It tries two at a time, for 2.3 s in each round. After a minute that is a quarter of the time, and after five minutes a fourteenth.
-At a start it must find one live peer among up to 255 within the 45 s, so it tries up to 32 at a time, for 25 s at most. A line that comes up just then shows it to those. Start the router after the network is up.
+At a start it [tries up to 32 at a time](bug-late-line-shows-a-start.md).
 
 **Not inherent, but small.** Cards see a first start, one at which three guards do not answer, and the end of an outage of over ten minutes. Holders other than guards could be left out where the router knows that it is not behind NAT, but an unlisted router has nobody dial it to find out.
+
+**Attacked.** A second reader agrees that guards must see a restart, and that steps 1 to 4 hold for a router behind NAT whose cards are under half of the network. It stays open, because the steps do not cover two other cases.
+A router that is not behind NAT needs no link to a holder, which could offer its backup blindly; its operator or its guards could tell it so. And one whose list names over half of all routers always has a live card, and needs no holders.
+Now that cards do not see restarts, such a list costs only their sight of the first start, and of those at which the guards fail.

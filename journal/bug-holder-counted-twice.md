@@ -13,3 +13,5 @@ In a small network a router sometimes left its peer backups with nine relays, an
 **Fix.** It counts each relay once. `aHolderThatBecomesAGuardIsCountedOnce` shows it on a hundred servers, before and after holders die, and `butReplacesThoseThatDie` asks for ten again.
 
 **Cost.** None: ten holders were always intended. The case is in virtual time, and had no run on real processes.
+
+**Attacked.** On real processes, a second reader saw each of three routers keep to ten or more relays over three restarts. The test is stricter than before. A guard that carried no tunnel was not counted at all, which [added holders](bug-holder-as-far-end.md).

@@ -13,3 +13,5 @@ Such a relay had seen the tunnel lead to the newsroom and fall silent, and then 
 A running router also passes over all that may become far ends, for ten minutes. Otherwise one outage would show it to so many that the rule for cards would have to give way.
 
 **Cost.** Up to a third of its peers cannot stand in for ten minutes. Not run on real processes.
+
+**Attacked.** A second reader read the change, and ran an outage of 40 s on real processes, without learning which relays had been far ends. The rule held on paper. Its sibling did not: [a holder of backups could be a far end](bug-holder-as-far-end.md).

@@ -36,3 +36,6 @@ I believe that this much is inherent, and a second reader should check it:
 3. So hiding it takes `r <= R / n` for every resource at all times: for the proxy, a 26th of the line for each site, even when it is the only one. The line's rate is not known exactly, and changes.
 
 Memory alone could be divided, at the price above. It would be worth that only in a mode that also divides the line, the CPU and the allowance of new sites.
+
+**The argument, read again.** A fourth reader agrees with steps 1 and 2, and leaves this open. Step 3 gives the price of a cure, and does not show that there is none: an operator can state the line's rate with `--up-kbit`, and a 26th of it is slow but possible.
+What is shown is that no router which lends idle capacity can hide the sharing.

@@ -16,4 +16,7 @@ The test counted all stamps, and now counts those on the router's thread. It als
 
 **Cost.** A slice's result comes a turn later. On one core the worker still competes with the router's thread, which then gets about half. Not run on real processes.
 
+**Attacked.** A second reader only read the change, for a job that is replaced or forgotten while the workers have its slice, for a solver that is called from its own callback, and for state shared between threads. It found nothing.
+The changed test is as strict: its old limit stands for the router's thread, and a new one keeps the workers from doing less.
+
 **Elsewhere.** [Enough callers fill the workers](bug-work-shows-shared-cores.md), and so show that they share them.

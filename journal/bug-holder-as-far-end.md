@@ -1,0 +1,23 @@
+# The holders of a router's backups were the far ends of its tunnels
+
+    Findings: new
+    Status: fixed
+    Test: HiddenServerTest
+
+**How it showed.** Suspected by the author of [the cure for cards that see restarts](bug-cards-and-new-guards-see-restarts.md), and found by its second reader, on real processes. Among twenty relays, four could end the tunnels of three unlisted routers.
+Those sent to one, three and all four of them at each restart. Such a relay sees a tunnel lead to a destination, and sees it fall silent together with a link whose IP address it knows.
+
+The same record showed the holders grow: ten or eleven relays saw the first restart, and thirteen went on hearing from a router after its line had failed once.
+
+**Cause.** Holders were drawn from all relays, and paths took no notice of them. A guard counted as a holder only while it carried a tunnel, so each moment without tunnels added strangers for good.
+
+**Fix.** An unlisted router takes its guards first, then relays that cannot be far ends, and last those at which a tunnel ends. Its tunnels avoid its holders as they do its cards. Holders that have just died come after all others, since they may still be listed.
+
+**What went wrong.** Preferring the guards did not suffice at first: an outage takes them off the list of relays.
+And when many of the preferred relays had died, finding ten live ones took over three minutes, which `aHolderThatBecomesAGuardIsCountedOnce` showed. After a death the next review now comes in 5 s, and not 30.
+
+In the same run on real processes, the same ten relays saw each of three restarts and the end of the outage, and none of them could be a far end.
+
+**Cost.** Relays in low positions hold all backups of unlisted routers. A holder that was chosen earlier stays one, and is only avoided as a far end.
+
+**Elsewhere.** [Among a dozen relays there are too few others](bug-holder-as-far-end-among-few.md).
