@@ -17,6 +17,7 @@ The same record showed the holders grow: ten or eleven relays saw the first rest
 And when many of the preferred relays had died, finding ten live ones took over three minutes, which `aHolderThatBecomesAGuardIsCountedOnce` showed. After a death the next review now comes in 5 s, and not 30.
 
 In the same run on real processes, the same ten relays saw each of three restarts and the end of the outage, and none of them could be a far end.
+The `unlisted` plan kept its promises on seed 9302, apart from the stated limit of R30. `sim --explore --unlisted --seed 95200000` failed none of 60 seeds, and counted one apart, as it did before.
 
 **Cost.** Relays in low positions hold all backups of unlisted routers. A holder that was chosen earlier stays one, and is only avoided as a far end.
 
