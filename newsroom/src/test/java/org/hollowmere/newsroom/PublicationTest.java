@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
@@ -222,6 +223,33 @@ class PublicationTest {
             assertThatThrownBy(first::run).hasMessageContaining("does not follow from");
             spare.adopt(theirs.getLast());
             assertThat(publish(newsroom, spare)).hasSize(2);
+        }
+    }
+
+    @Test
+    void abandoningNeverDropsBothHostsThatHaveJustConfirmedATip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            newsroom.start(newsroom.admin.addHost());
+            publish(newsroom, newsroom.admin);
+            newsroom.awaitCaughtUp();
+            for (int old = 1; old <= 2; old++) newsroom.admin.removeHost(old);
+            // A tip can come at any time, so the new host must be asked to catch up after the first has left.
+            Address first = newsroom.key(1).address();
+            Address third = newsroom.key(3).address();
+            var steps = new CopyOnWriteArrayList<String>();
+            newsroom.network.tap = (_, to, bytes) -> {
+                Request request = newsroom.parse(bytes);
+                if (!to.equals(third)) return;
+                if (request instanceof Request.CatchUp) steps.add("catch up");
+                if (request instanceof Request.PutDirectory(KeyDirectory given)) {
+                    List<Address> hosts = given.roster().terms().hosts();
+                    if (!hosts.contains(first)) steps.add(hosts.size() + " left");
+                }
+            };
+
+            assertThat(abandon(newsroom, newsroom.admin)).hasSize(1);
+            assertThat(steps).containsSubsequence("catch up", "2 left", "catch up", "1 left");
         }
     }
 

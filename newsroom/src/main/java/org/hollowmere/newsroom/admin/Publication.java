@@ -112,6 +112,8 @@ public final class Publication {
             if (!askToCatchUp(rule, next.get())) {
                 Set<Address> informed = offer(next.get());
                 if (next.get().isSameAs(newest)) return informed;
+                // One that has missed this step would say that it had caught up before it.
+                catchingUp.clear();
             }
             movedAt = Platform.current().nanoTime();
         }

@@ -20,12 +20,13 @@ record Salvage(Survey survey, Set<Address> alive, Map<Address, List<Address>> co
         return survey.rosters().stream().reduce(Roster::merge);
     }
 
+    /** One that answers leaves at a time, since two could confirm a tip after the others have caught up. */
     @Override
     public boolean allows(Roster.Terms next) {
         List<Address> leaving = leaving(next);
         List<Address> staying = successors(next);
         return next.hostsAddedAt() <= survey.time()
-                && (leaving.isEmpty() || !staying.isEmpty())
+                && (leaving.isEmpty() || (leaving.size() == 1 && !staying.isEmpty()))
                 && staying.stream()
                         .allMatch(host -> copied.getOrDefault(host, List.of()).containsAll(leaving));
     }
