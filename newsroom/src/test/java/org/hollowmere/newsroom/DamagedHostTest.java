@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.StringJoiner;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Manifest;
+import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.host.HostStatus;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.rpc.HostClient;
@@ -20,12 +26,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host whose disk has damaged some mail does not pass for one that has it. */
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
 class DamagedHostTest {
     private static final FakeNewsroom.InMemory FILE = FakeNewsroom.InMemory.random("a", 600_000);
+    private static final String ROWS =
+            "SELECT concat_ws(' ', kind, hex(box), expires, chunks, all_chunks) FROM items ORDER BY id";
 
     @Test
     void aLetterThatIsFoundDamagedIsCopiedAgainAtOnce(@TempDir Path root) throws Exception {
@@ -55,9 +65,7 @@ class DamagedHostTest {
             newsroom.awaitCaughtUp();
             damageFile(newsroom);
 
-            newsroom.admin.removeHost(2);
-            new Publication(newsroom.admin.history(), newsroom.network.join(), Waiver.NONE, _ -> "").run();
-            newsroom.stop(2);
+            removeSecondHost(newsroom);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
         }
@@ -93,6 +101,97 @@ class DamagedHostTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "kind = 2 - kind",
+                "box = zeroblob(32)",
+                "expires = expires - 64",
+                "proof = (SELECT bad FROM proofs WHERE proofs.id = items.id)",
+                "chunks = chunks + 64",
+                "all_chunks = all_chunks + 1"
+            })
+    void theOnlyHostMendsADamagedRowFromTheItemItself(String damage, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip", FILE);
+            String proofs = worthlessProofs(newsroom);
+            removeSecondHost(newsroom);
+            newsroom.stop(1);
+            List<String> rows = sql(newsroom, ROWS);
+            sql(
+                    newsroom,
+                    "WITH proofs(id, bad) AS (VALUES " + proofs + ") UPDATE items SET " + damage
+                            + " WHERE tombstone IS NULL");
+            newsroom.start(1);
+
+            Polling.await(
+                    "it has caught up",
+                    () -> newsroom.host(1).status().filter(HostStatus::caughtUp).isPresent());
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+            assertThat(sql(newsroom, ROWS)).isEqualTo(rows);
+        }
+    }
+
+    @Test
+    void aDamagedIndexHidesNoTipFromItsSource(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip");
+            newsroom.stop(1);
+            String box = sql(newsroom, "SELECT hex(box) FROM items").getFirst();
+            String page = sql(newsroom, "SELECT rootpage FROM sqlite_schema WHERE name = 'items_by_box'")
+                    .getFirst();
+            Path file = newsroom.disk(1).resolve("host.db");
+            byte[] bytes = Files.readAllBytes(file);
+            int size = Integer.parseInt(sql(newsroom, "PRAGMA page_size").getFirst());
+            bytes[Integer.parseInt(page) * size - 8] ^= 1;
+            Files.write(file, bytes);
+            String find = "SELECT count(*) FROM items WHERE box = x'" + box + "'";
+            assertThat(sql(newsroom, find)).containsExactly("0");
+
+            newsroom.start(1);
+            newsroom.awaitCaughtUp();
+            assertThat(sql(newsroom, find)).containsExactly("1");
+        }
+    }
+
+    @Test
+    void aRowThatHasVanishedIsCopiedBeforeTheOtherHostIsRemoved(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip");
+            newsroom.stop(1);
+            newsroom.start(1);
+            newsroom.awaitCaughtUp();
+            sql(newsroom, "DELETE FROM items");
+            sql(newsroom, "DELETE FROM bodies");
+
+            removeSecondHost(newsroom);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    private static String worthlessProofs(FakeNewsroom newsroom) throws Exception {
+        var rows = new StringJoiner(",");
+        for (String id : sql(newsroom, "SELECT hex(id) FROM items")) {
+            var item = new ItemId(HexFormat.of().parseHex(id));
+            long nonce = 0;
+            while (ProofOfWork.effort(item, nonce) >= ProofOfWork.EFFORT_PER_ITEM) nonce++;
+            rows.add("(x'" + id + "', " + nonce + ")");
+        }
+        return rows.toString();
+    }
+
+    private static void removeSecondHost(FakeNewsroom newsroom) throws Exception {
+        newsroom.admin.removeHost(2);
+        new Publication(newsroom.admin.history(), newsroom.network.join(), Waiver.NONE, _ -> "").run();
+        newsroom.stop(2);
+    }
+
     private static void loseSecondDisk(FakeNewsroom newsroom) throws Exception {
         newsroom.stop(2);
         Disks.wipe(newsroom.disk(2));
@@ -101,10 +200,18 @@ class DamagedHostTest {
     }
 
     private static void damageLetters(FakeNewsroom newsroom) throws Exception {
+        sql(newsroom, "UPDATE bodies SET item = substr(item, 1, length(item) - 1)");
+    }
+
+    /** Runs it on the first host's database, and returns the first column of any result. */
+    private static List<String> sql(FakeNewsroom newsroom, String command) throws Exception {
         String url = "jdbc:sqlite:" + newsroom.disk(1).resolve("host.db") + "?journal_mode=PERSIST";
         try (var database = DriverManager.getConnection(url);
                 var statement = database.createStatement()) {
-            statement.execute("UPDATE bodies SET item = substr(item, 1, length(item) - 1)");
+            var column = new ArrayList<String>();
+            if (!statement.execute(command)) return column;
+            for (var row = statement.getResultSet(); row.next(); ) column.add(row.getString(1));
+            return column;
         }
     }
 

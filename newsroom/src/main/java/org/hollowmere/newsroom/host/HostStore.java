@@ -52,6 +52,9 @@ public final class HostStore implements Closeable {
     private static final String UNFETCHED = "fetched = 0 AND tombstone IS NULL";
     private static final int CACHED_ITEMS = 8;
 
+    /** The columns that repeat what the item itself says, in the order of {@link #factsOf}. */
+    private static final String FACTS = "kind, box, expires, size, all_chunks, chunk_bytes, provisional";
+
     /** Chunks take space as they come, so that filling a host takes an upload as well as a proof. */
     private static final String BYTES_STORED = "size - max(0, chunk_bytes - chunks * " + Manifest.SEALED_CHUNK + ")";
 
@@ -121,26 +124,16 @@ public final class HostStore implements Closeable {
     synchronized void add(Item item, long proof, int paid, int today) throws IOException {
         ItemId id = item.id();
         if (state(id).isPresent()) return;
-        Item.Header header = item.header();
+        var values = new ArrayList<>(factsOf(item));
+        values.addAll(List.of(id, ++position, today, proof, paid));
         database.transaction(() -> {
             database.update(
-                    "INSERT INTO items (id, position, kind, box, expires, size, all_chunks, chunk_bytes, moved, proof, paid, provisional)"
-                            + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-                    id,
-                    ++position,
-                    header.kind().ordinal(),
-                    header.box(),
-                    header.expires(),
-                    item.size(),
-                    item.manifest().chunks(),
-                    item.manifest().sealedLength(),
-                    today,
-                    proof,
-                    paid,
-                    header.provisional() ? 1 : 0);
+                    "INSERT INTO items (" + FACTS + ", id, position, moved, proof, paid) VALUES ("
+                            + placeholders(values) + ")",
+                    values.toArray());
             database.update("INSERT INTO bodies VALUES (?, ?)", id, Encoding.bytesOf(item::write));
         });
-        count(header.kind().ordinal(), item.size() - item.manifest().sealedLength());
+        count(item.header().kind().ordinal(), item.size() - item.manifest().sealedLength());
     }
 
     /** Keeps a proof for an item that is held, if it is better than the one before. */
@@ -148,7 +141,12 @@ public final class HostStore implements Closeable {
         database.update("UPDATE items SET proof = ?, paid = ? WHERE id = ? AND paid < ?", proof, paid, id, paid);
     }
 
-    /** An item that the disk has damaged is forgotten, so that it is copied again. */
+    /** For a proof that the disk has damaged. The other hosts and the readers take nothing without one. */
+    synchronized void replaceProof(ItemId id, long proof) throws IOException {
+        database.update("UPDATE items SET proof = ? WHERE id = ?", proof, id);
+    }
+
+    /** An item that the disk has damaged is forgotten, so that it is copied again. A damaged row is mended from it. */
     synchronized Optional<Response.Found> get(ItemId id) throws IOException {
         record Body(long proof, byte[] bytes) {}
         Optional<Body> body = database.first(
@@ -160,15 +158,32 @@ public final class HostStore implements Closeable {
             if (body.isEmpty()) throw new Malformed("its body is missing");
             Item item = Item.read(new WireReader(body.get().bytes), newsroom);
             if (!item.id().equals(id)) throw new Malformed("its hash is wrong");
+            mendRow(item);
             return Optional.of(new Response.Found(body.get().proof, item));
         } catch (Malformed _) {
-            try {
-                erase("id = ?", id);
-            } finally {
-                onDamage.run();
-            }
+            forgetDamaged(id);
             return Optional.empty();
         }
+    }
+
+    /** False if the disk has damaged it. It is then forgotten, so that it is copied again. */
+    synchronized boolean checkTombstone(ItemId id, Tombstone stored) throws IOException {
+        boolean isIntact = stored.item(newsroom).equals(id);
+        if (!isIntact) forgetDamaged(id);
+        return isIntact;
+    }
+
+    /** A damaged index hides rows from listings, though each can still be read by its id. */
+    synchronized void mendIndexes() throws IOException {
+        if (database.isSound("items")) return;
+        database.transaction(() -> {
+            database.update("REINDEX items");
+            // The damage may be to a row's own id or position.
+            database.update("DELETE FROM bodies WHERE id NOT IN (SELECT id FROM items)");
+            position = Math.max(position, database.number("SELECT max(position) FROM items"));
+            database.update("UPDATE items SET position = ? WHERE position <= 0", ++position);
+        });
+        onDamage.run();
     }
 
     synchronized Optional<Item> item(ItemId id) throws IOException {
@@ -235,8 +250,12 @@ public final class HostStore implements Closeable {
     }
 
     /** Erases what has expired, and uploads that were abandoned. */
-    synchronized void expire(int today) throws IOException {
-        erase("expires <= ? OR (chunks < all_chunks AND moved <= ?)", today, today - ResumeNote.LIFETIME_DAYS);
+    void expire(int today) throws IOException {
+        String due = "expires <= ? OR (chunks < all_chunks AND moved <= ?)";
+        Object[] days = {today, today - ResumeNote.LIFETIME_DAYS};
+        // Reading an item mends its row, so that a damaged date erases nothing.
+        for (ItemId id : ids(due, days)) get(id);
+        erase(due, days);
     }
 
     List<Change> allChanges(long after) throws IOException {
@@ -297,7 +316,34 @@ public final class HostStore implements Closeable {
                 all.toArray());
     }
 
-    private void erase(String condition, Object... values) throws IOException {
+    private synchronized List<ItemId> ids(String condition, Object... values) throws IOException {
+        return database.query("SELECT id FROM items WHERE " + condition, row -> new ItemId(row.getBytes(1)), values);
+    }
+
+    /** A new run follows, since whoever has read the log past this row may have missed it. */
+    private void mendRow(Item item) throws IOException {
+        List<Object> facts = factsOf(item);
+        String assignment = "(" + FACTS + ") = (" + placeholders(facts) + ")";
+        var values = new ArrayList<>(facts);
+        values.addAll(List.of(item.manifest().chunks(), item.id()));
+        String isSound = "SELECT " + assignment + " AND chunks BETWEEN 0 AND ? FROM items WHERE id = ?";
+        if (database.number(isSound, values.toArray()) == 1) return;
+        mendIndexes();
+        database.update(
+                "UPDATE items SET " + assignment + ", chunks = min(abs(chunks), ?) WHERE id = ?", values.toArray());
+        countBytes();
+        onDamage.run();
+    }
+
+    private void forgetDamaged(ItemId id) throws IOException {
+        try {
+            erase("id = ?", id);
+        } finally {
+            onDamage.run();
+        }
+    }
+
+    private synchronized void erase(String condition, Object... values) throws IOException {
         database.transaction(() -> {
             database.update("DELETE FROM bodies WHERE id IN (SELECT id FROM items WHERE " + condition + ")", values);
             database.update("DELETE FROM items WHERE " + condition, values);
@@ -310,7 +356,8 @@ public final class HostStore implements Closeable {
     private void reconcile() throws IOException {
         record Row(ItemId id, long length) {}
         List<Row> rows = database.query(
-                "SELECT id, min(chunks * ?, chunk_bytes) FROM items WHERE kind = ? AND tombstone IS NULL",
+                // Either column will do, since one may be damaged.
+                "SELECT id, min(chunks * ?, chunk_bytes) FROM items WHERE (kind = ? OR chunks > 0) AND tombstone IS NULL",
                 row -> new Row(new ItemId(row.getBytes(1)), row.getLong(2)),
                 Manifest.SEALED_CHUNK,
                 FILES);
@@ -331,6 +378,18 @@ public final class HostStore implements Closeable {
     private void truncate(ItemId id, long chunks) throws IOException {
         database.update("UPDATE items SET chunks = ?, moved = expires WHERE id = ?", chunks, id);
         onDamage.run();
+    }
+
+    private static List<Object> factsOf(Item item) {
+        Item.Header header = item.header();
+        return List.of(
+                header.kind().ordinal(),
+                header.box(),
+                header.expires(),
+                item.size(),
+                item.manifest().chunks(),
+                item.manifest().sealedLength(),
+                header.provisional() ? 1 : 0);
     }
 
     private static String letters(boolean withProvisional) {

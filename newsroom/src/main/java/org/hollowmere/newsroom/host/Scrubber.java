@@ -4,8 +4,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.format.ProofOfWork;
+import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.platform.Signal;
+import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.Timeouts;
 import org.slf4j.Logger;
@@ -61,6 +65,7 @@ final class Scrubber {
 
     private boolean tryPass() throws InterruptedException {
         try {
+            store.mendIndexes();
             for (long after = 0; ; ) {
                 List<HostStore.Change> page = store.allChanges(after);
                 for (HostStore.Change change : page) check(change);
@@ -76,11 +81,25 @@ final class Scrubber {
 
     private void check(HostStore.Change change) throws IOException, InterruptedException {
         onRead();
-        if (store.get(change.item()).isEmpty()) return;
+        if (change.deletion() instanceof Deletion(long proof, Tombstone tombstone)) {
+            if (store.checkTombstone(change.item(), tombstone))
+                checkProof(change.item(), proof, ProofOfWork.EFFORT_PER_ITEM);
+            return;
+        }
+        Response.Found found = store.get(change.item()).orElse(null);
+        if (found == null) return;
+        checkProof(change.item(), found.proof(), ProofOfWork.baseEffort(found.item()));
         for (int index = 0; index < change.chunks(); index++) {
             onRead();
             if (store.chunk(change.item(), index).isEmpty()) return;
         }
+    }
+
+    /** Any other proof will do, so the item is kept even if no other host has it. */
+    private void checkProof(ItemId item, long stored, long effort) throws IOException, InterruptedException {
+        long proof = stored;
+        for (; ProofOfWork.effort(item, proof) < effort; proof++) onRead();
+        if (proof != stored) store.replaceProof(item, proof);
     }
 
     private void onRead() throws InterruptedException {

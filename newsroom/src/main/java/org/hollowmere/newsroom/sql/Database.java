@@ -133,6 +133,12 @@ public final class Database implements Closeable {
         return passes("quick_check");
     }
 
+    /** Like {@link #isSound}, for one table with its indexes. A failure to read is not taken for damage. */
+    public boolean isSound(String table) throws IOException {
+        return query("PRAGMA integrity_check(" + table + ")", row -> row.getString(1))
+                .equals(List.of("ok"));
+    }
+
     private boolean passes(String check) {
         try {
             return query("PRAGMA " + check + "(1)", row -> row.getString(1)).equals(List.of("ok"));
