@@ -14,7 +14,10 @@ the old one, so desks and sources are warned if the other copy was lost first. `
 
 **An option that lost.** Resetting only the cursors copies the item again, but leaves the lineage claiming mail that is gone.
 
-**Cost.** Each start, and each removal, waits for one reading of the whole store. That was not measured on a large one. Meanwhile readers are told that there may be more. A host that cannot read a file at all does not catch up until it is deleted from `files`.
+**Cost.** Each start, and each removal, waits for one reading of the whole store. Meanwhile readers are told that there may be more. A host that cannot read a file at all does not catch up until it is deleted from `files`.
 Damage that is under a day old may not have been found when another disk is lost. That is two faults at once, and it is warned of.
 
 **Rerun.** The tester's five cases on real processes, which all keep the tip. One is now the story `a_file_that_nobody_has_read_is_damaged`.
+
+**Attacked.** On real processes, with one bit flipped in the database beside a letter: [four places went unnoticed](bug-damaged-rows-unnoticed.md). With 1,000 MiB stored, in the system's cache and on busy cores, one start took 8 s from online to caught up, and a removal 11 s.
+At that rate a full 50 GiB takes about six minutes, and `publish`, which waits for one minute, must be repeated. The order of the locks in a new run was only read, and no deadlock was seen in it.

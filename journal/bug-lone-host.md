@@ -15,3 +15,7 @@ and had a tip sealed to a journalist who had been removed. And the only host of 
 **Cost.** A newsroom with one host is closed for 90 s after each restart.
 
 **Rerun.** The tester's four cases on real processes. The one with host 3 paused holds only because it ends within the 90 s.
+
+**Attacked.** On real processes, a newsroom made with `--hosts 1` was restarted. Two sends failed, each after 35 s and with "Try again later", and the third was confirmed at 96 s.
+Promise 4 is about reaching the destination, and the host answers throughout, with a refusal. No row of the newsroom's promises sets a time, and T17's check allows 120 s. So it costs time, and breaks none.
+The wait cannot be kept to hosts that have had a peer: a backup from before the first `add-host` is the same disk, with the same key, as that of a host that never had one. It could be shorter if hosts called each other more often.

@@ -14,3 +14,5 @@ and the desks, which have moved, never see the tip. That lasted until the old ro
 **Cost.** One try a minute at each removed host that does not answer, for 90 days. A seized host is shown the new roster, which anyone with the new invitation can fetch.
 
 **Rerun.** On real processes as `abandoned_hosts_come_back`.
+
+**Attacked.** Only read. A removed host is told once in each run of a new one. If all the old hosts are then restored from backups, [the fault is back](bug-host-cannot-know-its-successors.md) until a new host restarts.

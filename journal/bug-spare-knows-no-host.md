@@ -13,3 +13,5 @@
 **Cost.** One more option.
 
 **Rerun.** The tester's case on real processes, with the option added, and then `adopt` and `publish`.
+
+**Attacked.** On real processes, with `--force` added: it still refused to replace the hosts' roster, and `adopt` and `publish` then worked. Nothing was found.
