@@ -9,3 +9,5 @@
 **Cause.** A key must be remembered for 7 days, and the disk is finite. Forgetting one early could store a message twice.
 
 **A cure that has not been built.** A share for each sender. But the file would then show which keys have one sender, which it now hides once the mail is read, and an attacker can make new addresses at almost no cost. It would need a price for each key that rises as the quota fills, such as proof of work.
+
+**Another, rejected on paper.** Keeping half of the quota back, and releasing it hour by hour, would end the refusals within an hour of a flood. But the attacker would need only 45 s of sending in each hour to take each share, and an honest burst would have half the room.

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.mail;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -10,6 +11,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Properties;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.store.PrivateFiles;
 import org.sqlite.JDBC;
 import org.sqlite.SQLiteErrorCode;
@@ -47,9 +49,10 @@ final class MailFile {
             if (Files.size(file) == 0) throw damage("it is empty");
             // A key found here confirms a message without a new write, so everything readable must be durable.
             PrivateFiles.settle(file);
-            for (Path companion : List.of(journalOf(file), logOf(file))) {
+            for (Path companion : List.of(RollbackJournal.of(file), logOf(file))) {
                 if (Files.exists(companion)) PrivateFiles.settle(companion);
             }
+            prefetch(file);
             check(file);
             Connection database = connect(file, "");
             try {
@@ -107,7 +110,7 @@ final class MailFile {
 
     private static void create(Path file) throws IOException, SQLException {
         if (Files.exists(logOf(file))) throw damage("only its -wal file is left");
-        if (journalOf(file).toFile().length() > 0) throw damage("only its -journal file is left");
+        if (RollbackJournal.of(file).toFile().length() > 0) throw damage("only its -journal file is left");
         Path draft = PrivateFiles.newDraft(file);
         try (Connection database = connect(draft, "")) {
             execute(database, "PRAGMA journal_mode = OFF", "PRAGMA synchronous = OFF");
@@ -129,8 +132,11 @@ final class MailFile {
         }
     }
 
-    static Path journalOf(Path file) {
-        return file.resolveSibling(file.getFileName() + "-journal");
+    /** The check visits the keys' pages in random order, which takes many times as long if each comes from the disk. */
+    private static void prefetch(Path file) throws IOException {
+        try (var in = Files.newInputStream(file)) {
+            in.transferTo(OutputStream.nullOutputStream());
+        }
     }
 
     /** Earlier versions kept a write-ahead log. It is moved into the file at the first opening. */

@@ -29,6 +29,8 @@ import org.hollowmere.node.Deadline;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -211,6 +213,22 @@ class MailStoreTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    @ExpectedToFail("A mailbox is checked and scrubbed as a whole before it goes online")
+    void aLargeMailboxTakesMailBeforeItsWholeFileHasBeenRead() throws Exception {
+        store.close();
+        store = new MailStore(file, 64 * QUOTA);
+        for (int i = 0; i < 32; i++) store(stored("a", i, "x".repeat(QUOTA)));
+        store.close();
+
+        long before = bytesReadByThisThread();
+        store = new MailStore(file, 64 * QUOTA);
+
+        assertThat(store(stored("b", 0, "new"))).containsExactly(SAFE);
+        assertThat(bytesReadByThisThread() - before).isLessThan(Files.size(file) / 2);
+    }
+
+    @Test
     void aMessageThatACrashUndidIsErasedAtTheNextStart(@TempDir Path afterACrash) throws Exception {
         store(stored("a", 0, "x".repeat(500_000)), stored("b", 0, "still unread"));
         store.remove(List.of(new Ack("a", 0)), store.newestId());
@@ -306,6 +324,11 @@ class MailStoreTest {
             taken = store.store(batch, 0).contains(SAFE);
             store.remove(List.of(new Ack("flood", batch.size())), store.newestId());
         }
+    }
+
+    private static long bytesReadByThisThread() throws IOException {
+        String line = Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst();
+        return Long.parseLong(line.substring("rchar: ".length()));
     }
 
     private String everythingOnDisk() throws IOException {

@@ -17,9 +17,11 @@ import java.util.Optional;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.platform.Platform;
+import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.sqlite.Scrubber;
 import org.hollowmere.node.store.PrivateFiles;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * An SQLite file in which a commit is synced, and what is deleted is overwritten. It has a rollback journal, since a
@@ -59,12 +61,13 @@ public final class Database implements Closeable {
     private final Path journal;
     private final Scrubber scrubber;
     private boolean inTransaction;
+    private boolean warned;
 
     /** At first the files may hold what a killed process, or an earlier version, deleted. */
     private boolean hasDeletedRows = true;
 
     private Database(Path file) throws IOException {
-        journal = journalOf(file);
+        journal = RollbackJournal.of(file);
         try {
             connection = Platform.current().disk().openSqlite(file);
         } catch (SQLException e) {
@@ -75,7 +78,7 @@ public final class Database implements Closeable {
 
     /** A new file appears whole or not at all, so an empty or foreign one is damage, and is left as it is. */
     public static Database open(Path file, int version, List<String> schema) throws IOException {
-        Path journal = journalOf(file);
+        Path journal = RollbackJournal.of(file);
         if (Files.notExists(file)) {
             Files.deleteIfExists(journal);
             create(file, version, schema);
@@ -187,10 +190,6 @@ public final class Database implements Closeable {
         Platform.current().disk().publish(draft, file);
     }
 
-    private static Path journalOf(Path file) {
-        return file.resolveSibling(file.getFileName() + "-journal");
-    }
-
     /** Only between transactions, when the journal is not needed. */
     private void eraseDeletedRows() {
         try {
@@ -200,19 +199,27 @@ public final class Database implements Closeable {
                 overwriteJournal();
             }
             hasDeletedRows = false;
-        } catch (IOException | SQLException _) {
+            warned = false;
+        } catch (IOException | SQLException e) {
             // The commit stands, and the next one tries again.
+            if (warned) return;
+            warned = true;
+            LoggerFactory.getLogger("newsroom")
+                    .warn("Copies of deleted records may still be on the disk: {}", e.getMessage());
         }
     }
 
     private void overwriteJournal() throws IOException {
         if (Files.notExists(journal)) return;
+        execute("BEGIN IMMEDIATE"); // Without the write lock, it could be the journal of another program's transaction.
         try (var channel = FileChannel.open(journal, StandardOpenOption.WRITE)) {
             long size = channel.size();
             while (channel.position() < size)
                 channel.write(ByteBuffer.allocate((int) Math.min(ZEROS, size - channel.position())));
             if (size > 0) Platform.current().disk().force(channel, journal);
             channel.truncate(0);
+        } finally {
+            execute("ROLLBACK");
         }
     }
 

@@ -127,6 +127,41 @@ class ErasureTest {
         }
     }
 
+    /** SQLite keeps its journal beside the link's target. */
+    @Test
+    void aFileThatWasMovedAndLinkedToLeavesNoCopy(@TempDir Path otherDisk) throws Exception {
+        open().close();
+        Files.createSymbolicLink(file, Files.move(file, otherDisk.resolve("b.db")));
+        try (Database database = open()) {
+            database.transaction(() -> insert(database, 3_000));
+            while (rows.size() > 100) {
+                database.transaction(() -> delete(database, rows.size() / 3));
+                assertThat(deletedButOnDisk()).isEmpty();
+            }
+            assertThat(otherDisk.resolve("b.db-journal")).isEmptyFile();
+        }
+    }
+
+    @Test
+    void theJournalOfAnotherProgramsTransactionIsLeftAlone() throws Exception {
+        try (Database database = open()) {
+            database.transaction(() -> insert(database, 300));
+        }
+        try (var other = DriverManager.getConnection("jdbc:sqlite:" + file);
+                var statement = other.createStatement()) {
+            statement.execute("BEGIN");
+            statement.execute("DELETE FROM t");
+            open().close();
+            statement.execute("ROLLBACK");
+            statement.execute("UPDATE t SET sign = 3");
+            statement.execute("INSERT INTO t VALUES ('other', 'program', 2)");
+            rows.put("other", "program");
+        }
+        try (Database database = open()) {
+            assertIntact(database);
+        }
+    }
+
     @Test
     void aPageInUseThatADamagedFreeListNamesIsLeftAlone() throws Exception {
         try (Database database = open()) {

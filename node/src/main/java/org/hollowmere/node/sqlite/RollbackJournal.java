@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.IntConsumer;
 
-/** Reads the journal of an open transaction: section 3 of SQLite's "Database File Format". */
-final class RollbackJournal {
+/** Finds a database's journal, and reads that of an open transaction: section 3 of SQLite's "Database File Format". */
+public final class RollbackJournal {
     private static final int HEADER_BYTES = 28;
     private static final int RECORD_COUNT = 8;
     private static final int NONCE = 12;
@@ -17,6 +17,17 @@ final class RollbackJournal {
     private static final int CHECKSUM_STRIDE = 200;
 
     private RollbackJournal() {}
+
+    /** If the database's name is a symbolic link, SQLite keeps the journal beside its target. */
+    public static Path of(Path database) {
+        Path file = database;
+        try {
+            if (Files.isSymbolicLink(database)) file = database.toRealPath();
+        } catch (IOException _) {
+            // A link to nothing is like a missing file.
+        }
+        return file.resolveSibling(file.getFileName() + "-journal");
+    }
 
     /** The number of each page that was in use before the transaction, and that it has changed so far. */
     static void forEachPage(Path journal, IntConsumer action) throws IOException {

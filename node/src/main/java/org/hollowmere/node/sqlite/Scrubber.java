@@ -38,7 +38,7 @@ public final class Scrubber {
     public Scrubber(Connection database, Path file) {
         this.database = database;
         this.file = file;
-        journal = file.resolveSibling(file.getFileName() + "-journal");
+        journal = RollbackJournal.of(file);
     }
 
     /** After a transaction's last change. */
