@@ -15,7 +15,7 @@ The first try kept the rule about middle hops, and relied on a pool having its t
 
 **Cost.** Under six relays, a gateway can learn which of the two guards a tunnel has. Routers that disagree about who is dead can disagree more about roles, until their builds have failed.
 
-**The limit.** A router with under three other relays can have no tunnel, unless [it is the third](bug-three-relays.md). `status` then waits for `relays`, and sends are refused with `not_ready`.
+**The limit.** A router with under three other relays can have no tunnel: there are three hops, and it cannot be one of its own. `status` then waits for `relays`, and sends are refused with `not_ready`.
 The search counts those apart by `Connectivity`, which reads only the faults. `status` also still waits for `relays` among four or five, since a network that small hides nobody.
 
 **Rerun,** simulated: the five seeds, and the plans with three to five relays among 3,000 new seeds. None misses.

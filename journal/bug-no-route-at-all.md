@@ -24,5 +24,5 @@ With so few, `status` waits for `relays`, and sends are refused with `not_ready`
 **Attacked.** A second reader agrees that no design reaches an isolated router, nor any router while no relay at all is up. With one or two relays they found only the way by routers behind NAT.
 
 A third reader agrees too. Take four routers, of which two are up: whatever one sends to a destination on the other, that other holds both ends. So no design keeps both promises in every such network.
-With two relays, ends that are both behind NAT could be joined through them, and promise 2 kept as worded. That [stays open](bug-too-few-working-relays.md).
+With two relays, ends that are both behind NAT could be joined through them, and promise 2 kept as worded. That is the short path of [three relays](bug-three-relays.md), and stays open there.
 The lab's rule against collapse now leaves out the messages for which the plan has under two relays up, besides the sender's router.

@@ -1,40 +1,85 @@
-# A relay that has only two others could not be reached
+# A relay that has only two others cannot be reached
 
     Findings: new
-    Status: fixed
+    Status: open
     Test: FewRelaysTest, RelayRolesTest
 
-While only three relays were up, a destination on one of them could not be reached, even if half of the network was up behind NAT. It recovered when a fourth returned.
+While only three relays are up, a destination on one of them cannot be reached, even if half of the network is up behind NAT. It recovers when a fourth returns.
 
-**How it showed.** It was part of [A9](bug-no-route-at-all.md), until a second reader showed that it is not impossible. The fault search met it in the second redrawn plan of seed 92320108, where messages to such a destination timed out for minutes.
+This was part of [A9](bug-no-route-at-all.md). Unlike the rest it is not impossible: tunnels of two hops would keep promises 2 and 4 as they are worded. They could be forced on whoever may use them.
 
-**Cause.** A tunnel had three hops besides its owner, and the clock needed three peers.
+**Three hops cannot be had.** With the owner R and the relays A and B, a path of three must repeat one, or include R.
 
-**Fix.** A relay whose table and lists name only two other subnets [builds a shorter tunnel](../docs/protocol/tunnels.md#three-relays). With the three in the order of their positions, G, M and F:
+| path | what it is |
+| --- | --- |
+| A, B, A | The guard is the far end, against promise 2 |
+| A, R, B | The far end takes the cells from the owner's router, and sees the lease: against promise 2 |
+| R, A, B, or A, A, B, or A, B, B | Two hops, in which the far end sees the guard |
 
-| owner | path | who is shown a lease or a blinded key |
+**Two hops can be forced on a router in any network.** Take a large network, and two runs. In one, all relays but R, A and B die. In the other they live, and someone drops the packets between them and these three.
+That takes control of three lines, or of R's alone if A and B are the attacker's. R has the same disk and gets the same packets in both runs. Promise 4 makes it build two hops within 45 s in the first, so it does in the second.
+No rule escapes this, since a rule can read nothing else:
+
+| rule that was considered | why it fails |
+| --- | --- |
+| Only if the network has always been this small | The bug is a larger network that has lost relays, so it mends nothing. And a router with an empty disk has seen only what it was let see |
+| Only if floodfills sign that the others are dead | The floodfills that are left are A and B |
+| Only after a long wait | Promise 4 allows 45 s |
+| Only if the operator asks for it | That cannot be forced, but it leaves the promise broken for everyone else, and is a new feature |
+
+So the choice is between this bug and giving up "there is no short tunnel" ([promise 2](../docs/promises.md#2-no-relays-records-hold-both-the-senders-router-and-the-destination)) for every relay of every network.
+Whoever controls its line would then need two other relays and not three to hold a whole path. Meanwhile the outage is explicit: `status` waits for `relays`, and the relay's own sends are refused with `not_ready`.
+
+A router behind NAT has three relays, and does send. Its messages to such a destination fail with `timeout`. The fault search takes that for a collapse if it lasts over a minute, as in the second redrawn plan of seed 92320108.
+Since a route exists that keeps promise 2, that plan is not counted apart, and the seed fails.
+
+**Attacked.** A second reader does not agree that there is no fix. The first argument gave up three hops for sources too. But only a relay is short of a third, and a relay that has a destination has said with `--public-location` that it does not hide.
+A rule for those alone cannot be forced on a source, a desk or a hidden host. It takes more than a shorter tunnel:
+
+- Guards and far ends must be two sets, each with a member besides any owner, which takes four relays. With three, the guard must be chosen for each peer, and for each floodfill.
+- A restarted relay has two samples of the time, and needs three. Its own clock would have to count.
+
+## A cure that was built, and undone
+
+e73beeaf let a relay that knew only two others build a shorter tunnel, and take its own clock if both confirmed it. With the three in the order of their positions, G, M and F, all tunnels ended at F, so the guard did not depend on the peer.
+
+| owner | path | F takes the cells from |
 | --- | --- | --- |
-| a router that is no relay, as before | G, M, F | M and F |
-| G | M, M, F | F |
-| M | G, G, F | F |
-| F | G, M, F | only F, which is the owner |
+| a router that is no relay, as ever | G, M, F | M |
+| G | M, M, F | M |
+| M | G, G, F | G |
+| F | G, M, F, or M, G, F | either, but it is the owner |
 
-All tunnels end at F, so the guard does not depend on the peer, and no relay is both a guard and a far end. Such a relay takes its own wall clock for the time if both peers confirm it. They cannot set it.
+It worked, in the simulator and on real processes, and no guard was shown a lease. A tester who attacked it on real processes found two faults:
 
-**Why the first argument was wrong.** It said that whoever controls a line could force two hops on any router, since a router cannot tell dead relays from unreachable ones. That is true, but only a relay is short of a third hop,
-and a relay has destinations only with `--public-location`. And whoever controls the line sees all that a guard does already. The second reader thought that guards would have to be chosen for each peer. Letting F be its own far end avoids that.
+- **One relay could name the sender.** Only M's tunnels reached F from G, and the order of the three is public. So F alone, with no timing, knew that it was M who sent to a lease or asked for a blinded key.
+  Three relays and an unlisted router each sent 300 kB, twice, and the bytes between each two addresses were counted. Of the three senders other than F, only M's came to it from G.
+- **Silence forced it.** Among eight live relays, one was let hear only two others. When it was next tried, 20 s later, it sent over such a tunnel, and so it did after a restart.
+  By reading, two hostile bootstrap peers could do the same, and would then hold every path, where it had taken three subnets.
 
-**Two siblings,** found by the author of the cure:
+Only relays with `--public-location` were exposed. But that option gives away where a router's addresses are to those who know them, and does not waive promise 2, which outranks promise 4. So the cure was undone.
+With it went a rule that asked two peers again whose tables differed, since a router with only two peers builds nothing anyway.
 
-- By reading: among three, a far end with a slow line made M a far end too, so that other routers had no middle hop.
-- In the redrawn plan of seed 95208994: a wiped relay asked its two peers for the table while one still held its old key. It waited for ever for a third to decide. Two that differ are now asked again after 10 s.
+**What was kept** is a sibling that the cure's author found by reading. Among three, a far end with a slow line made M a far end too, so that other routers had no middle hop (`RelayRolesTest`).
 
-**Cost.** Two hostile relays that hold such a tunnel need no timing, as [the threat model](../docs/threat-model.md#an-attacker-who-runs-relays) says. Records of the three relays' destinations are kept only by F, and perhaps their owner.
-The search is stricter: it no longer counts apart a restart at one of three relays.
+**To try.** If routers that are no relays took G and M in either order, F could name nobody while any of those is up. The short tunnel could still be forced. The cure also did nothing while a fourth relay was listed
+that forwarded nothing, or for a relay whose own clock was wrong.
 
-**Rerun,** simulated. Seed 92320108 passes. Of the 37 redrawn plans in 42,500 seeds from 95200000 that have a restart among exactly three relays, one showed the second sibling. Seed 95210519 took 55 s, with all paths through one overloaded line of 1 Mbit/s,
-which is [another bug](bug-restart-among-overloaded-relays.md). Seed 95200192 later falls to two relays. [That and two other cases](bug-too-few-working-relays.md) stay open. Nothing was run on real processes.
+## Two relays, and both ends unlisted
 
-**Refused builds in the plan of 92320108.** While four relays were up, owners counted about 590 refused builds a minute. Every path needed the one relay with a line of 1 Mbit/s, which was shedding load, so its tunnels were all due to be replaced,
+The path A, A, B would join them, and keep promise 2 as it is worded. So this too is open, and not impossible. The redrawn plan of seed 95200192 meets it.
+But an unlisted router cannot tell two live relays from a large network of which it is let see two, so the rule would apply to every source, desk and hidden host. Then none of these would be true any more:
+
+| the documents say | with that path |
+| --- | --- |
+| Nothing that chooses a router's hops rests on the word of one subnet | Each relay has only the other as a witness |
+| A guard learns the next hop, and a far end does not learn the guard | Each learns the other. Whoever knows an address reads its gateway, which then names the guard without any attack |
+| Hostile relays at both ends must still match the timing | Their records name the same tunnel |
+
+A second reader agrees that it should not be built: the trial above shows how quickly silence brings such a state about. They do not agree that no fix is possible, since the argument rests on the threat model and not on a promise.
+
+## The plan of seed 92320108
+
+While four relays were up, owners counted about 590 refused builds a minute. Every path needed the one relay with a line of 1 Mbit/s, which was shedding load, so its tunnels were all due to be replaced,
 and each pool tried again within 3 s. Of 1,547 refusals, 775 were acceptances that said "shedding": an owner that has a working tunnel closes such a one, and only the owner counts that as refused.
 The other 772 were declined for a neighbour's quota, which a relay counts in `builds_refused_unread`. The tunnels in use were kept, and under 1% of messages failed meanwhile. So it is waste, at a bounded rate, and was left.

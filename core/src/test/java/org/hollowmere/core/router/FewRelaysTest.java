@@ -8,8 +8,6 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.stream.Refused;
-import org.hollowmere.core.tunnel.client.Tunnel;
-import org.hollowmere.core.tunnel.relay.RelayInstruments;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +21,7 @@ class FewRelaysTest {
     private final VirtualNetwork network = new VirtualNetwork(8, 0);
 
     @ParameterizedTest
-    @CsvSource({"3, 0", "3, 1", "3, 2", "4, 0", "4, 1", "4, 2", "4, 3", "5, 0", "5, 1", "5, 2", "5, 3", "5, 4"})
+    @CsvSource({"4, 0", "4, 1", "4, 2", "4, 3", "5, 0", "5, 1", "5, 2", "5, 3", "5, 4"})
     void aRestartedDestinationIsReachedInTime(int left, int restarted) throws Refused {
         List<Machine> survivors = network.floodfills.subList(0, left);
         Machine home = survivors.get(restarted);
@@ -40,79 +38,32 @@ class FewRelaysTest {
         assertThat(network.now() - restartedAt).isLessThan(45_000);
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
-    void eachOfThreeRelaysReachesEachOther(int from, int to) throws Refused {
+    /** A tunnel has three hops, and none may be its owner, which knows both ends. */
+    @Test
+    void aRelayThatHasOnlyTwoOthersIsNotReadyAndSaysWhy() {
+        Machine home = network.floodfills.getFirst();
+        App app = home.host();
         killAllBut(3);
-        network.run(60_000);
+        network.run(120_000);
 
-        App sender = network.floodfills.get(from).host();
-        assertThat(sender.tell(network.floodfills.get(to).host(), new byte[100]))
-                .isLessThan(5_000);
+        assertThat(app.destination().isReady()).isFalse();
+        assertThat(home.router().status().awaited()).isEqualTo(Awaited.RELAYS);
     }
 
-    /** The other two drop its old key at different times, and no third can settle that. */
+    /** It cannot tell this from a large network of which it is let hear only two. */
     @ParameterizedTest
-    @ValueSource(longs = {0, 1_000, 2_000, 3_000, 4_000, 6_000, 8_000})
-    void oneOfThreeRelaysComesBackWithAnEmptyDisk(long downFor) {
+    @ValueSource(ints = {0, 1, 2})
+    void aRelayThatHasOnlyTwoOthersBuildsNoShortTunnel(int owner) {
+        Machine home = network.floodfills.get(owner);
+        App app = home.host();
         killAllBut(3);
-        network.run(60_000);
-        Machine old = network.floodfills.get(1);
-        network.evict(old.endpoint);
-        network.run(downFor);
+        network.run(120_000);
 
-        App app = old.wipe().open(Seed.generate(network.random));
-        network.run(40_000);
-
-        assertThat(app.destination().isReady()).isTrue();
-    }
-
-    @Test
-    void amongThreeRelaysNoGuardIsShownAnything() {
-        List<App> apps = hostOnEachOfThree();
-
-        Contact farEnd = apps.getFirst().paths.getLast().getLast();
-        for (int i = 0; i < 3; i++) {
-            App app = apps.get(i);
-            assertThat(app.paths).allMatch(path -> path.getLast().id().equals(farEnd.id()));
-            assertThat(app.paths).noneMatch(path -> path.getFirst().id().equals(farEnd.id()));
-            assertThat(app.replicas)
-                    .extracting(Contact::id)
-                    .isSubsetOf(farEnd.id(), network.floodfills.get(i).contact().id());
-        }
-    }
-
-    @Test
-    void aTunnelThatEndsAtItsOwnerCarriesNothingToAnyOtherRouter() {
-        List<App> apps = hostOnEachOfThree();
-
-        for (int i = 0; i < 3; i++) {
-            Tunnel.Outbound tunnel = apps.get(i).tunnels().outbound().getFirst();
-            boolean endsAtOwner = tunnel.endpoint().endpoint().equals(network.floodfills.get(i).endpoint);
-            assertThat(tunnel.hasInnerHop(network.floodfills.getLast().contact()))
-                    .isEqualTo(endsAtOwner);
-        }
-    }
-
-    @Test
-    void shortTunnelsAreReplacedWhenAFourthRelayReturns() {
-        List<App> apps = hostOnEachOfThree();
-
-        Machine fourth = network.floodfills.get(3);
-        network.settle(fourth.endpoint, fourth);
-        fourth.restart();
-        network.run(60_000);
-
-        for (int i = 0; i < 3; i++) {
-            Contact own = network.floodfills.get(i).contact();
-            assertThat(apps.get(i).tunnels().outbound())
-                    .isNotEmpty()
-                    .noneMatch(tunnel -> tunnel.endpoint().id().equals(own.id()));
-            assertThat(apps.get(i).paths.getLast())
-                    .extracting(Contact::id)
-                    .doesNotHaveDuplicates()
-                    .doesNotContain(own.id());
-        }
+        assertThat(app.paths)
+                .allSatisfy(path -> assertThat(path)
+                        .extracting(Contact::id)
+                        .doesNotHaveDuplicates()
+                        .doesNotContain(home.contact().id()));
     }
 
     @Test
@@ -128,29 +79,15 @@ class FewRelaysTest {
     }
 
     @Test
-    void twoPeersCannotSetTheClockOfOneOfThreeRelays() {
-        killAllBut(3);
-        network.run(60_000);
-        Machine home = network.floodfills.getFirst();
-        network.floodfills.subList(1, 3).forEach(machine -> machine.stepWallClock(60_000));
-
-        home.restart();
-        App app = home.open(Seed.generate(network.random));
-        network.run(60_000);
-
-        assertThat(app.paths).isEmpty();
+    @ExpectedToFail("A9: no tunnel can be built with only two other relays")
+    void aDestinationIsReachedThoughOnlyThreeRelaysAreLeft() throws Refused {
+        aRestartedDestinationIsReachedInTime(3, 0);
     }
 
-    /** It would see both the router and the lease. */
     @Test
-    void aRelayThatHasOnlyOneOtherIsNotReadyAndSaysWhy() {
-        Machine home = network.floodfills.getFirst();
-        App app = home.host();
-        killAllBut(2);
-        network.run(120_000);
-
-        assertThat(app.destination().isReady()).isFalse();
-        assertThat(home.router().status().awaited()).isEqualTo(Awaited.RELAYS);
+    @ExpectedToFail("A9: the only other relay would see both the router and the lease")
+    void aDestinationIsReachedThoughOnlyTwoRelaysAreLeft() throws Refused {
+        aRestartedDestinationIsReachedInTime(2, 0);
     }
 
     @Test
@@ -167,34 +104,6 @@ class FewRelaysTest {
         sender.tell(hidden.getLast().host(keys), new byte[100]);
 
         assertThat(network.now() - restartedAt).isLessThan(45_000);
-    }
-
-    @Test
-    @ExpectedToFail("A9: the only other relay would see both the router and the lease")
-    void aDestinationIsReachedThoughOnlyTwoRelaysAreLeft() throws Refused {
-        aRestartedDestinationIsReachedInTime(2, 0);
-    }
-
-    @Test
-    @ExpectedToFail("A9: a relay builds no short tunnel while it knows of a fourth, even one that forwards nothing")
-    void threeRelaysReachEachOtherThoughAFourthForwardsNothing() throws Refused {
-        network.floodfills.get(3).conduct = new RelayInstruments() {
-            @Override
-            public void forward(Onward onward, byte[] buffer, int offset, int length) {}
-        };
-        killAllBut(4);
-        network.run(60_000);
-
-        long start = network.now();
-        network.floodfills.get(0).host().tell(network.floodfills.get(1).host(), new byte[100]);
-
-        assertThat(network.now() - start).isLessThan(45_000);
-    }
-
-    private List<App> hostOnEachOfThree() {
-        killAllBut(3);
-        network.run(60_000);
-        return network.floodfills.stream().limit(3).map(Machine::host).toList();
     }
 
     private void killAllBut(int left) {

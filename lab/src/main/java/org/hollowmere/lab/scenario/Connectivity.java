@@ -36,12 +36,12 @@ public final class Connectivity {
     private record Moment(int[] groups, BitSet relays) {
         boolean connects(int one, int other) {
             if (groups[one] == NO_GROUP || groups[one] != groups[other]) return false;
-            return relaysAround(one) >= HOPS;
+            return Math.min(relaysFor(one), relaysFor(other)) >= HOPS;
         }
 
-        long relaysAround(int router) {
+        private long relaysFor(int router) {
             return relays.stream()
-                    .filter(relay -> groups[relay] == groups[router])
+                    .filter(relay -> relay != router && groups[relay] == groups[router])
                     .count();
         }
     }
@@ -106,7 +106,7 @@ public final class Connectivity {
 
     /**
      * The start of the first span, from {@code from} on, throughout which the two are in one group, and it holds three
-     * relays. {@link #NEVER} if there is none.
+     * relays for each. {@link #NEVER} if there is none.
      */
     public long connectedFor(long spanMillis, int one, int other, long from) {
         long since = NEVER;
@@ -119,7 +119,8 @@ public final class Connectivity {
 
     /** How many routers of this one's group, itself included, are outside NAT and forward cells. */
     public long relaysAround(int router, long at) {
-        return moments.floorEntry(at).getValue().relaysAround(router);
+        Moment moment = moments.floorEntry(at).getValue();
+        return moment.relaysFor(router) + (moment.relays.get(router) ? 1 : 0);
     }
 
     private static void apply(State state, Fault fault, SeededRandom seededRandom) {

@@ -84,11 +84,11 @@ class ConnectivityTest {
     }
 
     @Test
-    void theEndsNeedThreeRelaysThatForwardCells() {
-        at(10, new Change.Betray(Change.Betrayal.DROP), 0, 1, 2, 3);
+    void eachEndNeedsThreeOtherRelaysThatForwardCells() {
+        at(10, new Change.Betray(Change.Betrayal.DROP), 0, 1, 2);
         assertThat(connectedFrom(5, 6, 0)).isZero();
 
-        at(20, new Change.Betray(Change.Betrayal.DROP), 4);
+        at(20, new Change.Betray(Change.Betrayal.DROP), 3);
         assertThat(connectedFrom(5, 6, 0)).isEqualTo(NEVER);
     }
 

@@ -37,9 +37,6 @@ final class InitialSync {
 
     private static final long SKIP_SILENT_MILLIS = 4_000;
 
-    /** After this time there may be no third subnet to settle a dispute, and two tables soon become alike. */
-    private static final long ASK_AGAIN_AFTER_MILLIS = 10_000;
-
     /** A question that has had neither an answer nor a timeout. */
     private record Pending(int slice, long subnet) {}
 
@@ -110,13 +107,11 @@ final class InitialSync {
         heardBuckets.set(first, end);
         if (answer.caughtUp()) {
             voters.add(peer);
-            boolean isNews = !asksAgain() || open.needs(table.subnet(peer.endpoint()), first);
             for (int bucket = first; bucket < end; bucket++) {
                 open.add(table.subnet(peer.endpoint()), bucket, verifier.wantedIn(answer, bucket));
                 open.named(bucket).filter(open::isAgreed).forEach(verifier::accept);
             }
-            int slice = first / SLICE_BUCKETS;
-            if (isNews && !isPending(slice) && !isDecided(open, slice)) askSoon();
+            if (!isPending(first / SLICE_BUCKETS) && !isDecided(open, first / SLICE_BUCKETS)) askSoon();
         }
         if (open.areAllDecided()) conclude(open);
         else if (!provisional && heardBuckets.cardinality() == FloodfillTable.BUCKETS) takeIfSmall(open);
@@ -215,8 +210,7 @@ final class InitialSync {
             for (Contact peer : order) {
                 var question = new Pending(slice, table.subnet(peer.endpoint()));
                 int from = buckets(slice)
-                        .filter(bucket ->
-                                open.needs(question.subnet, bucket) || (asksAgain() && open.isDisputed(bucket)))
+                        .filter(bucket -> open.needs(question.subnet, bucket))
                         .findFirst()
                         .orElse(-1);
                 if (from < 0 || !pending.add(question)) continue;
@@ -252,10 +246,6 @@ final class InitialSync {
         if (isAgreed()) return;
         if (!silent.has(peer.id())) askSoon();
         silent.put(peer.id(), true);
-    }
-
-    private boolean asksAgain() {
-        return age() > ASK_AGAIN_AFTER_MILLIS;
     }
 
     private long age() {

@@ -45,11 +45,6 @@ final class TableVotes {
         return !votes.get(bucket).containsKey(subnet) && !isDecided(bucket);
     }
 
-    /** Whether two subnets have given it, and differ. */
-    boolean isDisputed(int bucket) {
-        return votes.get(bucket).size() >= TO_AGREE && !isDecided(bucket);
-    }
-
     boolean isAgreed(RouterInfo floodfill) {
         return votes.get(FloodfillTable.bucket(table.position(floodfill))).values().stream()
                         .filter(named -> named.contains(floodfill))

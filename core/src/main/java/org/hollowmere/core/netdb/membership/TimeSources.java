@@ -36,11 +36,6 @@ public final class TimeSources {
         return caughtUp.getAsBoolean();
     }
 
-    /** Whether this router is a relay that has only two others to ask. */
-    boolean areOnlyTwo() {
-        return isComplete() && relays.isOneOfThree();
-    }
-
     int subnetCount() {
         return Math.max(table.subnetCount(), relays.countedSubnets());
     }

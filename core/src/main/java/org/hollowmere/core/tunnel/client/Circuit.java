@@ -73,8 +73,6 @@ public final class Circuit {
     final List<HopCipher> ciphers = new ArrayList<>();
 
     private final CircuitManager circuits;
-    private final boolean isShort;
-    private final boolean endsAtOwner;
     private final Crypto crypto;
     private final Builder builder;
     private final Timer timeout;
@@ -92,9 +90,7 @@ public final class Circuit {
             boolean inbound,
             RateClass rateClass,
             Builder builder) {
-        assert hops.stream().map(Contact::id).distinct().count() == Onion.HOPS
-                        || circuits.roles().isOneOfThree()
-                : "a tunnel has three different hops";
+        assert hops.stream().map(Contact::id).distinct().count() == Onion.HOPS : "a tunnel has three different hops";
         Environment env = circuits.env();
         this.circuits = circuits;
         this.crypto = env.crypto();
@@ -102,8 +98,6 @@ public final class Circuit {
         this.link = link;
         this.id = env.random().nextLong();
         this.hops = hops;
-        this.isShort = circuits.selector().isShort(hops);
-        this.endsAtOwner = circuits.selector().isSelf(hops.getLast());
         this.inbound = inbound;
         this.rateClass = rateClass;
         this.builder = builder;
@@ -149,8 +143,6 @@ public final class Circuit {
     }
 
     boolean hasInnerHop(Contact router) {
-        // Any other recipient would get the datagram from the owner's own address.
-        if (endsAtOwner) return !router.endpoint().equals(hops.getLast().endpoint());
         return hasGuard(router)
                 || (!circuits.roles().areScarce() && circuits.roles().countsAs(hops.get(1), router));
     }
@@ -160,9 +152,7 @@ public final class Circuit {
     }
 
     void checkRoles() {
-        boolean fits =
-                circuits.roles().tolerate(hops) && (!isShort || circuits.roles().isOneOfThree());
-        if (user != null && !fits) user.onRolesChanged();
+        if (user != null && !circuits.roles().tolerate(hops)) user.onRolesChanged();
     }
 
     /** Has its tunnel replaced, if it has been built. */

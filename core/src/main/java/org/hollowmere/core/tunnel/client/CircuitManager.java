@@ -254,10 +254,6 @@ public final class CircuitManager {
         return guards;
     }
 
-    PathSelector selector() {
-        return selector;
-    }
-
     RelayRoles roles() {
         return selector.roles();
     }

@@ -73,7 +73,6 @@ public final class PathSelector {
      */
     public @Nullable List<Contact> pathFrom(
             Contact guard, RateClass rateClass, List<RelayList.Entry> own, Preference preference) {
-        if (roles.isOneOfThree()) return pathAmongThree(guard, rateClass, preference);
         List<RelayList.Entry> from = roles.areFilledBy(own) ? own : relays.candidates();
         var path = new ArrayList<>(List.of(guard));
         while (path.size() < Onion.HOPS) {
@@ -84,26 +83,6 @@ public final class PathSelector {
             path.add(next.contact());
         }
         return path;
-    }
-
-    /** Whether a path repeats a hop or ends at this router, as only one of three relays may have it. */
-    public boolean isShort(List<Contact> path) {
-        return path.get(0).equals(path.get(1)) || isSelf(path.getLast());
-    }
-
-    public boolean isSelf(Contact router) {
-        return relays.self()
-                .filter(self -> self.contact().endpoint().equals(router.endpoint()))
-                .isPresent();
-    }
-
-    private @Nullable List<Contact> pathAmongThree(Contact guard, RateClass rateClass, Preference preference) {
-        List<RelayList.Entry> all = Stream.concat(relays.candidates().stream(), relays.self().stream())
-                .toList();
-        RelayList.Entry middle = draw(relays.candidates(), rateClass, List.of(guard), Role.MIDDLE, preference);
-        RelayList.Entry farEnd = draw(all, rateClass, List.of(guard), Role.FAR_END, preference);
-        if (farEnd == null || relays.candidates().isEmpty()) return null;
-        return List.of(guard, middle == null ? guard : middle.contact(), farEnd.contact());
     }
 
     private List<RelayList.Entry> withoutWitnesses(List<RelayList.Entry> from) {

@@ -60,7 +60,6 @@ public final class RelayRoles {
     private long midpoint = USUAL_BOUND;
 
     private boolean scarce;
-    private boolean oneOfThree;
 
     /** True for a relay that is one of only two that are no far ends. It has no other middle hop. */
     private boolean farEndsAreMiddles;
@@ -101,13 +100,9 @@ public final class RelayRoles {
         int withMargin = Math.min(count - inRole, 2 * ENOUGH_IN_ROLE);
         guardsBelow = boundLeaving(positions, inRole, withMargin);
         farEndsFrom = boundLeaving(positions, withMargin, inRole);
-        oneOfThree = relays.self().isPresent() && subnetsOf(relays.candidates()) < Onion.HOPS;
-        // It cannot be its own guard, so both relays that are not the far end must serve.
-        if (oneOfThree) guardsBelow = farEndsFrom;
         widenNarrowRoles(capacities);
         scarce = count < SCARCE_BELOW;
-        farEndsAreMiddles = !oneOfThree
-                && capacities.headMap(farEndsFrom).size() == 2
+        farEndsAreMiddles = capacities.headMap(farEndsFrom).size() == 2
                 && relays.self()
                         .filter(self -> position(self.contact()) < farEndsFrom)
                         .isPresent();
@@ -123,7 +118,7 @@ public final class RelayRoles {
 
     /** Whether the network is so large that every router has the same bounds, whichever relays it knows. */
     public boolean areUsual() {
-        return !oneOfThree && guardsBelow == USUAL_BOUND && farEndsFrom == USUAL_BOUND;
+        return guardsBelow == USUAL_BOUND && farEndsFrom == USUAL_BOUND;
     }
 
     /**
@@ -132,14 +127,6 @@ public final class RelayRoles {
      */
     public boolean areScarce() {
         return scarce;
-    }
-
-    /**
-     * Whether this router is one of only three relays. All tunnels then end at the same one, be it this router, and
-     * where that leaves no middle hop the guard is both.
-     */
-    public boolean isOneOfThree() {
-        return oneOfThree;
     }
 
     public boolean allow(Contact relay, Role role) {
