@@ -21,3 +21,6 @@ and were dropped as forgeries with no reply. So the owner never sent its record 
 **Cost.** Up to 256 closed addresses stay in the router's memory. A forged renewal now gets a short reply, as one for an unknown key always did.
 
 **Rerun.** The tester's case, on real processes: 0 of 18, and 0 of 18 with 20 ms on each link. Each first message was delivered, and no lookup was denied.
+
+**Attacked.** Another tester ran that case again: 0 of 18. `twin` on seed 9502 broke no rule, and both routers reported the duplicate. By reading, they found no way for one incarnation to make two ciphertexts of a version, except when the clocks
+go back over midnight, and it then outranks itself. A move between two routers within a second was not run on real processes.

@@ -20,7 +20,7 @@ left to the slower check for those, or the two routers would race. A version tha
 **Three siblings,** found by the author of this cure, by reading:
 
 - **A message could be delivered twice.** A stream that has had no answer starts again at a new incarnation if it first sent after that began. It compared a time from before the step with one from after it.
-  The monotonic clock must now agree.
+  The first cure made the monotonic clock agree, which [was not enough](bug-first-message-twice.md).
 - After a stop of over a minute no replica has the old record, so the versions do fall. An open stream ignored the new incarnation, and its next message took 52 s to fail. A session that is 35 s old now believes any fresh lease set.
 - A duplicate whose version was ahead of the clock was never outranked, so only one of the two routers warned its operator.
 
@@ -29,4 +29,8 @@ A stream that is 35 s old now ends with `peer_restarted` when it sees a duplicat
 
 **What a step still does.** It is outside the assumption about clocks, since times from before it were an hour wrong. Leases from before it keep an `expires_at` that is an hour too late, and version numbers can fall as above.
 
-**Rerun.** The four restarts above, in the virtual network. Each test fails without its cure. Nothing was run on real processes.
+**Rerun.** The four restarts above, in the virtual network. Each test fails without its cure.
+
+**Attacked,** on real processes. Every clock went back by an hour, and owners restarted 0, 15 and 70 s later. Each was reached within 5 s, and announced a version 101 above its last. `all-clocks` and `twin` broke no rule on seed 9502.
+The double delivery was cured only if the sender's clock went back too. By reading, a hostile replica can show an owner a stale signature of its present version, and so make it publish a new one about twice a minute, or at each round of its first 6 s.
+That costs little, and the replica could already ask for the record again. The rewritten `RestartAfterClockStepTest` is stricter: it keeps the case of 70 s and the 45 s, and now needs a delivery.

@@ -91,8 +91,8 @@ The price is a rebuild, counted against the guard, whenever a relay's line stall
 
 ## First contacts around a restart
 
-One is sent again if all of it left over 6 s after the new incarnation began, which is the two clocks' worst error. Those that left sooner still fail with `peer_restarted`. A bounce is no proof, since a relay
-can invent one. How many the rule saves was not measured.
+One was sent again if all of it left over 6 s after the new incarnation began, which is the two clocks' worst error. [That could deliver it twice](bug-first-message-twice.md), so all now fail with `peer_restarted`. A bounce is no proof, since a relay
+can invent one. How many the rule saved was not measured.
 
 ## Where it stands
 

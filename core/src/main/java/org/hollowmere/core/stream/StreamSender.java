@@ -12,7 +12,6 @@ import org.hollowmere.core.stream.HedgingPolicy.Copy;
 import org.hollowmere.core.stream.RouteSelector.Need;
 import org.hollowmere.core.stream.SendBuffer.Slice;
 import org.hollowmere.core.stream.SendScheduler.Progress;
-import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.cell.Nack;
@@ -86,11 +85,6 @@ final class StreamSender {
     private boolean owesEnd;
     private long gatewayQueueAt = Long.MIN_VALUE;
 
-    /** In network time. */
-    private long firstSentAt = Timers.NEVER;
-
-    private long firstSentOnOwnClock = Timers.NEVER;
-
     private long retryAt = Timers.NEVER;
     private @Nullable End end;
 
@@ -145,15 +139,6 @@ final class StreamSender {
     /** Whether anything has been sent or received on this session. */
     boolean mayBeKnownToPeer() {
         return session.counter() > 0 || session.isEstablished();
-    }
-
-    /** Whether nothing was sent before that time on the peer's clock, allowing for the worst error in both clocks. */
-    boolean wasSilentUntil(long time) {
-        // The network time may have gone back since, and our own clock may have stood still in a suspend.
-        long since = time + 2 * NetworkTime.MAX_ERROR_MILLIS;
-        return !session.isEstablished()
-                && firstSentAt > since
-                && firstSentOnOwnClock > env.now() - (env.time().now() - since);
     }
 
     boolean isPeerFull() {
@@ -510,8 +495,6 @@ final class StreamSender {
     }
 
     private int transmit(Route route, @Nullable Ack ack, @Nullable Ask ask, List<Slice> slices) {
-        firstSentAt = Math.min(firstSentAt, env.time().now());
-        firstSentOnOwnClock = Math.min(firstSentOnOwnClock, env.now());
         if (!slices.isEmpty()) routes.onFragmentsSent(route);
         int bytes = 0;
         // Leases triple the size of a receipt. A peer that opened the stream can look them up, at no cost to our line.

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
-import org.hollowmere.core.tunnel.cell.Nack;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which outcome each situation gives. The {@link DeliveryLedger} and the {@link StreamApp} check the promise all along. */
@@ -157,8 +155,8 @@ class OutcomesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5000, false", "6000, true"})
-    void aFirstContactIsSentAgainOnlyIfItProvablyLeftAfterTheRestart(long millisAfter, boolean delivered) {
+    @ValueSource(longs = {5_000, 6_000, 20_000})
+    void aFirstContactIsNotSentAgainHoweverLongAfterTheRestartItLeft(long millisAfter) {
         world.run(30_000);
         bob.restart();
         world.run(millisAfter);
@@ -166,16 +164,16 @@ class OutcomesTest {
         Letter letter = sendAndRun(100, world.lookupMillis + 1);
         world.staleLookup = 0;
         world.run(10_000);
-        assertThat(letter.delivered).isEqualTo(delivered);
-        if (!delivered) assertFailed(letter, Outcome.UNKNOWN, Reason.PEER_RESTARTED);
+        assertFailed(letter, Outcome.UNKNOWN, Reason.PEER_RESTARTED);
     }
 
-    @Test
-    void aFirstContactIsNotSentAgainBecauseTheClocksWentBackBeforeTheRestart() {
+    @ParameterizedTest
+    @ValueSource(longs = {-20_000, 0})
+    void aFirstContactIsNotSentAgainBecauseTheClocksWentBackBeforeTheRestart(long sendersError) {
         bob.mute = true;
         Letter letter = sendAndRun(100, 3_000);
         assertThat(letter.handedAt).isNotEqualTo(DeliveryLedger.NOT_YET);
-        alice.clockError = -20_000;
+        alice.clockError = sendersError;
         bob.clockError = -20_000;
         bob.restart();
         bob.mute = false;
@@ -183,32 +181,6 @@ class OutcomesTest {
         alice.app().send(alice.app().connect(bob.address), 100); // Its lookup shows the restart before any retry.
         world.run(20_000);
         assertFailed(letter, Outcome.UNKNOWN, Reason.PEER_RESTARTED);
-    }
-
-    /** A fragment resent for the old incarnation's sake could arrive while its message still counted as unsent. */
-    @Test
-    void nacksOfWhatWasSentToTheOldIncarnationResendNothingToTheNewOne() {
-        world.run(30_000);
-        var oldLeases = bob.leaseSet(0).leases();
-        bob.restart();
-        world.run(6_000);
-        world.staleLookup = 1;
-        Letter letter = sendAndRun(100, world.lookupMillis + 1);
-        world.staleLookup = 0;
-        var newGateways = bob.leaseSet(0).leases().stream()
-                .map(lease -> lease.gateway().id())
-                .toList();
-        while (!newGateways.contains(world.sentBy(alice, 0).getLast().gateway())) world.run(1);
-        world.run(1);
-
-        long nackedAt = world.now();
-        alice.turn(() ->
-                oldLeases.forEach(lease -> alice.streams().onNack(lease.nackTarget(world.crypto), Nack.UNKNOWN, 0)));
-        world.run(50);
-
-        assertThat(world.sentBy(alice, nackedAt)).isEmpty();
-        world.run(10_000);
-        assertThat(letter.delivered).isTrue();
     }
 
     @Test

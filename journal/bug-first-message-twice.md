@@ -1,0 +1,21 @@
+# A first message was delivered twice if the receiver's time went back and the sender's did not
+
+    Findings: new
+    Status: fixed
+    Test: OutcomesTest
+
+**How it showed.** Found on real processes by a tester of [the cure for versions that are ahead of the clock](bug-versions-ahead-of-the-clock.md). A receiver was handed a first message, and was killed before its answer got out.
+Every clock but the sender's went back by 15 or 20 s, and the receiver restarted. It was handed the message again, in both tries, and the sender heard `delivered`. With no step, or if the sender's clock went back too, it failed with `peer_restarted`.
+
+That is outside the assumption about clocks. But nothing else in "once" needs a clock.
+
+**Cause.** A stream that had had no answer started again at a new incarnation if it had first sent over 6 s after that began. One time was the sender's and the other the receiver's. The model `exactly-once.pml` never had this rule.
+
+**Fix.** The rule is gone. A stream moves to a new incarnation only if it has sent nothing. That also holds if two routers use one key.
+
+**Rejected.** Comparing durations, each on its own clock. A lease set's `age` is counted from its version, which can be ahead of the clock, and a suspend stops the sender's monotonic clock.
+
+**Cost.** A first message that is sent by an old lease set, from 6 to about 30 s after a restart, now fails as `unknown` with `peer_restarted`, as those of the first 6 s did. The application must send it again.
+Lease sets still state their `age`, so that the format is the same, though no sender uses it now.
+
+**Tests.** Two tests of `OutcomesTest` were of the rule itself. One now requires the failure, and the other, about NACKs for fragments that had been sent again, went with it.
