@@ -18,4 +18,6 @@ That is outside the assumption about clocks. But nothing else in "once" needs a 
 **Cost.** A first message that is sent by an old lease set, from 6 to about 30 s after a restart, now fails as `unknown` with `peer_restarted`, as those of the first 6 s did. The application must send it again.
 Lease sets still state their `age`, so that the format is the same, though no sender uses it now.
 
+**Rerun.** The same five tries on real processes. Each message was handed over once, and failed as `unknown`.
+
 **Tests.** Two tests of `OutcomesTest` were of the rule itself. One now requires the failure, and the other, about NACKs for fragments that had been sent again, went with it.

@@ -4,7 +4,7 @@
     Status: open
     Test: StarvedRestartTest, ShortOfCpuTest, PacingTest, RefusedBuildsTest, CongestedTunnelTest, VerifiedRouterInfosTest, StartUpIT
 
-A restart can take over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took 46 s in the last run, where it had taken 76 s.
+A restart can take over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took up to 54 s in the last runs, where it had taken 76 s.
 
 **How it showed.** Row R42 of [the check of the promises](promise-checks.md), in the plans `one-core` and `two-cores`. Each restarted router reopens 13 destinations, and on one core gets about 44 ms of CPU a second.
 
@@ -99,3 +99,4 @@ The simulator still charges all the work: these routers have one core, so their 
 | e8f3111a, the next five draws | 24.9, 22.4, 26.0, 26.3, 23.4 |
 
 So the five passed by chance, and the test now has thirty, which begin with the same five. On real processes at e8f3111a, `one-core` 9501 missed once in eight restarts, with 46.1 s. It had its cores to itself, on a busy machine.
+Seed 7105 missed once too, with 54.0 s, but shared its cores with a build for part of the run.

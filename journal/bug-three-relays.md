@@ -58,7 +58,7 @@ It worked, in the simulator and on real processes, and no guard was shown a leas
   By reading, two hostile bootstrap peers could do the same, and would then hold every path, where it had taken three subnets.
 
 Only relays with `--public-location` were exposed. But that option gives away where a router's addresses are to those who know them, and does not waive promise 2, which outranks promise 4. So the cure was undone.
-With it went a rule that asked two peers again whose tables differed, since a router with only two peers builds nothing anyway.
+With it went a rule that asked two peers again whose tables differed, since a router with only two peers builds nothing anyway. Run again, the restarted relay built no tunnel, and waited for `relays`.
 
 **What was kept** is a sibling that the cure's author found by reading. Among three, a far end with a slow line made M a far end too, so that other routers had no middle hop (`RelayRolesTest`).
 
