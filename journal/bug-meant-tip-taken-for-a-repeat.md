@@ -8,8 +8,13 @@
 
 **Cause.** Two tips with one number were taken to show that the source had not seen the first. But numbers also start again after a deletion. And once two tips shared a number, every later copy of either was hidden for three days, whatever came between.
 
-**Fix.** A deleted tip no longer counts as sharing a number (`alsoAfterAColleagueHasDeletedTheThreadAndItsNumbersHaveStartedAgain`). Tips of different numbers are tied only if no number lies between (`aSourceWhoChangesTheirMindTwiceHasTheLastWordShown`). Both tests failed before.
+**Fix.** Tips of different numbers are never tied. `alsoAfterAColleagueHasDeletedTheThreadAndItsNumbersHaveStartedAgain`, `aSourceWhoChangesTheirMindTwiceHasTheLastWordShown` and `aLastWordIsShownThoughItsFirstCopyWasOnASilentHost` each failed before.
 
-**Cost.** A true repeat is shown twice if two other tips were written in between, which is [an open bug](bug-repeat-cannot-be-told.md). A tip that is shown twice misleads less than a last word that is hidden.
+**What failed.** The first cure still tied consecutive numbers, if another tip that was not deleted had the lower.
+
+**Cost.** A true repeat is shown twice if another tip was written in between, which is [an open bug](bug-repeat-cannot-be-told.md). A tip that is shown twice misleads less than a last word that is hidden.
 
 **Rerun.** The same story, on real processes.
+
+**Attacked.** A second reader broke the first cure on real processes, 2 times of 2. "stop it", with a file, reached only one host, and "publish this" only the other. Once both were back, the source sent "stop it" again, and two hosts confirmed it.
+The desk's thread ended with "publish this", and had nothing unread. With no host paused, or with the present rule, it has all three. The first story held, as did a tip that was sent again after a colleague had deleted it. Those two were run under the first cure.

@@ -5,7 +5,7 @@
     Test: SendingAgainTest
 
 **How it showed.** Found by the author of [resuming without every host](bug-resume-needs-every-host.md), as a cost of that, against T22. It takes two faults: one host is away at the first visit, and the other at the second.
-The tip also doubled if the source wrote something else before resuming, since the two letters then had different numbers.
+The tip also doubled if the source wrote something else before resuming, since the two letters then had different numbers. That part is [still open](bug-repeat-cannot-be-told.md).
 
 **Cause.** The source keeps nothing, so the second upload has a new key, and a desk knew a repeat only by its number, text and item of files.
 
@@ -22,6 +22,6 @@ The numbers [do not always show](bug-repeat-cannot-be-told.md) whether a source 
 
 **Rerun.** `aTipArrivesOnceThoughAllOfItsUploadIsOnASilentHost`, which failed before.
 
-**Attacked.** By its author, with the five tests after that one: another tip in between, a corrected file of the same name and length, a tip that is meant twice, a file that changes between the two readings, and the loss of the first upload.
+**Attacked.** By its author, with the tests after that one: another tip in between (now expected to fail), a corrected file of the same name and length, a tip that is meant twice, a file that changes between the two readings, and the loss of the first upload.
 
 A second reader found, on real processes, that [a tip which was meant twice could be hidden](bug-meant-tip-taken-for-a-repeat.md). By reading only: tips that differ in text, names or bytes are not tied, unless one who has the phrase gives different files one content tag, in their own thread.

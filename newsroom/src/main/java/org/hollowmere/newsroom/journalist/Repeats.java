@@ -27,12 +27,10 @@ final class Repeats {
     /** The earlier tip of the thread that this one repeats. */
     static Optional<Entry> originalOf(Entry tip, ThreadIndex index) {
         if (tip.fingerprint() == 0) return Optional.empty();
-        List<Entry> thread = index.entriesOf(tip.thread());
-        // Only the latest, so that a stranger's letters cannot each cost many passes over their thread.
-        return thread.stream()
+        return index.entriesOf(tip.thread()).stream()
                 .filter(first -> first.fingerprint() == tip.fingerprint())
                 .max(Comparator.comparingLong(Entry::arrival).thenComparing(Entry::id))
-                .filter(first -> isResumed(first, tip) || isSentAgain(first, tip, thread));
+                .filter(first -> isResumed(first, tip) || isSentAgain(first, tip));
     }
 
     /** Each letter with its repeats. */
@@ -66,21 +64,12 @@ final class Repeats {
     }
 
     /**
-     * A source who could see the first meant to send it twice. One who could not has used its number again, for this or
-     * another tip. If any other number lies between, they may have changed their mind twice, and must have the last word.
-     * And if the first is known to be lost or deleted, the journalist must be told of this one.
+     * A source who could not see the first has used its number again. One with a higher number may be meant, and must be
+     * the last word. And if the first is known to be lost or deleted, the journalist must be told of this one.
      */
-    private static boolean isSentAgain(Entry first, Entry tip, List<Entry> thread) {
+    private static boolean isSentAgain(Entry first, Entry tip) {
         if (first.has(Mark.FILES_LOST) || first.has(Mark.DELETED_ELSEWHERE)) return false;
-        if (!areClose(first, tip)) return false;
-        if (first.number() == tip.number()) return true;
-        int lower = Math.min(first.number(), tip.number());
-        return Math.abs(first.number() - tip.number()) == 1
-                && thread.stream()
-                        .filter(other -> !other.reply() && other.fingerprint() != tip.fingerprint())
-                        // A deleted tip's number is free again.
-                        .filter(other -> !other.has(Mark.DELETED_ELSEWHERE))
-                        .anyMatch(other -> other.number() == lower && areClose(other, tip));
+        return first.number() == tip.number() && areClose(first, tip);
     }
 
     /** Numbers start again once a thread has expired. */
