@@ -53,8 +53,10 @@ final class PrintDifferences {
         if (dictionary.containsKey("/Rect")) found |= annotationDiffers(dictionary);
         String kind = dictionary.getOrDefault("/Subtype", "");
         hasStyledOutline |= OUTLINES.contains(kind) && dictionary.containsKey("/BS");
-        if (kind.isEmpty() && dictionary.getOrDefault("/Type", "/Border").equals("/Border"))
-            hasWideStyle |= !dictionary.getOrDefault("/W", "1").matches(THIN);
+        // Viewers ignore a style's type. Fonts and cross-reference streams use the same key for an array.
+        String width = dictionary.getOrDefault("/W", "1");
+        boolean isArray = width.startsWith("[") || (kind.startsWith("/CIDFont") && width.endsWith(" R"));
+        hasWideStyle |= !isArray && !width.matches(THIN);
         for (String use : Set.of("/ViewState", "/PrintState")) {
             hasLayerStates |= dictionary.containsKey(use);
             hasLayersOff |= !dictionary.getOrDefault(use, "/ON").equals("/ON");
