@@ -18,3 +18,5 @@
 The fault was that nobody was told. Both guides and the threat model now say it, and `aReplyThatTheSourceHasDeletedIsErasedForColleaguesToo` replaces the test that was expected to fail.
 
 **Cost.** If the author's desk is lost before a colleague has fetched the reply or a backup has it, nobody has it.
+
+**Third reader.** I agree. T25 forbids what the old test asked for, and the new one asserts the opposite, with the author's copy kept. On real processes, a colleague who came after the erasure got the note and not the reply, and one who came before kept the reply. There is no note if the author's program is [older than the note's token](bug-forged-missing-reply.md).

@@ -15,3 +15,6 @@
 **Cost.** No layout has changed, but the published vector of a reply has. A reply that an older program sealed leaves no note. Against those who know the thread's keys, a reply's token has 128 bits, and not 256. They can still make a false note, as they could by writing a reply and deleting it.
 
 **Rerun.** The same altered host, on real processes.
+
+**Attacked.** A second reader ran the altered host again, and mixed this program with that of 7894c4fb, on real processes: old hosts, an old source, an old author, and old hosts, source and colleague together.
+Each time the reply and its file were read, the source deleted it, and a later visit and a later desk did not get it. That desk had the note unless the author's program was old. By reading only: a tombstone needs only its lock, as before. Nothing was found.

@@ -12,3 +12,5 @@ The advice on a damaged key file, to move it away, had also stopped working: the
 **Fix.** `keys import` marks the name. For a destination, the advice is `keys delete`.
 
 **Cost.** None. **Rerun.** On real processes, `open` is refused and names the file.
+
+**Attacked.** By a second reader, on real processes. A lost import was refused, a second import brought the address back, and `keys delete` freed a damaged key's name. Nothing was found.

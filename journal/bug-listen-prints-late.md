@@ -21,3 +21,5 @@ A program that needs the last check should use the application socket.
 It would be a bug if the sender were told `not_delivered` or `delivered`, or if `listen` began a message late. On real processes, with six messages of 200 KB on two streams behind a blocked pipe, all six failed as `unknown`, and only the one that had been begun in time was printed.
 
 The test that was expected to fail asked for what no program can do. In its place, `listenWithBlockedOutputBeginsNoMessageAfterItsDeadline` requires that a message whose time runs out behind a blocked write is neither printed nor acknowledged.
+
+**Third reader.** I agree, from reading alone. The message was handed over in time, and its sender was told nothing untrue. The old test forbade the end of a write that had begun in time, so the new one asks for less, but for all that is promised.

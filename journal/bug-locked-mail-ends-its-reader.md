@@ -13,3 +13,5 @@
 **Cost.** The reader's requests wait as long as the query. Since each must be answered within 55 s, a lock of over about 45 s still ends a connection that began during it, with `stopped`.
 
 **Rerun.** On real processes, the mail was shown as the lock ended, 7 times of 7. During a lock, a reader that left was replaced within a second, and its successor was still refused the stored label.
+
+**Attacked.** A second reader locked the file on real processes. After 12 s, the reader got its mail and its waiting request was answered. During a lock of 58 s, it got `stopped` at 45 s, and the next reader got all the mail. Nothing was found.

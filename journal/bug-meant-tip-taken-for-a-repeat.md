@@ -17,4 +17,4 @@
 **Rerun.** The same story, on real processes.
 
 **Attacked.** A second reader broke the first cure on real processes, 2 times of 2. "stop it", with a file, reached only one host, and "publish this" only the other. Once both were back, the source sent "stop it" again, and two hosts confirmed it.
-The desk's thread ended with "publish this", and had nothing unread. With no host paused, or with the present rule, it has all three. The first story held, as did a tip that was sent again after a colleague had deleted it. Those two were run under the first cure.
+The desk's thread ended with "publish this", and had nothing unread. With no host paused, or with the present rule, it has all three. The first story held, as did a tip that was sent again after a colleague had deleted it.

@@ -13,3 +13,5 @@
 **Cost.** Each chunk is decrypted once more; that was not timed. Each check asks again for a few chunks of such files, until they expire or are deleted.
 
 **Rerun.** The same altered source, on real processes.
+
+**Attacked.** A second reader ran the altered source again on real processes: no alarm, and no chunk kept. By reading only: an item's name and its chunks' key come from one secret, so a letter with a wrong key cannot make another's files seem lost. Nothing was found.

@@ -17,3 +17,6 @@
 **Cost.** A reader that never reads keeps its connection and its queue, as it could before the damage.
 
 **Rerun.** On real processes, each slow reader got its whole lines and then `stopped`, and `listen` said `storage` and named the file.
+
+**Attacked.** A second reader damaged the last of 25 messages on real processes. `listen` said `storage`, and slow readers got whole lines and then `stopped`, also one that had shut its side for writing.
+If a reader still sends `ack`s, a reset follows `stopped` in place of the end of the file, 3 times of 3. A library that drops its own buffer at a reset, as Python's asyncio does, then loses lines that it had read. Their mail stays stored.

@@ -18,3 +18,5 @@ Notes that had been added to the file were lost too. That broke T48.
 **Attacked.** A second reader read the change, and ran the tester's script again on real processes. Nothing was lost or out of order. `desk read` prints the whole thread, but does not say so when `messages.txt` stays as it was and the new transcript takes a number.
 
 **Since then,** `desk read` says when the transcript took a number. And a draft, which a killed program leaves in plain text, is named `unfinished-….draft` and no longer hidden. The tester who attacked the cure raised both.
+
+A third reader saved a thread four times on real processes, with notes added after the second. The remark came the last two times, named the right file, and left the JSON on standard output whole.
