@@ -26,6 +26,7 @@ public final class RateController {
     private final double firstRate;
     private final long doublingMillis;
     private final RateMeter sent = new RateMeter(1_000);
+    private final RateMeter sentLately = new RateMeter(10_000);
     private double rateAtDecrease;
     private long decreasedAt;
     private long holdUntil = Long.MIN_VALUE;
@@ -59,6 +60,11 @@ public final class RateController {
         return rateAtDecrease * StrictMath.pow(2, (timers.now() - decreasedAt) / (double) doublingMillis);
     }
 
+    /** The part of the present rate that the sender has also kept up over several decreases. */
+    public double sustainedBytesPerSecond() {
+        return Math.min(bytesPerSecond(), sentLately.perSecond(timers.now()));
+    }
+
     /** How long the next datagram must wait. */
     public long delayMillis() {
         return Math.max(0, (long) sendableAt - timers.now());
@@ -66,6 +72,7 @@ public final class RateController {
 
     public void onSent(int bytes) {
         sent.add(bytes, timers.now());
+        sentLately.add(bytes, timers.now());
         if (!isLimiting()) return;
         sendableAt = Math.max(sendableAt, (double) (timers.now() - BURST_MILLIS)) + 1000 * bytes / bytesPerSecond();
     }

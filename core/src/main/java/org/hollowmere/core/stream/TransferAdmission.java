@@ -18,6 +18,12 @@ final class TransferAdmission {
     /** Under a quarter of a message's time, since the rate may be at a peak, and some fragments are sent twice. */
     private static final double SEND_WITHIN_SECONDS = 10;
 
+    /**
+     * While all messages wait, the rate grows until one fits. Shorter ones that pass can keep it from growing, so a
+     * message that they pass has this long at the sustained rate. They may go on taking half of that.
+     */
+    private static final double OVERTAKEN_WITHIN_SECONDS = 20;
+
     private static final long REVIEW_MILLIS = 250;
     private static final int MAX_OFFERS = 256;
 
@@ -28,6 +34,7 @@ final class TransferAdmission {
     private final Map<Address, Long> unsentByPeer = new HashMap<>(2);
     private final Timer review;
     private long recountAt = Long.MIN_VALUE;
+    private int lastAcceptedBytes;
 
     TransferAdmission(StreamEnvironment env, MemoryBudget<?> memory) {
         this.env = env;
@@ -41,8 +48,11 @@ final class TransferAdmission {
         RateController pace = SendBuffer.paceAmong(memory.used() + bytes, env.load());
         // One report may be of a passing queue, and the rate then recovers in time.
         if (!pace.isLimitedRepeatedly()) return true;
-        double needed = bytesUntilSent(stream.peer(), bytes) / SEND_WITHIN_SECONDS;
+        long toSend = bytesUntilSent(stream.peer(), bytes);
+        double needed = toSend / SEND_WITHIN_SECONDS;
         if (needed <= pace.bytesPerSecond()) return true;
+        boolean overtaken = bytes > lastAcceptedBytes;
+        if (overtaken && toSend <= OVERTAKEN_WITHIN_SECONDS * pace.sustainedBytesPerSecond()) return true;
         pace.onWanted(needed);
         env.load().onTransferHeldBack();
         waiting.add(stream);
@@ -53,6 +63,7 @@ final class TransferAdmission {
     void onAccepted(StreamConnection stream, int bytes) {
         if (!SendBuffer.isLong(bytes)) return;
         sending.add(stream);
+        lastAcceptedBytes = bytes;
         if (env.now() < recountAt) unsentByPeer.merge(stream.peer(), (long) bytes, Long::sum);
     }
 

@@ -8,6 +8,7 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,6 +43,23 @@ class TransferTest {
         double kbit = 8.0 * CHUNK * archive.received.size() / (network.now() - start);
         assertThat(kbit).as("the transfer").isGreaterThan(UP_KBIT / 2.0);
         assertThat(waits.get(waits.size() * 9 / 10)).as("the chat").isLessThan(usual + mostAddedMillis);
+    }
+
+    /** They keep the line full, so the rate never grows beyond it, as it does while a lone sender waits. */
+    @Test
+    void aLongMessageFindsRoomBesideShorterOnesThatFillANarrowLine() throws Refused {
+        App sender = network.join(network.bootstrap(), 300).host();
+        Stream shorter = sender.connect(friend);
+        Stream longer = sender.connect(archive);
+        int size = 384 << 10;
+        boolean sent = false;
+        for (int tick = 0; tick < 900 && archive.received.isEmpty(); tick++, network.run(100)) {
+            while (shorter.hasRoomFor(16_384)) shorter.send(new Message(new byte[16_384]));
+            if (tick < 300 || sent || !longer.hasRoomFor(size)) continue;
+            longer.send(new Message(new byte[size]));
+            sent = true;
+        }
+        assertThat(archive.received).hasSize(1);
     }
 
     /** Says how long the message took to arrive. */
