@@ -29,5 +29,8 @@ class BystanderTest {
         }
         network.run(3_000);
         assertThat(friend.received).hasSize(3 * 60);
+        assertThat(heavy.stream().mapToInt(app -> app.received.size()).sum())
+                .as("the transfers were not merely held back")
+                .isGreaterThan(100);
     }
 }

@@ -10,6 +10,8 @@ import org.hollowmere.core.garlic.GarlicSession;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Floods with an address for each stream compete for Bob's places with a conversation that pauses, and with newcomers. */
@@ -43,29 +45,43 @@ class PlaceRenewalTest {
     }
 
     /** The conversation is neither among the idlest, which get the first notices, nor among the busiest. */
-    @Test
-    void norIsItEndedBeforeItsNoticeByStreamsThatGrow() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsItEndedBeforeItsNoticeByStreamsThatGrow(boolean answered) throws Refused {
         for (int i = 0; i < 200; i++) join();
         Stream conversation = converse();
         while (bob.leaseSet(0).preKey().effort() == 0) join();
         bob.mute = true;
+        if (answered) answerTheFlood();
+        int open = bob.streams().count();
+        long grown = 0;
         for (Member member : flood) {
-            for (int route = 0; route < 3; route++, world.run(1)) member.name.askAtNewLease(member.session);
+            for (int route = 0; route < 3; route++) {
+                long before = bob.memory.open.held();
+                member.name.askAtNewLease(member.session);
+                world.run(1);
+                grown += Math.max(0, bob.memory.open.held() - before);
+            }
         }
         bob.mute = false;
 
+        if (answered) assertThat(bob.streams().count()).isLessThan(flood.size() * 3 / 4);
+        else assertThat(bob.streams().count()).isEqualTo(open);
+        assertThat(grown).isGreaterThan(bob.memory.open.groupLimit() / 4);
         assertThat(bob.memory.open.held()).isLessThanOrEqualTo(bob.memory.open.groupLimit());
         assertServed(conversation);
     }
 
-    @Test
-    void norAfterItHasGrownItself() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norAfterItHasGrownItself(boolean answered) throws Refused {
         Stream conversation = converse();
         while (bob.leaseSet(0).preKey().effort() == 0) join();
         world.run(30_000);
         bob.app().send(bob.app().accepted.getFirst(), Message.MAX_DATA);
         world.run(10_000);
         bob.mute = true;
+        if (answered) answerTheFlood();
         for (Member member : flood) member.name.askAtNewLease(member.session);
         world.run(100);
         bob.mute = false;
@@ -74,13 +90,15 @@ class PlaceRenewalTest {
     }
 
     /** Each stream of the flood is used just before it grows. The conversation's stamp is still on its way. */
-    @Test
-    void norWhenItHasJustGrownALittle() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norWhenItHasJustGrownALittle(boolean answered) throws Refused {
         Stream conversation = converse();
         while (bob.leaseSet(0).preKey().effort() == 0) join();
         bob.app().send(bob.app().accepted.getFirst(), 20_000);
         world.run(300);
         bob.mute = true;
+        if (answered) answerTheFlood();
         for (Member member : List.copyOf(flood).subList(0, 40)) {
             for (int route = 0; route < 20; route++) member.name.askAtNewLease(member.session);
             member.name.send(member.session, 1, 10, 0);
@@ -114,9 +132,7 @@ class PlaceRenewalTest {
         while (bob.leaseSet(0).preKey().effort() == 0) join();
         bob.app().send(bob.app().accepted.getFirst(), Message.MAX_DATA);
         bob.mute = true;
-        for (Stream caller : bob.memory.open.holders()) {
-            if (!caller.peer().equals(alice.address)) caller.send(new Message(new byte[100]));
-        }
+        answerTheFlood();
         for (Member member : flood) member.name.askAtNewLease(member.session);
         world.run(100);
 
@@ -202,6 +218,13 @@ class PlaceRenewalTest {
     private void join() {
         var name = new SlowSender(world, bob);
         flood.add(new Member(name, name.open()));
+    }
+
+    /** A stream with a message under way cannot be shrunk, so some must then be ended. */
+    private void answerTheFlood() throws Refused {
+        for (Stream caller : bob.memory.open.holders()) {
+            if (!caller.peer().equals(alice.address)) caller.send(new Message(new byte[100]));
+        }
     }
 
     /** If there is no room, the flood gives up one of its own places. */
