@@ -30,4 +30,15 @@ Each is one run, and "before" has [the lower first rate](bug-surge-onset-delays.
 
 **Cost.** Under lasting congestion a long message may get `no_capacity` after 55 s although it would have arrived. A caller of `Stream` must ask with the size that it will send.
 A lone transfer that fills its line for two minutes, in kbit/s of virtual time, before and after: 1,327 and 1,293 on a line of 2,000 with messages of 512 KiB; on a line of 500, 277 and 305 with 16 KiB, 313 and 313 with 256 KiB, and 278 and 278 with 1 MiB.
-Nothing was run on real processes.
+
+**Attacked,** on real processes, beside a build without the change. Each figure is one run, on a busy machine.
+
+| case | without | with |
+| --- | --- | --- |
+| Messages of 1 MiB, alone on a line of 500 kbit/s | 251 kbit/s | 251 kbit/s |
+| Six byte streams on 128 kbit/s | Five were reset | Two were reset, and the others carried 14 kbit/s each |
+| A tip of 6,000 KiB on 500 kbit/s | 162 s | 170 s |
+| A tip of 1,500 KiB on 128 kbit/s | Not done in 300 s | 256 s |
+| A long message beside shorter ones | Delivered | [Refused, and now mended](bug-long-message-passed-for-ever.md) |
+
+In the `surge` plan, seed 9401, 94 of the crowd's 556 accepted messages [still timed out](bug-transfers-overtaken-by-congestion.md), and 73 others were refused. That plan also restarts their routers. Downloads from a host on a narrow line were only read.

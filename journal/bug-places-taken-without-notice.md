@@ -28,4 +28,6 @@ share of a common pool. When either passed the bound, streams went at once.
 **What lost,** on paper. Refusing all growth would keep a message on a route that has died. Reserving the largest stream's room for each would divide the number of places by ten.
 
 **Cost.** A stream that has shrunk has forgotten which routes failed, as a new one would not know it. In a pool that floods have filled, a smaller destination sells places too, and its newcomers may wait 10 s or its own `connect` be refused, where both used to succeed at once.
-Nothing was run on real processes.
+
+**Attacked** by a second reader. Two minutes of the siege on real processes, with all six attacks, served all 120 messages and 24 visits. Shrinking and the common pool were only read, and no fault was found.
+Three tests had [stopped reaching eviction](changed-tests-transfers.md), and reach it again.

@@ -21,4 +21,7 @@ when [an unrelated change](bug-first-tunnels-lost-priority.md) drew it again. It
 **What it broke.** `aBacklogForOnePeerDoesNotStarveALongMessageToAnother` failed. A decrease starts from the rate in use, and at these rates datagrams are seconds apart, so the meter took a busy sender for idle and each report set it back to 500.
 A sender that waits for its rate now counts as using all of it (`RateController`).
 
-**Cost.** A backlog that begins just after a report takes 8 s longer to reach any given rate, until the limit is lifted after 24 s. A lone transfer that fills its line is as fast as before: see [the figures](bug-crowd-transfers-time-out.md). Nothing was run on real processes.
+**Cost.** A backlog that begins just after a report takes 8 s longer to reach any given rate, until the limit is lifted after 24 s. A lone transfer that fills its line is as fast as before: see [the figures](bug-crowd-transfers-time-out.md).
+
+**Attacked,** on real processes. The promise check's `surge` plan, seed 9401, broke no rule but the stated limit of a mailbox on an old disk. R45, that a surge does not fail other people's messages, held in 2,448 cases.
+A byte stream on a line of 128 kbit/s carried 71, and 52 before. The changes to `RateController` were otherwise only read. Nothing was found.
