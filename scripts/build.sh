@@ -8,6 +8,7 @@ properties=("-Dhollowmere.home=$root")
 use_native() {
     properties+=("-Dhollowmere.libsodium=$root/core/target/native/$1")
     properties+=("-Dorg.sqlite.lib.path=$root/daemon/target/native/org/sqlite/native/$2")
+    properties+=("-Dorg.sqlite.tmpdir=$root/daemon/target/native") # The driver deletes old copies of its library there.
 }
 case $OSTYPE-$HOSTTYPE in # Elsewhere, the system's own libsodium is used.
     linux-gnu*-x86_64) use_native linux64/libsodium.so Linux/x86_64 ;;

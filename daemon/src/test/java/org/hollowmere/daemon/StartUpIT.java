@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.hollowmere.daemon.fixture.Wire;
 import org.hollowmere.node.RouterLoop;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.sqlite.SQLiteJDBCLoader;
 
 /** What a router that is short of CPU cannot afford when it starts. */
 class StartUpIT {
@@ -45,6 +47,23 @@ class StartUpIT {
                 }
             }
         }
+    }
+
+    @Test
+    void itDoesNotTidyTheTemporaryFilesOfOtherPrograms(@TempDir Path temporary) throws Exception {
+        Path others = Files.createFile(temporary.resolve("sqlite-" + SQLiteJDBCLoader.getVersion() + "-other.so"));
+        String listen = "127.0.0.1:" + FreePorts.next();
+        var options = Map.of("HOLLOWMERE_JAVA_OPTS", "-Xlog:class+load -Djava.io.tmpdir=" + temporary);
+        try (Run router =
+                Run.start(options, "router", "--testnet", "--floodfill", "--listen", listen, "--data", data)) {
+            router.awaitLine("Started on UDP port");
+            try (var wire = new Wire(data)) {
+                wire.say("{'id':1,'op':'open','name':'box','mailbox':true}");
+                router.awaitLine(" org.sqlite.jdbc4.JDBC4Statement source:");
+            }
+        }
+
+        assertThat(others).exists();
     }
 
     @Test

@@ -196,8 +196,8 @@ final class NewsroomCommand {
                                     "Take silent hosts to be gone for good. If they are removed, mail that only they have is lost.")
                     boolean abandon,
             // Removes a seized host, which could otherwise answer and never let the others catch up. The gain was not
-            // measured. Off because a
-            // host that answers may have the last copy of confirmed mail. Turn it on only for a host in other hands.
+            // measured. Off because a host that answers may have the last copy of confirmed mail. Turn it on only for
+            // a host in other hands.
             // See journal/bug-abandon-drops-live-host.md.
             @Option(
                             names = "--force",

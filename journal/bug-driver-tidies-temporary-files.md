@@ -1,0 +1,13 @@
+# A desk command printed a stack trace while another program tidied its temporary files
+
+    Findings: new
+    Status: fixed
+    Test: StartUpIT
+
+**How it showed.** The check of the newsroom's promises found it, in one of 3,093 checks of T18. A `desk init` printed a stack trace, and then succeeded. With planted files it showed in 4 rounds of 5.
+
+**Cause.** SQLite's driver deletes old copies of its library from the system's temporary folder, although ours unpacks none. If another program is quicker, it logs the exception.
+
+**Fix.** Both launchers give the driver a folder of the installation's to look in. **Cost.** None.
+
+**Rerun.** The finder tried that setting with planted files, and saw no trace in 3 rounds. The packaged launcher has no test of its own for this, and nobody has attacked the change.
