@@ -40,7 +40,7 @@ So the loss has a fix: keep each sealed message at several other destinations be
 
 ## An attempt that failed: a mirror on the owner's second machine
 
-The code is on the branch `mailbox-attempt`, and not in the product. It keeps the mail while the mirror can be reached. While it cannot, the mailbox must either confirm with one copy, which loses mail, or not confirm, which breaks promise 4. Both were run.
+The code was not kept. It keeps the mail while the mirror can be reached. While it cannot, the mailbox must either confirm with one copy, which loses mail, or not confirm, which breaks promise 4. Both were run.
 
 **What was built,** in about 900 lines of the daemon:
 
@@ -51,7 +51,7 @@ The code is on the branch `mailbox-attempt`, and not in the product. It keeps th
 - The reader always waits for the mirror: to open, to be shown a message, and for the reply to `ack`.
 - A sender's receipt waits for the mirror for at most 10 s, and after that not at all until the mirror has caught up (*semi-synchronous*). In the second variant it waits without limit (*synchronous*): `Mailbox` gives `GroupCommit` `whenCopied` in place of `whenCopiedOrOverdue`.
 
-**What was measured,** on real processes, with that branch's `verify/promises/router/record --seed 31 --mirrors`. Each mailbox's mirror is on the next router with applications, and suffers that router's faults.
+**What was measured,** on real processes, with the attempt's own `verify/promises/router/record --seed 31 --mirrors`. Each mailbox's mirror is on the next router with applications, and suffers that router's faults.
 Each cell is one run, with two or three at a time on three cores. A seed does not fix the scheduling, so the runs of one row did not have quite the same faults. The numbers for R30 count its violations. A dash was not run.
 
 | plan | no mirror | semi-synchronous | synchronous |
@@ -73,7 +73,7 @@ The rows with `--nemesis` also had `--load 0.6 --delay 20`. An earlier run of th
 
 **Its other costs and gaps.** The median receipt on a calm network took 0.8 to 1.3 s, against 0.3 s in the two runs without mirrors. The mailbox needs a second set of tunnels.
 The mirror holds the keys and the plain mail, and its traffic follows each message, so there is a second machine to seize or to find by timing.
-Deletions are remembered for eight days, so an older disk still repeats mail (`ChangeLogTest` on the branch shows it). An empty disk must get the option back along with the keys, or the mailbox does not know to wait.
+Deletions are remembered for eight days, so an older disk still repeats mail (a test of the attempt showed it). An empty disk must get the option back along with the keys, or the mailbox does not know to wait.
 Nobody but its author has read the code.
 
 **What is left.** Promise 4 needs a receipt whichever half is up, so a second copy must be able to go to some router in any half. A fixed few holders cannot do that. Two kinds can, and neither was built:

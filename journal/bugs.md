@@ -6,23 +6,26 @@ The ids are those of the review of that commit. A bug that was found later is "n
 
 | bug | findings |
 | --- | --- |
-| [In a surge, the crowd's own long messages time out and are not refused](bug-crowd-transfers-time-out.md) | new |
-| [In a small network most relays can find a published address at its restart](bug-few-see-every-restart.md) | new |
-| [A holder of backups that becomes a guard is counted twice](bug-holder-counted-twice.md) | new |
-| [A new host's key can put a removal into effect before the mail is copied](bug-host-key-gives-roster-away.md) | new |
+| [A flood that the application answers can end a stream without notice](bug-answered-flood-ends-transfers.md) | new |
+| [A source cannot always do without a card that has a second role](bug-card-cannot-be-spared.md) | new |
+| [In a small network ten relays can find a published address at its restart](bug-few-see-every-restart.md) | new |
+| [Among a dozen relays, a holder of backups is also a far end](bug-holder-as-far-end-among-few.md) | new |
+| [Hosts that know none of the present hosts are believed until one of those reaches them](bug-host-cannot-know-its-successors.md) | new |
+| [One sender's keys can shut out everybody's keyed messages](bug-keys-shut-out-keyed-mail.md) | new |
+| [A large mailbox can take more than 45 s to come back](bug-large-mailbox-starts-late.md) | new |
+| [A line that comes up just after a start shows the router to many relays](bug-late-line-shows-a-start.md) | new |
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
 | [A restart takes too long when routers are starved of CPU](bug-many-destinations-restart.md) | A7 |
-| [An old spare folder that shortens the retention can hide mail early](bug-old-spare-shortens-retention.md) | new |
-| [A flood can still end some streams before they can pay](bug-places-taken-without-notice.md) | new |
+| [A desk cannot always tell a repeated tip from one that was meant twice](bug-repeat-cannot-be-told.md) | new |
 | [A restart among overloaded relays can take over 45 s](bug-restart-among-overloaded-relays.md) | K1 |
 | [Failures that were seen once, and not explained](bug-seen-once.md) | K18 |
 | [An attacker behind a router's own NAT can slow its link to a relay](bug-shared-address.md) | new |
-| [The start of a surge can still delay conversations](bug-surge-onset-delays.md) | new |
+| [A cleaned PDF can show small print that a link's thin border covered](bug-thin-link-border-covers-a-name.md) | new |
 | [A relay that has only two others cannot be reached](bug-three-relays.md) | new |
-| [A tip that is sent again arrives twice if its upload is only on a silent host](bug-upload-on-silent-host-doubles.md) | new |
-| [After the whole network's time has gone back, a restart is slow](bug-versions-ahead-of-the-clock.md) | new |
+| [A long message times out if congestion grows after it was accepted](bug-transfers-overtaken-by-congestion.md) | new |
+| [A spare folder can undo some changes that rosters of version 2 made](bug-version-2-forks-unseen.md) | new |
 | [Filling two unpublished destinations shows whether a third shares their router](bug-visitors-share-memory.md) | new |
-| [Hostile destinations can fill a caller's thread with proof of work](bug-work-fills-the-thread.md) | new |
+| [The pace of proofs of work shows that many destinations share a machine](bug-work-shows-shared-cores.md) | new |
 
 ## No fix is possible
 
@@ -31,19 +34,32 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Promise 4 cannot be kept with under three relays, or with no live address](bug-no-route-at-all.md) | A9 |
 | [A paused virtual machine kept a wrong time for minutes](bug-paused-machine-keeps-wrong-time.md) | A1, F6 |
 | [A host with an old disk can release a held-back tip to a removed journalist](bug-provisional-tip-released.md) | new |
+| [A source's card or guard can match times with a host or a floodfill](bug-second-machine-matches-times.md) | new |
+
+## Not a bug
+
+| bug | findings |
+| --- | --- |
+| [A source who deletes a reply erases it for colleagues who have not fetched it](bug-deleted-reply-lost-to-colleagues.md) | new |
+| [`listen` with blocked output finishes printing a message after its deadline](bug-listen-prints-late.md) | new |
 
 ## Fixed
 
 | bug | findings |
 | --- | --- |
+| [`publish --abandon` dropped a healthy host before its mail was copied](bug-abandon-drops-live-host.md) | new |
+| [`publish --abandon` dropped two running hosts at once, with a tip that they had just confirmed](bug-abandon-drops-two-live-hosts.md) | new |
 | [A stranger could make a relay drop, delay or ignore what it had accepted](bug-accepted-cells-dropped.md) | E6, E7, E8, E10 |
 | [One peer could fill the heap with records of ACKs](bug-ack-records-fill-the-heap.md) | D3 |
+| [After `adopt`, `remove-host 5` removed host 6](bug-adopt-renumbers-hosts.md) | new |
 | [`adopt` could sign a retention that neither folder had](bug-adopt-wrong-retention.md) | new |
 | [A `.b32.i2p` name was not found while its owner was online](bug-alias-denied.md) | new |
+| [A desk or host overwrote the journal of another program's transaction](bug-another-programs-journal-overwritten.md) | new |
 | [The audit blamed a router for the time in which it was frozen](bug-audit-counts-frozen-time.md) | K21 |
 | [Peer backups could be aimed at an address that the attacker had left](bug-backup-amplification.md) | new |
 | [A killed backup left a copy of the desk in its folder](bug-backup-copy-left.md) | B16 |
 | [Restoring the only desk lost confirmed tips](bug-backup-loses-tips.md) | B7 |
+| [A backup left out files that had arrived before a larger one](bug-backup-omits-arrived-files.md) | new |
 | [Two subnets could fill a holder of peer backups](bug-backup-quota.md) | new |
 | [Two applications that both pipelined deadlocked](bug-blocked-acks.md) | H12 |
 | [One address could stop all cells on a link of its choice](bug-builds-starve-a-link.md) | new |
@@ -52,6 +68,8 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Three lying floodfills captured a router's table for good](bug-captured-table.md) | F5 |
 | [A contact card could also be the far end of a source's tunnel](bug-card-as-far-end.md) | new |
 | [One contact card let a minority set an unlisted router's clock](bug-card-chooses-the-clocks.md) | new |
+| [One machine could see a source start, and then its call to the newsroom](bug-card-in-a-second-role.md) | new |
+| [Contact cards saw every restart, and an outage showed a router to most relays](bug-cards-and-new-guards-see-restarts.md) | new |
 | [A hostile host could put a removal into effect before the mail was copied](bug-catch-up-gives-roster-away.md) | new |
 | [A floodfill could choose a digest, and so escape gossip](bug-chosen-digests.md) | new |
 | [Lengths that junk claimed kept real files from a desk](bug-claimed-lengths.md) | G12 |
@@ -61,21 +79,31 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A waiting frame kept its closed tunnel and link in memory](bug-closed-hops-in-memory.md) | E1 |
 | [A closed destination could build tunnels for ever](bug-closed-pool-builds.md) | E11 |
 | [A popular destination behind narrow relays collapsed with no fault](bug-collapse-on-narrow-gateways.md) | K2, Q1, Q2 |
+| [In a surge, the crowd's own long messages timed out and were not refused](bug-crowd-transfers-time-out.md) | new |
 | [Four small faults of the daemon](bug-daemon-small-things.md) | H15 |
+| [A host with one damaged bit said that it had caught up, and the good copy was then removed](bug-damaged-host-caught-up.md) | new |
+| [Damage beside an item, in a host's database, went unnoticed](bug-damaged-rows-unnoticed.md) | new |
 | [Datagrams did not arrive in order](bug-datagram-order.md) | A11 |
 | [Dead saved guards stopped a router for ten minutes at each start](bug-dead-saved-guards.md) | F1 |
+| [A source who deleted replies had a new tip shown before an older reply](bug-deleted-replies-disorder-tips.md) | new |
+| [A reply that the source had deleted left no gap on a colleague's desk](bug-deleted-reply-leaves-no-gap.md) | new |
+| [Acknowledged mail and deleted records stayed in the database file](bug-deleted-rows-stay-on-disk.md) | new |
 | [Delivered messages stayed in memory](bug-delivered-messages-kept.md) | D5 |
 | [A desk was cut off for good from new hosts or new routers](bug-desk-cut-off.md) | G6, B3, J4 |
+| [One wrong bit on a desk lost a file or a letter that both hosts had](bug-desk-damage-never-fetched-again.md) | new |
 | [A desk with four silent guards waited a day](bug-desk-without-reserves.md) | new |
 | [One tunnel's dials took a router's whole thread](bug-dials-take-the-thread.md) | E3 |
+| [A mailbox took different keys for one, and confirmed mail that it did not store](bug-different-keys-taken-for-one.md) | new |
 | [Sending again, as the program advised, doubled a tip](bug-doubled-tip.md) | B12 |
 | [A draft was lost if its page was left while it was being saved](bug-draft-lost-on-leaving.md) | new |
+| [A desk command printed a stack trace while another program tidied its temporary files](bug-driver-tidies-temporary-files.md) | new |
 | [Changes that `adopt` had dropped could take effect at any later time](bug-dropped-roster-returns.md) | new |
 | [Two routers with the same keys could forget each other](bug-duplicate-keys-tie.md) | new |
 | [A network time in 1970 put a floodfill into an endless loop](bug-early-time-loop.md) | F4 |
 | [An ended stream answered ahead of all others](bug-ended-stream-flood.md) | D8 |
 | [An endpoint dropped reserved datagrams for a recipient that worked](bug-endpoint-drops-reserved-datagrams.md) | new |
 | [The epoch missed losses, invented others, and obeyed one host](bug-epoch.md) | G8, K8, K10 |
+| [Events came before the reply to `open`](bug-events-before-open.md) | new |
 | [An erased tip came back under one wrong clock](bug-expired-tip-comes-back.md) | new |
 | [Sources were told untrue things about what the hosts had](bug-false-absence.md) | K9, Z2 |
 | [`not_found` for an address that was online](bug-false-not-found.md) | A4, K14 |
@@ -84,6 +112,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Sources were warned of a loss when hosts had restarted one at a time, or not at all](bug-false-warning-to-sources.md) | new |
 | [A popular address can have too few cache nodes](bug-few-cache-nodes.md) | new |
 | [With half of a network up but under six relays, a restarted destination was never reached](bug-few-relays.md) | K3, Z3 |
+| [A first message was delivered twice if the receiver's time went back and the sender's did not](bug-first-message-twice.md) | new |
 | [Some of a router's destinations got eight tunnels, and others none](bug-first-tunnels-lost-priority.md) | new |
 | [Some earlier fixes had no test](bug-fixes-without-tests.md) | K20 |
 | [`--client` turned client-only mode off](bug-flag-given-twice.md) | H7 |
@@ -91,10 +120,12 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A flood of new streams failed other people's first messages](bug-flood-of-new-streams.md) | new |
 | [Six subnets among fifty set every clock](bug-floodfills-set-every-clock.md) | F7 |
 | [Forcing a new host past a wrong clock could hide the loss of two disks](bug-forced-host-hides-loss.md) | new |
+| [A host could make a desk say that a reply was missing](bug-forged-missing-reply.md) | new |
 | [One hostile host could hide from a source what a removed host and another had lost](bug-forged-takeover.md) | new |
 | [`publish` dropped a silent host that the others had forgotten](bug-forgotten-host-dropped.md) | new |
 | [A forced spare folder dropped a hiring or a retention, and nobody was told](bug-fork-drops-retention.md) | new |
 | [When a peer's gateways were full, messages timed out and were not refused](bug-full-gateways-time-out.md) | Q3 |
+| [A full host vouched for mail that it had no room for](bug-full-host-takes-over.md) | new |
 | [Hosts that could not write could not be read](bug-full-hosts-unread.md) | G9 |
 | [A peer list that was dated in the future never expired](bug-future-peer-list.md) | K7 |
 | [Garbage filled the larger heap](bug-garbage-fills-heap.md) | new |
@@ -103,14 +134,22 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Guides and packages did not do what they said](bug-guides-and-packages.md) | J2, J3, J5, J7 |
 | [One visitor could close a site, and a site could hold its visitor](bug-half-closed-streams.md) | H1 |
 | [Handshakes had bounds for each destination, and none for the router](bug-handshake-memory.md) | new |
+| [An application that died under back-pressure kept its name](bug-hang-up-under-back-pressure.md) | new |
 | [Refusals and junk drove a router to new guards](bug-herding-to-new-guards.md) | V5 |
 | [Slow messages kept long ones out](bug-hoarded-receive-memory.md) | new |
+| [The holders of a router's backups were the far ends of its tunnels](bug-holder-as-far-end.md) | new |
+| [A holder of backups that became a guard was counted twice](bug-holder-counted-twice.md) | new |
+| [A new host's key could put a removal into effect before the mail was copied](bug-host-key-gives-roster-away.md) | new |
 | [A full host never caught up, and one that could not erase froze its warnings](bug-host-upkeep.md) | G14, G17 |
 | [A newsroom's host was a relay and a floodfill, so sources dialled it](bug-host-was-a-floodfill.md) | new |
 | [Idle streams kept newcomers out, and filled the heap](bug-idle-streams.md) | D6, H5 |
+| [Imported keys that were lost before their first use were silently replaced](bug-imported-key-lost-unnoticed.md) | new |
+| [Deleted rows stayed on the disk if the database was a symbolic link](bug-journal-of-a-linked-file.md) | new |
 | [One junk letter stopped every desk for minutes](bug-junk-stalls-desks.md) | G1 |
 | [A kept reply was dropped in silence](bug-kept-reply-dropped.md) | B10 |
 | [A kept reply was sent after a colleague who could open it had been removed](bug-kept-reply-for-removed-colleague.md) | new |
+| [`keys delete` zeroed linked copies of the key](bug-keys-delete-zeroes-links.md) | new |
+| [An empty mailbox refused all mail, because old keys filled its quota](bug-keys-fill-the-mailbox.md) | new |
 | [Under a lasting overload, messages timed out and were not refused](bug-lasting-overload.md) | new |
 | [A router that was frozen just before a write handed a message over late](bug-late-hand-over.md) | A8, D10, K12 |
 | [Three liars that answered last kept the time in doubt](bug-late-liars-renew-the-doubt.md) | new |
@@ -120,32 +159,45 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Tunnels were replaced just as our own line came back](bug-line-returns-tunnels-replaced.md) | new |
 | [Honest applications, within every limit, exhausted the router's heap](bug-local-buffers.md) | H6 |
 | [Without a UTF-8 locale, texts were destroyed and passphrases lost their secret](bug-locale.md) | H3, B5 |
+| [A short lock on the mail file ended a reader that was connecting](bug-locked-mail-ends-its-reader.md) | new |
+| [A host whose disk named only itself was believed at once, and yet said that it had not caught up](bug-lone-host.md) | new |
 | [A stream with much to send timed out while new ones got through](bug-long-message-lags-new-streams.md) | new |
+| [Shorter messages could keep a long one waiting until it was refused](bug-long-message-passed-for-ever.md) | new |
 | [Opening a stranger's long thread ended the desk's program](bug-long-thread.md) | G11 |
 | [A peer could use up a destination's lookups](bug-lookups-used-up.md) | D9 |
 | [A disk that was lost between two receipts could lose a tip with no warning](bug-loss-between-receipts.md) | new |
 | [Lost files, and a source's full disk, were blamed on the hosts being down](bug-lost-files-misreported.md) | B15, K11 |
+| [A site whose key file was missing silently got a new address](bug-lost-key-new-address.md) | new |
 | [One lost packet ended a busy tunnel](bug-lost-lease-ends-tunnel.md) | E9 |
 | [A mailbox lost confirmed mail that was only in SQLite's log](bug-mail-in-the-log.md) | A3, H9, H8 |
 | [A large mailbox exhausted the heap of a Java reader](bug-mailbox-backlog.md) | H4 |
 | [A wrong wall clock made a mailbox store a key twice](bug-mailbox-key-clock.md) | A5, H13 |
+| [An `ack` under a reused label could delete another stream's mail](bug-mailbox-label-reused.md) | new |
 | [A mailbox lost its place at a restart](bug-mailbox-loses-its-place.md) | new |
 | [A mailbox that was taking mail refused its reader](bug-mailbox-opens-late.md) | new |
+| [After one failed read, a mailbox showed its reader nothing for minutes](bug-mailbox-silent-after-failed-read.md) | new |
 | [One address took a router's line with many links](bug-many-links-take-the-line.md) | E4 |
 | [One machine gave one router a floodfill that nobody else used](bug-marked-floodfill.md) | new |
 | [One floodfill tied a source's address to the newsroom](bug-marked-relay.md) | V1 |
+| [A tip that a source meant to send again was hidden as a repeat](bug-meant-tip-taken-for-a-repeat.md) | new |
 | [A peer that confirmed nothing stopped all of a destination's answers](bug-memory-for-sending.md) | D4, H2 |
 | [A session init could name two prekeys](bug-mixed-prekey-ids.md) | D1, X1, X2, D2 |
 | [Programs that could no longer talk to each other had the same version](bug-new-messages-old-version.md) | new |
+| [A newcomer's desk ended the daily notice for tips that it could not open](bug-newcomer-silences-the-notice.md) | new |
 | [One address could push newcomers out of a full table of links](bug-newcomers-evicted-first.md) | new |
 | [A router that found no majority for the time waited an hour](bug-no-majority-for-an-hour.md) | new |
+| [A message got no outcome if its mailbox's `open` failed](bug-no-outcome-after-failed-open.md) | new |
 | [One peer's notices stopped the proof of work for all others](bug-notices-starve-other-work.md) | new |
+| [An old spare folder that shortens the retention could hide mail early](bug-old-spare-shortens-retention.md) | new |
 | [Newsroom files of an older version were called damaged](bug-older-files-called-damaged.md) | J6 |
 | [One contact card chose a newcomer's floodfills](bug-one-contact-card.md) | V3, F8 |
 | [One hostile host of three could keep every letter at one copy](bug-one-host-spoils-the-count.md) | new |
 | [One wrong bit locked a whole desk, and a damaged backup was accepted](bug-one-wrong-bit.md) | J1 |
+| [An address that was opened twice within a second was unreachable for a minute](bug-opened-twice-in-a-second.md) | new |
 | [A message that had got its turn was ended for overflow memory](bug-overflow-ends-reserved-message.md) | new |
 | [The test of the pages crashed now and then, at 55 seconds](bug-pages-test-crashes.md) | new |
+| [A cleaned PDF could show a name that its source had covered](bug-pdf-drawn-as-it-prints.md) | new |
+| [A flood could end some streams before they could pay](bug-places-taken-without-notice.md) | new |
 | [One host could make a desk erase prekeys that tips still needed](bug-prekeys-erased-on-one-hosts-word.md) | G13 |
 | [A router answered a private address](bug-private-address-answered.md) | E12 |
 | [A new network promoted too many floodfills](bug-promotion-draws-twice.md) | new |
@@ -156,41 +208,60 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A server that was found reachable again did not register again](bug-reachable-again-but-unlisted.md) | F10 |
 | [A host said that it had caught up while it lacked a file](bug-refused-chunk.md) | G4 |
 | [One machine found the relay that hosted a known address, at its next restart](bug-relay-restart-unmasks.md) | new |
+| [A removed host said so up to a minute after it had heard](bug-removed-host-warns-late.md) | new |
+| [Hosts that were all dropped at once went on confirming tips](bug-removed-hosts-never-told.md) | new |
 | [Tips were sealed to a journalist whose removal had been published](bug-removed-journalist.md) | B2, G15 |
+| [After a renewal, earlier programs said that someone may be posing as the newsroom](bug-renewal-taken-for-forgery.md) | new |
 | [A replayed link initiation delivered frames twice](bug-replayed-refused-zero-rtt.md) | X3 |
+| [`tip replies --to` saved two files under one name](bug-reply-files-share-a-name.md) | new |
 | [A reply that was sent was reported as failed](bug-reply-reported-as-failed.md) | B11 |
 | [Twelve datagrams a second kept long messages out](bug-reservations-held-by-waiting.md) | D7 |
 | [A reset could cross a byte stream as a clean end](bug-reset-as-clean-end.md) | H14 |
+| [A restore into the old folder was corrupted by the old journal](bug-restore-beside-a-journal.md) | new |
 | [An upload resumed on a later visit only if every host answered](bug-resume-needs-every-host.md) | new |
 | [A mailbox that was restored from a backup told nobody](bug-rollback-unnoticed.md) | new |
+| [A SAM session that closed during a name lookup dropped what was written](bug-sam-close-during-lookup.md) | new |
+| [A SAM client that was run again was refused, since its old session still had the place](bug-sam-closing-session-holds-place.md) | new |
+| [SAM called a name unknown when the lookup had only failed](bug-sam-denies-on-timeout.md) | new |
 | [A SAM datagram session with an IPv6 host stopped the router](bug-sam-ipv6-host.md) | H10 |
+| [A SAM client that was run again destroyed what its last run had written](bug-sam-session-cuts-its-predecessor.md) | new |
 | [A scanner found unlisted routers by their port, and saw them restart](bug-scanner-sees-restarts.md) | new |
+| [`send` did not say that its message might have arrived](bug-send-hides-unknown-outcome.md) | new |
+| [A stranger's files made a desk warn of its own disk](bug-sender-raises-disk-alarm.md) | new |
 | [Records of confirmed messages were not weighed](bug-settled-fragments-not-weighed.md) | new |
 | [Two letters that linked to the same files made them unreadable](bug-shared-files.md) | G5 |
 | [Filling addresses with streams showed which shared a router](bug-shared-memory-links-destinations.md) | new |
 | [An attacker in a router's own /16 could spend its shares at a relay](bug-shared-subnet.md) | new |
+| [With a short list, a source dialled a card that had a second role](bug-short-card-list.md) | new |
 | [Four guards that forwarded nothing stopped a router for good](bug-silent-guards.md) | new |
 | [`publish` dropped a silent host that had the last copy of confirmed mail](bug-silent-host-dropped.md) | new |
 | [A dead host held a download for a minute, and a hostile one for days](bug-slow-download.md) | new |
 | [A new network took 40 s to form](bug-slow-forming.md) | new |
+| [The router hung up on a slow reader](bug-slow-reader-hung-up-on.md) | new |
 | [One slow relay kept a small network from the time](bug-slow-relay-stops-the-clock.md) | F2 |
 | [A source or desk that is short of CPU gives up, with a false reason](bug-slow-router-called-failed.md) | new |
+| [An upload to a slow but steady reader was reset after five minutes](bug-slow-upload-reset.md) | new |
 | [Small holes that a peer could use](bug-small-holes.md) | K19 |
 | [A source dialled every floodfill, the newsroom's own host too](bug-source-dials-floodfills.md) | V2 |
 | [A source was told to try again for a reply's file that no host had](bug-source-not-told-of-lost-files.md) | new |
 | [A source could not tell that a reply was lost](bug-source-not-warned-of-lost-reply.md) | new |
+| [A spare folder could not publish once all its hosts had been replaced](bug-spare-knows-no-host.md) | new |
 | [A spare stick's removal of one journalist could bring back another](bug-spare-removal-undoes-another.md) | new |
+| [After an upgrade, a spare folder undid an earlier removal for good](bug-spare-undoes-unlisted-removal.md) | new |
 | [Whoever knew a `.b32.i2p` name could keep its application from starting](bug-squatted-alias.md) | H11 |
 | [A recipient that took nothing jammed a tunnel for all others](bug-stalled-recipient-jams-tunnel.md) | E5 |
+| [A stand-in could be the far end of an open tunnel](bug-stand-in-as-far-end.md) | new |
 | [Simulated routers found stamps twice as fast as real ones](bug-stand-in-stamps-too-easy.md) | new |
 | [A floodfill, or a failed line, made an unlisted router dial strangers](bug-stand-ins-unmask.md) | new |
 | [Reading a router's status changed what it did](bug-status-changes-the-run.md) | Q4 |
+| [A reader did not learn why its mailbox had stopped](bug-stopped-never-heard.md) | new |
 | [A router that was stopping blamed the site](bug-stopping-blames-site.md) | A10 |
 | [Floodfills told any stranger the address of each router that started](bug-strangers-as-diallers.md) | F3 |
 | [A message timed out although three later ones got through](bug-stream-misses-last-route.md) | new |
 | [A stuck message did not look its peer up every five seconds](bug-stuck-message-no-lookup.md) | new |
 | [A stream stayed stuck for 52 s after many relays died](bug-stuck-stream.md) | Z1, K5 |
 | [The bounds added up to more than the heap](bug-sum-of-bounds.md) | E2, K16 |
+| [The start of a surge could delay conversations](bug-surge-onset-delays.md) | new |
 | [A surge made a destination refuse its ordinary messages](bug-surge-refuses-ordinary-streams.md) | A6 |
 | [A surge stalled conversations](bug-surge-stalls-conversations.md) | K15 |
 | [After a suspend, outcomes came late and messages were handed over late](bug-suspend-and-outcomes.md) | A2, K17 |
@@ -199,15 +270,22 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [One address could keep sources from starting](bug-sync-floods.md) | new |
 | [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](bug-time-lost-with-few-floodfills.md) | F9 |
 | [A tip that nobody deleted moved to "Deleted by others"](bug-tip-set-aside.md) | G7 |
+| [`desk read` overwrote the only copy of a source's earlier messages](bug-transcript-overwritten.md) | new |
+| [Of two `newsroom` commands at once, one undid the other's removal](bug-two-commands-undo-a-removal.md) | new |
 | [The two quickest peers could confirm a wrong time](bug-two-peers-confirm-a-wrong-time.md) | new |
 | [Two programs that sent one upload at once shared its files](bug-two-programs-share-files.md) | new |
 | [A send that was never accepted was answered with `timeout`](bug-unaccepted-send-timed-out.md) | new |
+| [A personal router said "not found" without asking its cards](bug-unasked-cards-false-denial.md) | new |
 | [Strangers captured a router whose bootstrap peers were silent](bug-uninvited-peers.md) | K4 |
 | [`desk delete` erased a tip that nobody had seen](bug-unseen-tip-deleted.md) | B1, K6 |
+| [A tip that was sent again arrived twice if its upload was only on a silent host](bug-upload-on-silent-host-doubles.md) | new |
+| [After the whole network's time has gone back, a restart is slow](bug-versions-ahead-of-the-clock.md) | new |
 | [A suspend of the machine excused failures that had nothing to do with it](bug-void-run-hides-failures.md) | new |
 | [`tip send` advised coming back later, and sent at once](bug-warning-too-late.md) | G16 |
 | [A relay that only watched learnt which published address writes to which](bug-watching-endpoint.md) | V4 |
 | [A link to the web in a cleaned document could name the source](bug-web-links-name-source.md) | new |
 | [One lying gateway held back what was sent to a slow application](bug-window-counts-the-application.md) | new |
 | [A link's window grew for one round too many](bug-window-overshoots.md) | new |
+| [Hostile destinations could fill a caller's thread with proof of work](bug-work-fills-the-thread.md) | new |
 | [Wrong verdicts on NAT after a wipe, and an invented guard](bug-wrong-nat-verdicts.md) | K13 |
+| [Two tests wanted `not_found` from a network that was too young to say it](bug-young-network-in-tests.md) | new |
