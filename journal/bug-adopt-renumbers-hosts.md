@@ -19,3 +19,5 @@ Two copies can still each give one number to a machine. It then means the folder
 **Cost.** Four bytes for each added host, and such a roster has version 4. A host that an earlier program added is adopted under a number from 101 up.
 
 **Rerun.** The first tester's story and both of the second's, on real processes. The two tests for those failed before. With the first cure the story removed the right host, but [that host said so late](bug-removed-host-warns-late.md).
+
+**Attacked again,** by another tester, with the real commands and folders of 550eb3a8. Hosts that it had added got numbers from 101, but [those that it had adopted kept their wrong ones](bug-guessed-numbers-outlast-upgrade.md). Three copies and a full list of changes were only read.

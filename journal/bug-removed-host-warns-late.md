@@ -12,3 +12,5 @@ The spare folder was a wrong guess: its extra commands only moved `publish` to a
 **Fix.** The warnings are made again whenever the roster changes. That goes for those about forks and expiry too. The first wait remains unless [an added host calls](bug-removed-hosts-never-told.md).
 
 **Cost.** None. **Rerun.** That story, on real processes.
+
+**Attacked.** By a tester, by reading only. The digest takes no lock, only a signed roster or prekey changes it, and the upkeep pauses between its rounds. Nothing was found.

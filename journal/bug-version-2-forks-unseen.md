@@ -15,6 +15,8 @@ It can bring back a journalist too, if it had itself signed as high a number by 
 **Partly mended.** Every copy began with roster 1, so a roster that lacks one of its hosts has removed it. The merge infers that if the winner lists all changes since roster 1, and `adopt` does if its folder still has that roster.
 Both have a test that failed before, and held on real processes after an upgrade.
 
+**Attacked.** A tester found, by reading, no roster from which a removal is inferred that nobody signed. On real processes, [`adopt` put several removals into one roster](bug-adopt-removes-hosts-at-once.md).
+
 **Not built.** Inferring every host's removal. A spare's roster that was never published lacks the hosts that were added later, and whoever had it could then drop them with their mail. A host that comes back can read nothing.
 
 **To try.** The second reader does not agree that no fix is possible. The twins show it only for the rosters as they are now signed. The folder keeps its earlier rosters, so its next one could name its ancestors of version 2, and the first hosts.

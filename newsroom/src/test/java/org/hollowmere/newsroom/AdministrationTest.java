@@ -97,6 +97,36 @@ class AdministrationTest {
     }
 
     @Test
+    void aNumberThatAnEarlierProgramGaveAnAdoptedHostIsNotBelieved(@TempDir Path folder) throws Exception {
+        Administration spare = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        Address host = spare.roster().terms().hosts().getLast();
+        Files.delete(spare.hostFile(2));
+        Files.write(folder.resolve("host-3.address"), host.reveal());
+
+        assertThatThrownBy(() -> spare.removeHost(3)).hasMessageContaining("no host 3");
+        assertThat(spare.hosts()).containsEntry(198, host);
+        assertThat(spare.describeHost(198)).contains("not known here");
+        assertThat(spare.addHost()).isEqualTo(201);
+    }
+
+    /** `publish` refuses a roster that removes two. */
+    @Test
+    void adoptRemovesOneAtATimeTheFirstHostsThatVersion2Removed(@TempDir Path folder) throws Exception {
+        Roster first =
+                Administration.create(folder, "The Courier", 3, 30, TODAY).roster();
+        Administration stick = Administration.open(folder, TODAY);
+        Roster removal = ofVersion2(folder, 3, first.terms().hosts().subList(0, 1));
+        new RosterHistory(List.of(removal, first), List.of()).write(stick.rosterFile());
+        stick = Administration.open(folder, TODAY);
+        stick.adopt(first);
+
+        assertThat(stick.history().newestFirst().stream()
+                        .map(roster -> roster.terms().hosts().size())
+                        .distinct())
+                .containsExactly(1, 2, 3);
+    }
+
+    @Test
     void adoptRemovesAFirstHostThatVersion2RemovedButNoneThatItAdded(@TempDir Path folder) throws Exception {
         Administration spare = Administration.create(folder, "The Courier", 2, 30, TODAY);
         Roster first = spare.roster();

@@ -299,12 +299,14 @@ public final class Administration {
         for (Roster step : history.newestFirst().reversed()) {
             if (terms.follows(step.terms())
                     || isReplacedAndUnlisted(step.terms().changes(), own.terms().changes())) continue;
-            Roster.Terms all = terms.withChangesOf(step.terms());
+            Roster.Terms all = terms.withChangesOf(withHostsOf(terms, step.terms()));
             terms = retained.with(all.number(), all.expires(), all.hosts(), all.journalists(), all.changes());
             adopted = adopted.then(next(terms, number++, terms.hosts(), terms.journalists()));
             terms = adopted.newest().terms();
         }
-        for (Address removed : firstHostsRemoved(theirs)) {
+        var unlisted = new ArrayList<>(without(theirs.terms().hosts(), retained.hosts()));
+        unlisted.addAll(firstHostsRemoved(theirs));
+        for (Address removed : unlisted) {
             List<Address> staying = without(terms.hosts(), List.of(removed));
             if (staying.isEmpty() || staying.equals(terms.hosts())) continue;
             adopted = adopted.then(next(terms, number++, staying, terms.journalists()));
@@ -317,6 +319,14 @@ public final class Administration {
                 .flatMap(fork -> hiresLeftOut(fork.terms()))
                 .distinct()
                 .toList();
+    }
+
+    /** So that no host's removal is inferred from the step, since one roster could then remove several. */
+    private static Roster.Terms withHostsOf(Roster.Terms other, Roster.Terms step) {
+        List<Address> hosts = Stream.concat(step.hosts().stream(), other.hosts().stream())
+                .distinct()
+                .toList();
+        return step.with(step.number(), step.expires(), hosts, step.journalists(), step.changes());
     }
 
     /** Every copy began with the first roster. So one that lacks a host of that has removed it, though version 2 does not say so. */

@@ -31,8 +31,12 @@ record HostFiles(Path folder) {
 
     private static final int LAST_MADE_UP = 200;
 
-    private static final String ADDRESS_ONLY = ".address";
-    private static final Pattern NAME = Pattern.compile("host-(\\d+)(\\.key|" + Pattern.quote(ADDRESS_ONLY) + ")");
+    private static final String ADDRESS_ONLY = "adopted";
+
+    /** Earlier programs gave an adopted host the next free number, which may be that of another machine. */
+    private static final String GUESSED = "address";
+
+    private static final Pattern NAME = Pattern.compile("host-(\\d+)\\.(key|" + ADDRESS_ONLY + "|" + GUESSED + ")");
 
     Path keyFile(int number) {
         return folder.resolve("host-" + number + ".key");
@@ -75,12 +79,15 @@ record HostFiles(Path folder) {
             for (Path file : files.toList()) {
                 Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
                 if (!name.matches()) continue;
+                int number = Integer.parseInt(name.group(1));
+                // Counted down, since people would take 104 for host 4.
+                if (name.group(2).equals(GUESSED) && number < FIRST_MADE_UP) number = LAST_MADE_UP + 1 - number;
                 hosts.put(
-                        Integer.parseInt(name.group(1)),
-                        name.group(2).equals(ADDRESS_ONLY)
-                                ? Encoding.whole(Files.readAllBytes(file), in -> new Address(in.bytes(Id.SIZE)))
-                                : HostKey.parse(Files.readString(file, ISO_8859_1))
-                                        .address());
+                        number,
+                        name.group(2).equals("key")
+                                ? HostKey.parse(Files.readString(file, ISO_8859_1))
+                                        .address()
+                                : Encoding.whole(Files.readAllBytes(file), in -> new Address(in.bytes(Id.SIZE))));
             }
             return hosts;
         } catch (IOException e) {
@@ -92,7 +99,7 @@ record HostFiles(Path folder) {
     }
 
     private void writeAddress(NavigableMap<Integer, Address> hosts, int number, Address host) throws IOException {
-        PrivateFiles.replace(folder.resolve("host-" + number + ADDRESS_ONLY), host.reveal());
+        PrivateFiles.replace(folder.resolve("host-" + number + "." + ADDRESS_ONLY), host.reveal());
         hosts.put(number, host);
     }
 }

@@ -6,6 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Test;
 
 /** Checks the code against the published vectors. What it computed is left in target/, for a deliberate change. */
@@ -29,6 +32,7 @@ class VectorsTest {
                         .link());
         text("journalist card", Example.ada().card());
         hex("roster", Encoding.bytesOf(roster::write));
+        hex("roster 2", Encoding.bytesOf(withAnAddedHost(roster.terms())::write));
         hex("permit", Encoding.bytesOf(Permit.sign(Example.ROOT, roster.terms().number())::write));
         hex("prekey of Ada", Encoding.bytesOf(directory.prekeys().getFirst()::write));
 
@@ -59,6 +63,21 @@ class VectorsTest {
 
         Files.writeString(Path.of("target/newsroom-vectors.txt"), vectors);
         assertThat(PUBLISHED).hasContent(vectors.toString());
+    }
+
+    private static Roster withAnAddedHost(Roster.Terms first) throws Malformed {
+        Address host = Example.address(Example.seed(10));
+        var added = new Changes.Change(Changes.Kind.HOST_ADDED, host, 2, Example.DAY * 86_400_000L, 3);
+        List<Address> hosts =
+                Stream.concat(first.hosts().stream(), Stream.of(host)).toList();
+        return Roster.sign(
+                Example.ROOT,
+                first.with(
+                        2,
+                        first.expires(),
+                        hosts,
+                        first.journalists(),
+                        first.changes().and(List.of(added))));
     }
 
     private void item(String name, Item item) {
