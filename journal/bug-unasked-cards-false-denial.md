@@ -16,3 +16,7 @@ Answering `timeout` where a card was not asked was rejected: a router whose card
 **Cost.** A router with `--client` is again like any unlisted one. It asks a card last, but does ask it for an address that is down, and does not avoid it as a peer's gateway.
 
 **Elsewhere.** [Five liars can still keep a source from a host](bug-card-cannot-be-spared.md).
+
+**Attacked.** By a third reader, on real processes, before and after the cure. Three of six floodfills denied every record, and the other three were the cards. `router --client` found a live address six times of six, three of them with a card dead. Before the cure it said `not_found` in two of those three.
+A source and a desk got through while all cards were up. Soon after one had died, the liars were three of five, and both said that no server could be reached, before the cure and after it. That is [the open bug](bug-card-cannot-be-spared.md).
+Only read: no code of the newsroom shows `not_found` to anyone. `newsroom publish` has an errand's router too, so it passes over its cards as a source does.

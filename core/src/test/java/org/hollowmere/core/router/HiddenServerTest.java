@@ -221,6 +221,23 @@ class HiddenServerTest {
         assertThat(network.now() - startedAt).isLessThan(35_000);
     }
 
+    /** The relays of this network refuse promotion. */
+    @Test
+    @ExpectedToFail("journal/bug-last-floodfill.md")
+    void andWhenOneFloodfillIsLeft() {
+        var network = new VirtualNetwork(4, 8);
+        Machine server = hiddenServer(network, network.floodfills);
+        Seed keys = Seed.generate(network.random);
+        server.host(keys);
+        network.run(60_000);
+
+        network.floodfills.subList(0, 3).forEach(floodfill -> network.cutOff.add(floodfill.endpoint));
+        long startedAt = network.now();
+        server.wipe().host(keys);
+
+        assertThat(network.now() - startedAt).isLessThan(35_000);
+    }
+
     private static void cutOff(Machine server, VirtualNetwork network, long millis) {
         network.cutOff.add(server.endpoint);
         network.run(millis);
