@@ -24,7 +24,10 @@ Before a host is removed, the others read its log from the start, which brings b
 
 **Cost.** The read-back takes about 3 ms more for each item or tombstone, to check its proof. So 100,000 pieces of junk would keep a host from catching up for five minutes after a start.
 
-**Not tried.** A damaged tombstone has no test. By reading, one that cannot be parsed keeps its host from listing or catching up, and the log says so, as it does for a page that SQLite cannot read.
+**Not tried.** By reading, a page that SQLite cannot read keeps its host from listing or catching up, and the log says so.
 The read-back goes through the system's cache, so it may not see damage to what was read lately.
 
 **Rerun.** All five flips on real processes, and one in a letter that nobody had read. All mail was shown.
+
+**Attacked.** On real processes, with a bit flipped in a tombstone's token and digest, a row's position and id, and the index of bodies. [Three faults are mended](bug-damaged-tombstone-stops-host.md), of which this cure had made one, and
+[one is open](bug-damaged-id-erases-sound-mail.md). No deleted tip came back. By reading only, mending leaves sound mail alone: the date comes from the item's own header, which a change of retention does not touch, and a deleted item has no body to mend from.

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host whose disk has damaged some mail does not pass for one that has it. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -126,9 +128,7 @@ class DamagedHostTest {
                             + " WHERE tombstone IS NULL");
             newsroom.start(1);
 
-            Polling.await(
-                    "it has caught up",
-                    () -> newsroom.host(1).status().filter(HostStatus::caughtUp).isPresent());
+            awaitFirstHost(newsroom);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
             assertThat(sql(newsroom, ROWS)).isEqualTo(rows);
@@ -173,6 +173,109 @@ class DamagedHostTest {
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
         }
+    }
+
+    /** The last 32 bytes are the token, and those before them the digest. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 33})
+    void aDamagedTombstoneIsCopiedAgainAndHidesNoOtherTip(int fromEnd, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "deleted");
+            newsroom.sync(ada);
+            var _ = newsroom.connect(ada).delete(List.of(source.thread().id()));
+            newsroom.send(newsroom.newSource(), "tip");
+            newsroom.stop(1);
+            String tombstones = "SELECT hex(tombstone) FROM items WHERE tombstone IS NOT NULL ORDER BY id";
+            List<String> intact = sql(newsroom, tombstones);
+            String last = intact.getFirst().substring(0, intact.getFirst().length() - 2 * (fromEnd - 1));
+            flipLastBit(newsroom, "items", last);
+            assertThat(sql(newsroom, tombstones)).isNotEqualTo(intact);
+            newsroom.start(1);
+
+            newsroom.awaitCaughtUp();
+            loseSecondDisk(newsroom);
+            newsroom.sync(ben);
+            assertThat(FakeNewsroom.texts(ben)).containsExactly("tip");
+            assertThat(sql(newsroom, tombstones)).isEqualTo(intact);
+        }
+    }
+
+    @Test
+    void aHostCatchesUpThoughDamageGaveTwoRowsOnePosition(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            for (String text : List.of("a", "b", "c")) newsroom.send(newsroom.newSource(), text);
+            newsroom.stop(1);
+            String id = sql(newsroom, "SELECT hex(id) FROM items WHERE position = 2")
+                    .getFirst();
+            flipLastBit(newsroom, "items", id + "02");
+            newsroom.start(1);
+
+            loseSecondDisk(newsroom);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("a", "b", "c");
+            assertThat(sql(newsroom, "PRAGMA integrity_check")).containsExactly("ok");
+        }
+    }
+
+    @Test
+    void aDamagedIndexOfBodiesErasesNoTip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip");
+            removeSecondHost(newsroom);
+            newsroom.stop(1);
+            String id = sql(newsroom, "SELECT hex(id) FROM items").getFirst();
+            flipLastBit(newsroom, "sqlite_autoindex_bodies_1", id);
+            newsroom.start(1);
+
+            awaitFirstHost(newsroom);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-damaged-id-erases-sound-mail.md")
+    void aDamagedIdErasesNoTip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip");
+            removeSecondHost(newsroom);
+            newsroom.stop(1);
+            flipLastBit(
+                    newsroom,
+                    "items",
+                    sql(newsroom, "SELECT hex(id) FROM items").getFirst());
+            newsroom.start(1);
+
+            awaitFirstHost(newsroom);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    private static void awaitFirstHost(FakeNewsroom newsroom) throws Exception {
+        Polling.await(
+                "it has caught up",
+                () -> newsroom.host(1).status().filter(HostStatus::caughtUp).isPresent());
+    }
+
+    /** Wherever these bytes are in the first page of a table or an index, behind SQLite's back. */
+    private static void flipLastBit(FakeNewsroom newsroom, String tree, String hex) throws Exception {
+        String find = "SELECT rootpage FROM sqlite_schema WHERE name = '" + tree + "'";
+        int page = Integer.parseInt(sql(newsroom, find).getFirst());
+        int size = Integer.parseInt(sql(newsroom, "PRAGMA page_size").getFirst());
+        Path file = newsroom.disk(1).resolve("host.db");
+        byte[] bytes = Files.readAllBytes(file);
+        byte[] sought = HexFormat.of().parseHex(hex);
+        for (int end = (page - 1) * size + sought.length; end <= page * size; end++) {
+            if (Arrays.equals(bytes, end - sought.length, end, sought, 0, sought.length)) bytes[end - 1] ^= 1;
+        }
+        Files.write(file, bytes);
     }
 
     private static String worthlessProofs(FakeNewsroom newsroom) throws Exception {

@@ -72,6 +72,8 @@ public final class HostStore implements Closeable {
             int chunks,
             @Nullable Deletion deletion) {}
 
+    private record Body(long proof, byte[] bytes) {}
+
     private final NewsroomId newsroom;
     private final Database database;
     private final ChunkFiles files;
@@ -148,12 +150,13 @@ public final class HostStore implements Closeable {
 
     /** An item that the disk has damaged is forgotten, so that it is copied again. A damaged row is mended from it. */
     synchronized Optional<Response.Found> get(ItemId id) throws IOException {
-        record Body(long proof, byte[] bytes) {}
-        Optional<Body> body = database.first(
-                "SELECT proof, item FROM bodies JOIN items USING (id) WHERE id = ?",
-                row -> new Body(row.getLong(1), row.getBytes(2)),
-                id);
-        if (body.isEmpty() && state(id).map(State::deleted).orElse(true)) return Optional.empty();
+        Optional<Body> body = body(id);
+        if (body.isEmpty()) {
+            if (state(id).map(State::deleted).orElse(true)) return Optional.empty();
+            // A body that only its index has lost could be neither read nor erased.
+            database.update("REINDEX bodies");
+            body = body(id);
+        }
         try {
             if (body.isEmpty()) throw new Malformed("its body is missing");
             Item item = Item.read(new WireReader(body.get().bytes), newsroom);
@@ -177,11 +180,17 @@ public final class HostStore implements Closeable {
     synchronized void mendIndexes() throws IOException {
         if (database.isSound("items")) return;
         database.transaction(() -> {
-            database.update("REINDEX items");
-            // The damage may be to a row's own id or position.
+            // REINDEX would fail if two rows had the same position. Readers start again in any case, in the new run.
+            database.update("CREATE TEMP TABLE saved AS SELECT * FROM items NOT INDEXED ORDER BY position");
+            database.update(
+                    "UPDATE saved SET position = ? + rowid, kind = ifnull(kind, 0), proof = ifnull(proof, 0)",
+                    position);
+            database.update("DELETE FROM items");
+            database.update("INSERT OR IGNORE INTO items SELECT * FROM saved");
+            database.update("DROP TABLE saved");
+            // The damage may be to a row's own id.
             database.update("DELETE FROM bodies WHERE id NOT IN (SELECT id FROM items)");
             position = Math.max(position, database.number("SELECT max(position) FROM items"));
-            database.update("UPDATE items SET position = ? WHERE position <= 0", ++position);
         });
         onDamage.run();
     }
@@ -296,7 +305,42 @@ public final class HostStore implements Closeable {
         database.close();
     }
 
+    private Optional<Body> body(ItemId id) throws IOException {
+        return database.first(
+                "SELECT proof, item FROM bodies JOIN items USING (id) WHERE id = ?",
+                row -> new Body(row.getLong(1), row.getBytes(2)),
+                id);
+    }
+
     private synchronized List<Change> changes(long after, String condition, List<?> values) throws IOException {
+        try {
+            return readChanges(after, condition, values);
+        } catch (IOException _) {
+            forgetUnreadableTombstones();
+            return readChanges(after, condition, values);
+        }
+    }
+
+    /** One of them would keep everyone from reading the log past it. */
+    private void forgetUnreadableTombstones() throws IOException {
+        record Row(ItemId id, byte[] tombstone) {}
+        for (Row row : database.query(
+                "SELECT id, tombstone FROM items WHERE tombstone IS NOT NULL",
+                found -> new Row(new ItemId(found.getBytes(1)), found.getBytes(2)))) {
+            try {
+                var _ = Encoding.whole(row.tombstone, Tombstone::read);
+            } catch (Malformed _) {
+                if (body(row.id).isEmpty()) forgetDamaged(row.id);
+                else {
+                    // It still has its body, so it was never deleted.
+                    database.update("UPDATE items SET tombstone = NULL WHERE id = ?", row.id);
+                    onDamage.run();
+                }
+            }
+        }
+    }
+
+    private List<Change> readChanges(long after, String condition, List<?> values) throws IOException {
         var all = new ArrayList<Object>(values);
         all.add(after);
         all.add(Response.Listing.PAGE);
