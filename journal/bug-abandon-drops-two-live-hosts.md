@@ -15,3 +15,5 @@ That happened in 2 of the 3 runs in which host 3 was still copying. One run with
 **Cost.** One more reading of the store for each host that leaves, with or without `--abandon`.
 
 **Rerun.** The same case three times on real processes, and the move with a dead and a restarted host. All kept the tip.
+
+**Attacked.** The first case once more on real processes, which kept the tip. The rest was only read, and nothing was found.
