@@ -21,3 +21,9 @@ Lease sets still state their `age`, so that the format is the same, though no se
 **Rerun.** The same five tries on real processes. Each message was handed over once, and failed as `unknown`.
 
 **Tests.** Two tests of `OutcomesTest` were of the rule itself. One now requires the failure, and the other, about NACKs for fragments that had been sent again, went with it.
+
+**Attacked,** on real processes. A receiver was killed and restarted, twice. Plain senders, SOCKS clients and SAM sessions that held its old lease set called it from 0, 4, 8, 12, 16, 22 and 28 s later, and tried again on failure.
+All 42 got through, within 6.3 s of the restart or 1.3 s of their first try, and none needed a third. The 37 plain messages had true outcomes, and nothing arrived twice.
+The cost is as stated, and SOCKS and SAM pass it on: a first try at 8 or 12 s, and in one round at 16, got `peer_restarted` or SOCKS reply 4. With the change taken out, those succeeded.
+So promise 4 is kept for a sender that tries again, as it always had to in the first 6 s. `tip` does that itself: eight tips that began 0 to 15 s after both hosts were killed each got two receipts, and were shown once.
+Those sources were new, so only a floodfill could have given them an old lease set. The clocks were not stepped again.

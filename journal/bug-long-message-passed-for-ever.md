@@ -25,4 +25,7 @@ On a narrow line, a destination that kept sending messages of 16 KiB to one peer
 - On paper: serving the waiting messages in order. Under other people's congestion, one that can never go would then stop all that could.
 
 **Cost.** In a surge of messages of mixed lengths, 16 to 64 KiB, 23 and 18 now [time out](bug-transfers-overtaken-by-congestion.md) in a minute, where 6 did. About 440 are confirmed, where 490 were.
-A message that needs over 20 s of the whole line still waits for the shorter ones to pause. Beside them it would have needed over 40 s of the 47 that it has.
+A message that needs over 20 s of the whole line still waits for the shorter ones to pause. Beside them it would have needed over 40 s of the 47 that it has. That is [an open bug](bug-longest-messages-lose-to-shorter.md).
+
+**Attacked,** on real processes. The first case held: 42, 30 and 30 s. So did 512 KiB on 300 kbit/s, and 768 and 880 KiB on 500, though two of those five took 80 s with the wait for room.
+No shorter message failed or was refused, and the longest wait of one was 37 s. Still longer messages fail, as they did before. Shorter ones to several peers at once were not tried.

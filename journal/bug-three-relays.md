@@ -62,6 +62,9 @@ With it went a rule that asked two peers again whose tables differed, since a ro
 
 **What was kept** is a sibling that the cure's author found by reading. Among three, a far end with a slow line made M a far end too, so that other routers had no middle hop (`RelayRolesTest`).
 
+**Attacked.** Another tester compared the code with that before e73beeaf, and found nothing left of the short tunnels or the own clock. The lab's `Connectivity` and its test are as they were, and `FewRelaysTest` has only gained.
+On real processes, a relay that was let hear two of seven others, and was restarted, had no tunnel after 81 s and waited for `relays`.
+
 **To try.** If routers that are no relays took G and M in either order, F could name nobody while any of those is up. The short tunnel could still be forced. The cure also did nothing while a fourth relay was listed
 that forwarded nothing, or for a relay whose own clock was wrong.
 

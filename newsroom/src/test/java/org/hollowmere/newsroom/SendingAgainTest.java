@@ -461,15 +461,23 @@ class SendingAgainTest {
     void alsoIfTheSourceWroteSomethingElseInBetween(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            SourceKeys source = sendOnlyToTheFirstHost(newsroom);
-            newsroom.send(source, "something else");
-            newsroom.send(source, "tip", FILE);
-            newsroom.send(source, "last");
-            newsroom.network.tap = (_, _, _) -> {};
-            newsroom.awaitCaughtUp();
-            newsroom.sync(ada);
+            sendAgainAfterSomethingElse(newsroom, ada);
 
             assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("tip", "something else", "last");
+        }
+    }
+
+    @Test
+    void butThenNothingIsLostOrCalledMissing(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = sendAgainAfterSomethingElse(newsroom, ada);
+
+            assertThat(FakeNewsroom.texts(ada))
+                    .containsOnly("tip", "something else", "last")
+                    .containsOnlyOnce("something else", "last")
+                    .hasSizeLessThanOrEqualTo(4)
+                    .endsWith("last");
             assertThat(Export.write(ada, source.thread().id(), root.resolve("saved")))
                     .noneMatch(Export.Saved::afterGap);
             assertThat(ada.inbox().threads().getFirst().unread()).isZero();
@@ -614,6 +622,18 @@ class SendingAgainTest {
         cutOff(newsroom, 2);
         sendAndDie(newsroom, source, "tip");
         cutOff(newsroom, 1);
+        return source;
+    }
+
+    private static SourceKeys sendAgainAfterSomethingElse(FakeNewsroom newsroom, JournalistStore desk)
+            throws Exception {
+        SourceKeys source = sendOnlyToTheFirstHost(newsroom);
+        newsroom.send(source, "something else");
+        newsroom.send(source, "tip", FILE);
+        newsroom.send(source, "last");
+        newsroom.network.tap = (_, _, _) -> {};
+        newsroom.awaitCaughtUp();
+        newsroom.sync(desk);
         return source;
     }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transfer that fills a home line, and a chat over the same line, with real tunnels, links and credits under them. */
 @Tag("slow")
@@ -48,12 +49,27 @@ class TransferTest {
     /** They keep the line full, so the rate never grows beyond it, as it does while a lone sender waits. */
     @Test
     void aLongMessageFindsRoomBesideShorterOnesThatFillANarrowLine() throws Refused {
+        sendBesideShorterOnes(384 << 10, 900);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-longest-messages-lose-to-shorter.md")
+    void alsoIfItNeedsMoreThanHalfOfTheLine() throws Refused {
+        sendBesideShorterOnes(768 << 10, 1_400);
+    }
+
+    @Test
+    void aloneThatMessageArrives() throws Refused {
+        App sender = network.join(network.bootstrap(), 300).host();
+        assertThat(sender.tell(archive, new byte[768 << 10])).isLessThan(45_000);
+    }
+
+    private void sendBesideShorterOnes(int size, int ticks) throws Refused {
         App sender = network.join(network.bootstrap(), 300).host();
         Stream shorter = sender.connect(friend);
         Stream longer = sender.connect(archive);
-        int size = 384 << 10;
         boolean sent = false;
-        for (int tick = 0; tick < 900 && archive.received.isEmpty(); tick++, network.run(100)) {
+        for (int tick = 0; tick < ticks && archive.received.isEmpty(); tick++, network.run(100)) {
             while (shorter.hasRoomFor(16_384)) shorter.send(new Message(new byte[16_384]));
             if (tick < 300 || sent || !longer.hasRoomFor(size)) continue;
             longer.send(new Message(new byte[size]));

@@ -165,6 +165,10 @@ class OutcomesTest {
         world.staleLookup = 0;
         world.run(10_000);
         assertFailed(letter, Outcome.UNKNOWN, Reason.PEER_RESTARTED);
+
+        Letter next = alice.app().send(alice.app().connect(bob.address), 100);
+        world.run(5_000);
+        assertThat(next.delivered).as("the application's next try").isTrue();
     }
 
     @ParameterizedTest
