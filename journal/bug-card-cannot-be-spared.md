@@ -6,7 +6,7 @@
 
 If a source's contact cards are floodfills, or nearly all are far ends, one of them may see the source start and then its call to the newsroom. Or five lying floodfills can keep it from a host. Give sources a long list, of routers that are no floodfills.
 
-**How it showed.** As what is left of [short lists](bug-short-card-list.md) and of [the false denial](bug-unasked-cards-false-denial.md), in virtual time.
+**How it showed.** The tester who wrote the cure found it, as what is left of [short lists](bug-short-card-list.md) and of [the false denial](bug-unasked-cards-false-denial.md), in virtual time.
 
 - **Under two cards are in low positions.** A source begins through two subnets, so it dials one that may be the host's endpoint. A host that has the same cards avoids them as far ends.
 - **Half of the replicas are its cards or guards.** They get the lookup of a host that is down, after 3 s. If all are, they get every lookup.

@@ -8,12 +8,15 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | --- | --- |
 | [A flood that the application answers can end a stream without notice](bug-answered-flood-ends-transfers.md) | new |
 | [A source cannot always do without a card that has a second role](bug-card-cannot-be-spared.md) | new |
+| [A damaged id makes a host erase a letter that is intact](bug-damaged-id-erases-sound-mail.md) | new |
 | [In a small network ten relays can find a published address at its restart](bug-few-see-every-restart.md) | new |
 | [Among a dozen relays, a holder of backups is also a far end](bug-holder-as-far-end-among-few.md) | new |
 | [Hosts that know none of the present hosts are believed until one of those reaches them](bug-host-cannot-know-its-successors.md) | new |
 | [One sender's keys can shut out everybody's keyed messages](bug-keys-shut-out-keyed-mail.md) | new |
 | [A large mailbox can take more than 45 s to come back](bug-large-mailbox-starts-late.md) | new |
+| [A router does not come back while one floodfill is left and no relay may become one](bug-last-floodfill.md) | new |
 | [A line that comes up just after a start shows the router to many relays](bug-late-line-shows-a-start.md) | new |
+| [On a narrow line, the longest messages fail beside a flow of shorter ones](bug-longest-messages-lose-to-shorter.md) | new |
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
 | [A restart takes too long when routers are starved of CPU](bug-many-destinations-restart.md) | A7 |
 | [A desk cannot always tell a repeated tip from one that was meant twice](bug-repeat-cannot-be-told.md) | new |
@@ -51,6 +54,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [`publish --abandon` dropped two running hosts at once, with a tip that they had just confirmed](bug-abandon-drops-two-live-hosts.md) | new |
 | [A stranger could make a relay drop, delay or ignore what it had accepted](bug-accepted-cells-dropped.md) | E6, E7, E8, E10 |
 | [One peer could fill the heap with records of ACKs](bug-ack-records-fill-the-heap.md) | D3 |
+| [`adopt` signed a roster that `publish` refused for good](bug-adopt-removes-hosts-at-once.md) | new |
 | [After `adopt`, `remove-host 5` removed host 6](bug-adopt-renumbers-hosts.md) | new |
 | [`adopt` could sign a retention that neither folder had](bug-adopt-wrong-retention.md) | new |
 | [A `.b32.i2p` name was not found while its owner was online](bug-alias-denied.md) | new |
@@ -83,6 +87,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Four small faults of the daemon](bug-daemon-small-things.md) | H15 |
 | [A host with one damaged bit said that it had caught up, and the good copy was then removed](bug-damaged-host-caught-up.md) | new |
 | [Damage beside an item, in a host's database, went unnoticed](bug-damaged-rows-unnoticed.md) | new |
+| [One flipped bit kept a host from listing or from catching up, or erased a sound letter](bug-damaged-tombstone-stops-host.md) | new |
 | [Datagrams did not arrive in order](bug-datagram-order.md) | A11 |
 | [Dead saved guards stopped a router for ten minutes at each start](bug-dead-saved-guards.md) | F1 |
 | [A source who deleted replies had a new tip shown before an older reply](bug-deleted-replies-disorder-tips.md) | new |
@@ -131,6 +136,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Garbage filled the larger heap](bug-garbage-fills-heap.md) | new |
 | [A flood's heavy streams outlived honest ones that had grown a little](bug-growth-ends-light-streams.md) | new |
 | [Two failures a day apart unseated a guard](bug-guard-unseated-by-two-failures.md) | new |
+| [A folder that had adopted under an earlier program still removed the wrong host](bug-guessed-numbers-outlast-upgrade.md) | new |
 | [Guides and packages did not do what they said](bug-guides-and-packages.md) | J2, J3, J5, J7 |
 | [One visitor could close a site, and a site could hold its visitor](bug-half-closed-streams.md) | H1 |
 | [Handshakes had bounds for each destination, and none for the router](bug-handshake-memory.md) | new |

@@ -1,6 +1,6 @@
 # What the fixes after `557cbaf4` cost
 
-2027-01-05. **Simulated**, at 400 routers. Each later commit ran alternately with `557cbaf4` on a quiet machine, with seeds 2701 to 2703. Each cell is the range of the three runs. Commits after `934fa60e` were not measured.
+2027-01-05. **Simulated**, at 400 routers. Each later commit ran alternately with `557cbaf4` on a quiet machine, with seeds 2701 to 2703. Each cell is the range of the three runs. Later commits are [below](#later-fixes).
 
     ./hollowmere sim scenarios/NAME.json --routers 400 --duration 300 --seed 2701 --crypto stand-in --out out    # 540 s for restart
 
@@ -19,3 +19,17 @@
 
 Seed for seed, the p99 of the first three scenarios is 4 to 22% higher at `934fa60e`. No unexcused message failed, and no promise was broken, in any run. The simulations themselves took 1.5 times the CPU.
 The fixes were not measured one by one. Each `bug-*.md` gives what is known of its own cost. A real router's memory and start have not been compared yet.
+
+## Later fixes
+
+2027-01-06. The same command and seeds, with the two commits run alternately. `restart` and `idle` were not run. No unexcused message failed, and no promise was broken.
+
+| | | `7894c4fb` | `338c7f5d` |
+| --- | --- | --- | --- |
+| `everyday` | p50, ms | 616 to 704 | 635 to 656 |
+| | p99, ms | 1,367 to 1,563 | 1,383 to 1,501 |
+| | packets per router a second | 60 to 64 | 59 to 64 |
+| `outage` | p99, ms | 2,878 to 3,108 | 2,809 to 3,361 |
+| | packets per router a second | 173 to 177 | 174 to 176 |
+
+Seed for seed, the p99 moved by -4 to +8%. The simulator has no disks, so this says nothing of [erasing deleted rows](bug-deleted-rows-stay-on-disk.md) or of a host's reading back its store.
