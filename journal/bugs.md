@@ -75,6 +75,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [One machine could see a source start, and then its call to the newsroom](bug-card-in-a-second-role.md) | new |
 | [Contact cards saw every restart, and an outage showed a router to most relays](bug-cards-and-new-guards-see-restarts.md) | new |
 | [A hostile host could put a removal into effect before the mail was copied](bug-catch-up-gives-roster-away.md) | new |
+| [The checker dated a pause from before the router had stopped](bug-checker-dates-a-pause-early.md) | new |
 | [A floodfill could choose a digest, and so escape gossip](bug-chosen-digests.md) | new |
 | [Lengths that junk claimed kept real files from a desk](bug-claimed-lengths.md) | G12 |
 | [A file that was called cleaned still named the source](bug-cleaned-file-names-source.md) | G3, B6 |

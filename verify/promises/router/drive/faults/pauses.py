@@ -93,9 +93,11 @@ async def freeze_at_write():
     """A SIGSTOP that lands between the router's last look at the clock and its write."""
     with claim(pick(run.ends)) as some:
         for end in some:
+            end.knobs[FREEZE] = 1
+            # The router runs on until its next write, so the pause begins only then.
+            stopped = await until(end.stopped, 20, 0.02)
             with span("pause", end):
-                end.knobs[FREEZE] = 1
-                if await until(end.stopped, 20, 0.02):
+                if stopped:
                     await sleep(63)
                 end.knobs[FREEZE] = 0
                 end.process.send_signal(signal.SIGCONT)
