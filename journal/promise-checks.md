@@ -1,7 +1,7 @@
 # Checks of every promise, on real processes
 
-Each run of [the two checkers](../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit.
-*Kept* means only that no run broke a row. The checkers had 8 to 22 of the machine's 32 cores. **The rest of it was mostly busy**, so none of this shows what an idle machine does.
+Each run of [the two checkers](../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit. The section of 2027-01-06 has the exceptions.
+*Kept* means only that no run broke a row. The checkers had 3 to 22 of the machine's 32 cores. **The rest of it was mostly busy**, so none of this shows what an idle machine does.
 
 Power cuts (R31, T55) were [checked apart](#power-cuts). The checks up to 15a2d0e4 lacked hostile routers and hosts (R60, T54) and hot keys (R37), which [now have plans](#hostile-routers-and-hosts-and-a-popular-address).
 R44 is judged only by the routers' own counters, and R57 only by searching relays' memory and disks.
@@ -27,6 +27,49 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 2c825c9a | router, the 18 default plans | 8201 | R30 |
 | 9cfa9918 | newsroom | 8202 | none |
 | 2c825c9a | router: `hot-key`, `unlisted`, `all-clocks`, `one-core` | 8203 | R30, R42 |
+| 7894c4fb | router, the 18 default plans | 9101 | R30 |
+| 7894c4fb | newsroom | 9101 | none |
+| 7894c4fb | router, the other plans but `calm` | 9101 | R14, R30, R41, R42 |
+| 7894c4fb | router, a custom plan of crashes, losses, pauses and clock steps | 9102 to 9104 | none |
+| 94481485 | router: `unlisted` | 9301 | R30 |
+| 94481485 | router: `surge` | 9401 | R30 |
+| e8f3111a | router: `one-core` | 9501, 7105 | R42, on both |
+| e8f3111a, with the change of 4938ff85 | router: `unlisted` | 9302 | R30 |
+| ccca6f29, with the change of 9bb7e590 | router: `all-clocks`, `twin` | 9502 | none |
+| after ccca6f29, with work in progress | router: `half`, `half-nat` | 9503 | R30, R41 |
+| 87d9cfca | newsroom | 9601 | T18 |
+| 338c7f5d | router, the 18 default plans | 9701 | R30; R8 and R26, by the checker's fault |
+| 9f1fb9af | newsroom | 9702 | none |
+| 338c7f5d | router: `unlisted`, `hot-key`, `all-clocks` | 9703 | R30 |
+| 338c7f5d | router: `quota` and `freeze-at-write` alone, with the checker mended | 9704 | none |
+
+## 7894c4fb to 9f1fb9af, 2027-01-06
+
+No run was void. The last checks, seeds 9701 to 9703, broke three rows:
+
+- **R30**, in six plans, after a mailbox was given an old or empty disk. [It has one copy](bug-mailbox-one-copy.md).
+- **R8**, once in `freeze`. The router was right, and [the checker dated a pause too early](bug-checker-dates-a-pause-early.md).
+- **R26**, once in `manners`. To show that an emptied mailbox has room, the checker sent one message, 8.6 s after a restart, and did not try again. It failed with `peer_restarted`, which was true.
+  At 7894c4fb the same message was delivered: this is the stated cost of [never sending a first message again](bug-first-message-twice.md). Seed 9704 traced it. The first try failed in the same way, and a second was delivered.
+
+The slowest restart took 30.2 s in `two-cores`, and 12.9 s in any other plan. In `hot-key` all 1,440 lookups were answered, and the eight busiest floodfills served 21% of the requests.
+The newsroom's loads confirmed 38 tips, 11 replies and 4 deletions, under 21 faults. Seed 9701 had eight cores, at a machine load of 4 to 77. Seeds 9702 and 9703 overlapped, on 15 and 8 cores, at a load of up to 111.
+
+The earlier runs broke R30 too, and these:
+
+- **R14**, once in `half-nat`, seed 9101. A message timed out while two later streams got through. Only two relays were up for all but its first 14.5 s, in which three of four senders were very slow. **The cause was not established.** Seed 9503 kept the row.
+- **R41.** A restart took up to 80 s in `isolated`, and 79 s and 120 s in the two runs of `half-nat`. [There was no route at all](bug-no-route-at-all.md).
+- **R42**, in all three runs of `one-core`: [50.3 s, 46.1 s and 54.0 s](bug-many-destinations-restart.md). The last shared its cores with a build.
+- **T18**, once: [a desk command printed a stack trace](bug-driver-tidies-temporary-files.md), and then succeeded. That is fixed. The run had three cores, so its loads were thin, and confirmed no deletion.
+
+Seeds 7105 and 9301 to 9503 were run while attacking single cures, in part by people who also changed the product. Their commits are those checked out when each run began. [An attempt to mirror a mailbox](bug-mailbox-one-copy.md) has its own runs.
+At 7894c4fb, separate scripts broke R1, R2, R6, R10, R12 to R16, R21 to R23, R26 and R36, by [bugs that no plan had shown](bugs.md). Six power cuts of a newsroom's hosts there lost none of 13 confirmed items; the control was not run.
+
+**Not run** on 338c7f5d or later: `one-core`, `isolated` and `half-nat`, which would be expected to break R42 and R41 again, `crowd`, `suspend-all`, `long-cut`, `long-partition`, `narrow`, `twin`, `mtu`, `calm`, and the power cuts (R31, T55).
+Nor were `freeze` and `manners` run whole with a mended checker.
+
+**Changes to the product since.** After 338c7f5d only the newsroom changed, in `adopt` (87cd8899) and a host's damaged store (078436b0), and 9f1fb9af has both.
+From there to ef1a7784, nothing under any `src/main` changed.
 
 ## 2c825c9a and 9cfa9918, 2027-01-05
 
