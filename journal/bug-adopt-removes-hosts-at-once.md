@@ -12,3 +12,6 @@ A spare from the first day ran the newsroom instead, and after the upgrade the f
 **Fix.** `adopt` takes in the new hosts first, and then signs one roster for each inferred removal.
 
 **Cost.** None. **Rerun.** That story, on real processes. `adoptRemovesOneAtATimeTheFirstHostsThatVersion2Removed` failed before.
+
+**Attacked.** A harder story ran once, on real processes. Under 550eb3a8 a folder signed a move from three hosts to two new ones, with additions and removals in turn. After the upgrade it adopted the spare's roster.
+The first `publish` succeeded, both new hosts had the tip's file, and the desk showed the tip. The merge was only read for rosters with forks, and neither a full list of hosts nor a silent host was tried. Nothing was found.

@@ -10,4 +10,7 @@
 
 **Fix.** Both launchers give the driver a folder of the installation's to look in. **Cost.** None.
 
-**Rerun.** The finder tried that setting with planted files, and saw no trace in 3 rounds. The packaged launcher has no test of its own for this, and nobody has attacked the change.
+**Rerun.** The finder tried that setting with planted files, and saw no trace in 3 rounds. The packaged launcher has no test of its own for this.
+
+**Attacked.** Two `desk init` ran at once beside 3,000 planted files, in 3 rounds. Both succeeded each time, with no stack trace, and no file was deleted there or in the installation. With the driver pointed back at that folder, all 3,000 were deleted, though that one round showed no trace either.
+The packaged launcher was only read: its folder holds no name that the driver deletes. Nothing was found.
