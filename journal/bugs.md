@@ -9,6 +9,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A flood that the application answers can end a stream without notice](bug-answered-flood-ends-transfers.md) | new |
 | [A source cannot always do without a card that has a second role](bug-card-cannot-be-spared.md) | new |
 | [A damaged id makes a host erase a letter that is intact](bug-damaged-id-erases-sound-mail.md) | new |
+| [A damaged row number makes a host erase two letters, or never catch up](bug-damaged-row-number.md) | new |
 | [In a small network ten relays can find a published address at its restart](bug-few-see-every-restart.md) | new |
 | [Among a dozen relays, a holder of backups is also a far end](bug-holder-as-far-end-among-few.md) | new |
 | [Hosts that know none of the present hosts are believed until one of those reaches them](bug-host-cannot-know-its-successors.md) | new |

@@ -66,7 +66,8 @@ Seeds 7105 and 9301 to 9503 were run while attacking single cures, in part by pe
 At 7894c4fb, separate scripts broke R1, R2, R6, R10, R12 to R16, R21 to R23, R26 and R36, by [bugs that no plan had shown](bugs.md). Six power cuts of a newsroom's hosts there lost none of 13 confirmed items; the control was not run.
 
 **Not run** on 338c7f5d or later: `one-core`, `isolated` and `half-nat`, which would be expected to break R42 and R41 again, `crowd`, `suspend-all`, `long-cut`, `long-partition`, `narrow`, `twin`, `mtu`, `calm`, and the power cuts (R31, T55).
-Nor were `freeze` and `manners` run whole with a mended checker.
+With the mended checker, `freeze` kept every rule on seed 9701, and so did the fault `quota` alone. `manners` was not run whole again. A second reader found both changes as strict about what is promised.
+The lookup that `quota` now makes may itself return the old lease set for 24 s, so R26 can still break falsely.
 
 **Changes to the product since.** After 338c7f5d only the newsroom changed, in `adopt` (87cd8899) and a host's damaged store (078436b0), and 9f1fb9af has both.
 From there to ef1a7784, nothing under any `src/main` changed.

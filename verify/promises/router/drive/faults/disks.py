@@ -196,6 +196,8 @@ async def quota():
                 any(b"plain-text-mark" in f.read_bytes() for f in (end.dir / "mail").glob("vault-quota*")),
                 False,
             )
+            # Its lease set is from before the kill, and a message sent by that rightly fails with `peer_restarted`.
+            fact("mailbox-stays-up", "found after a restart", code(await conn.call("lookup", address=address["vault-quota"])), "ok")
             fact("full-mailbox", "room again", await single(conn, "vault-quota", 200_000, "scratch"), "delivered")
         del end.options[-2:]
         await bounce([end])

@@ -258,6 +258,25 @@ class DamagedHostTest {
         }
     }
 
+    @Test
+    @ExpectedToFail("journal/bug-damaged-row-number.md")
+    void anIndexOfBodiesThatNamesAnotherRowErasesNoTip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            for (String text : List.of("a", "b", "c")) newsroom.send(newsroom.newSource(), text);
+            removeSecondHost(newsroom);
+            newsroom.stop(1);
+            String id =
+                    sql(newsroom, "SELECT hex(id) FROM bodies WHERE rowid = 2").getFirst();
+            flipLastBit(newsroom, "sqlite_autoindex_bodies_1", id + "02");
+            newsroom.start(1);
+
+            awaitFirstHost(newsroom);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("a", "b", "c");
+        }
+    }
+
     private static void awaitFirstHost(FakeNewsroom newsroom) throws Exception {
         Polling.await(
                 "it has caught up",
