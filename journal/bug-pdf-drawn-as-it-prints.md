@@ -17,4 +17,4 @@
 **Attacked.** A second reader sent the first eight files and 24 more on real processes, and compared the ink in the source's file and the journalist's. Three hand-made ones lost their cover and showed the name: two links with a black border of 70 points, and an annotation whose kind was in another object.
 Such files are now held back, as is one with a link whose border is in another object. Their cases in the same test failed before. Only Poppler was used as the viewer.
 
-A third reader sent those three again, and all were held back. A link with a border of 70 points still lost its cover if its style had a wrong `/Type`, which viewers ignore. A style is now known by its width alone. A thin border [can still cover small print](bug-thin-link-border-covers-a-name.md).
+A third reader sent those three again, and all were held back. A link with a border of 70 points still lost its cover if its style had a wrong `/Type`, which viewers ignore. A style is now known by its width alone. A thin border [could still cover small print](bug-thin-link-border-covers-a-name.md).

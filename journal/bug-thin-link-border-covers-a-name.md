@@ -1,12 +1,16 @@
-# A cleaned PDF can show small print that a link's thin border covered
+# A cleaned PDF could show small print that a link's thin border covered
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: CleanedCopyTest
 
-**How it shows.** Found by the second reader of the cure for [wide borders](bug-pdf-drawn-as-it-prints.md), on real processes, with one hand-made file. A link 3.9 points high, with a black border as wide, is a bar that covers a name in 8-point type. The file was sent as cleaned, and the journalist's copy had the name and no bar, against T47.
-No editor is known to cover text this way. The threat model does not promise to remove a mark that was hidden on purpose.
+**How it showed.** Found by the second reader of the cure for [wide borders](bug-pdf-drawn-as-it-prints.md), on real processes, with one hand-made file. A link 3.9 points high, with a black border as wide, is a bar that covers a name in 8-point type. The file was sent as cleaned, and the journalist's copy had the name and no bar, against T47.
 
-**Cause.** mat2 draws no links, and `PrintDifferences` takes a border of under 4 points to cover nothing. `aLinkSoLowThatItsBorderIsABarIsHeldBack` is expected to fail.
+**Cause.** mat2 draws no links, and `PrintDifferences` took a border of under 4 points to cover nothing.
 
-**Cures that have not been built.** Comparing a border with its link's height would miss several links that are stacked. Holding back every link with a visible border would hold back most PDFs with links that LaTeX makes.
+**Fix.** That rule is deleted. A PDF is held back if a link has any border, or a style that does not itself say that its width is 0. `aPdfThatPrintsOtherwiseThanItLooksIsHeldBack` has four new cases, which failed before. The first takes the place of the test that was expected to fail.
+One of them was a case of `oneThatPrintsAsItLooksIsCleaned`, which now has the same link with a width of 0.
+
+**What lost.** Comparing a border with its link's height would miss several links that are stacked.
+
+**Cost.** A PDF whose links have boxes, as LaTeX draws by default, is held back, and its source is told to send screenshots. So is one whose links keep their style in another object. Eight manuals, from several programs, all still pass.

@@ -17,7 +17,8 @@ import java.util.zip.InflaterInputStream;
 
 /**
  * Reads every dictionary of a PDF in one pass, those in object streams and in earlier revisions too (ISO 32000, sections
- * 7.2 to 7.5). It follows no reference. A value is given as its first tokens, such as "/Link", "5 0 R" or "[ ]".
+ * 7.2 to 7.5). It follows no reference. A value is given as its first tokens, such as "/Link", "5 0 R", "[ ]" or
+ * "<< /W 0 >>".
  */
 final class PdfDictionaries {
     private static final int MAX_DEPTH = 100;
@@ -44,6 +45,14 @@ final class PdfDictionaries {
             if (token.equals("]")) openArrays--;
             if (value.length() < MAX_TEXT) entries.put(key, value.isEmpty() ? token : value + " " + token);
         }
+
+        /** A long one is given as empty. */
+        String asValue() {
+            var text = new StringBuilder("<<");
+            entries.forEach(
+                    (name, value) -> text.append(' ').append(name).append(' ').append(value));
+            return text.length() < MAX_TEXT ? text + " >>" : "<< >>";
+        }
     }
 
     private final PushbackInputStream in;
@@ -69,9 +78,10 @@ final class PdfDictionaries {
             } else if (open.isEmpty()) {
                 if (mayHaveStreams && token.equals("stream")) readStream(latest);
             } else if (token.equals(">>")) {
-                latest = open.pop().entries;
+                Dictionary closed = open.pop();
+                latest = closed.entries;
                 visitor.accept(latest);
-                if (!open.isEmpty()) open.element().add("<<>>");
+                if (!open.isEmpty()) open.element().add(closed.asValue());
             } else {
                 open.element().add(token);
             }

@@ -17,14 +17,16 @@ final class PrintDifferences {
     private static final int PRINT = 4;
     private static final int NO_VIEW = 32;
 
-    /** Without an appearance of their own, these cover nothing, if their border is thin. */
+    /** Without an appearance of their own, these cover nothing, unless they have a border: thin ones can be stacked. */
     private static final Set<String> OUTLINES = Set.of("/Link", "/Popup");
 
-    /** A border's width, in points. Editors offer up to 3. */
-    private static final String THIN = "(0*[0-3](\\.\\d*)?|\\.\\d+)";
+    private static final String ZERO = "(0+\\.?0*|\\.0+)";
 
     /** The radii of its corners, its width, and perhaps its dashes. A shorter array draws nothing. */
-    private static final Pattern THIN_BORDER = Pattern.compile("\\[( [\\d.]+){0,2}( " + THIN + "( \\[.*)?)? ]");
+    private static final Pattern NO_BORDER = Pattern.compile("\\[( [\\d.]+){0,2}( " + ZERO + "( \\[.*)?)? ]");
+
+    /** A style that gives no width is 1 point wide, and one in another object may be any. */
+    private static final Pattern NO_STYLE = Pattern.compile("(<<[^<]* /W " + ZERO + " (/[^<]*)?>>)?");
 
     /** mat2 draws none of these, whatever their flags. */
     private static final Set<String> NEVER_PRINTED = Set.of("/Link", "/Popup", "/Screen", "/Movie", "/Sound", "/3D");
@@ -32,8 +34,6 @@ final class PrintDifferences {
     private boolean found;
     private boolean hasLayerStates;
     private boolean hasLayersOff;
-    private boolean hasStyledOutline;
-    private boolean hasWideStyle;
 
     private PrintDifferences() {}
 
@@ -44,19 +44,11 @@ final class PrintDifferences {
             if (part.format() == FileFormat.PDF) PdfDictionaries.forEach(part.content(), search::inspect);
         });
         // A layer's state for the screen or for paper overrides its default, but only in some programs.
-        boolean layers = search.hasLayerStates && search.hasLayersOff;
-        // A border's style is a dictionary of its own, and may be any annotation's.
-        return search.found || layers || (search.hasStyledOutline && search.hasWideStyle);
+        return search.found || (search.hasLayerStates && search.hasLayersOff);
     }
 
     private void inspect(Map<String, String> dictionary) {
         if (dictionary.containsKey("/Rect")) found |= annotationDiffers(dictionary);
-        String kind = dictionary.getOrDefault("/Subtype", "");
-        hasStyledOutline |= OUTLINES.contains(kind) && dictionary.containsKey("/BS");
-        // Viewers ignore a style's type. Fonts and cross-reference streams use the same key for an array.
-        String width = dictionary.getOrDefault("/W", "1");
-        boolean isArray = width.startsWith("[") || (kind.startsWith("/CIDFont") && width.endsWith(" R"));
-        hasWideStyle |= !isArray && !width.matches(THIN);
         for (String use : Set.of("/ViewState", "/PrintState")) {
             hasLayerStates |= dictionary.containsKey(use);
             hasLayersOff |= !dictionary.getOrDefault(use, "/ON").equals("/ON");
@@ -67,10 +59,7 @@ final class PrintDifferences {
 
     private static boolean annotationDiffers(Map<String, String> annotation) {
         String kind = annotation.getOrDefault("/Subtype", "");
-        if (OUTLINES.contains(kind) && !annotation.containsKey("/AP"))
-            return !THIN_BORDER
-                    .matcher(annotation.getOrDefault("/Border", "[ ]"))
-                    .matches();
+        if (OUTLINES.contains(kind) && !annotation.containsKey("/AP")) return hasBorder(annotation);
         // A redaction that was marked and never applied is drawn by its editor, and by few others.
         if (kind.equals("/Redact")) return true;
         String written = annotation.getOrDefault("/F", "0");
@@ -80,5 +69,10 @@ final class PrintDifferences {
         boolean seen = (flags & NO_VIEW) == 0;
         boolean printed = (flags & PRINT) != 0 && !NEVER_PRINTED.contains(kind);
         return (flags & HIDDEN) == 0 && seen != printed;
+    }
+
+    private static boolean hasBorder(Map<String, String> outline) {
+        return !NO_BORDER.matcher(outline.getOrDefault("/Border", "[ ]")).matches()
+                || !NO_STYLE.matcher(outline.getOrDefault("/BS", "")).matches();
     }
 }
