@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -42,7 +43,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source who does as a failure advises has the tip arrive once, with its files. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -457,7 +457,6 @@ class SendingAgainTest {
     }
 
     @Test
-    @ExpectedToFail("the numbers are those of a source who saw the first, and meant to say it again")
     void alsoIfTheSourceWroteSomethingElseInBetween(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -565,7 +564,6 @@ class SendingAgainTest {
     }
 
     @Test
-    @ExpectedToFail("the numbers are those of a source who saw the first, and meant to say it again")
     void aTipArrivesOnceThoughTwoOthersWereWrittenBeforeItWasSentAgain(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -577,6 +575,74 @@ class SendingAgainTest {
             newsroom.awaitCaughtUp();
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("tip", "one", "two");
+        }
+    }
+
+    @Test
+    void aRepeatThatIsTheLastWordIsShownLastAndAsNew(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            cutOff(newsroom, 2);
+            newsroom.send(source, "stop", FILE);
+            newsroom.sync(ada);
+            cutOff(newsroom, 1);
+            newsroom.send(source, "publish");
+            newsroom.sync(ada);
+            transcript(ada, source, root.resolve("before"));
+            newsroom.send(source, "stop", FILE);
+            newsroom.sync(ada);
+
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("publish", "stop");
+            assertThat(ada.inbox().threads().getFirst().unread()).isOne();
+            assertThat(transcript(ada, source, root.resolve("after")))
+                    .contains("sent this message 2 times", Text.of("desk_repeated_first", 1));
+            assertThat(root.resolve("after").resolve(FILE.name())).hasBinaryContent(FILE.bytes());
+            assertThat(ada.inbox().threads().getFirst().unread()).isZero();
+        }
+    }
+
+    /** Nothing shows whether the repeat came before or after the tip that was on the silent host with the first. */
+    @Test
+    void aRepeatWithTheNumberOfTheFirstIsNotHiddenBehindALaterTip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            cutOff(newsroom, 2);
+            newsroom.send(source, "stop", FILE);
+            newsroom.send(source, "publish");
+            newsroom.sync(ada);
+            transcript(ada, source, root.resolve("before"));
+            cutOff(newsroom, 1);
+            newsroom.send(source, "stop", FILE);
+            newsroom.sync(ada);
+
+            assertThat(ada.inbox().threads().getFirst().unread()).isOne();
+            assertThat(transcript(ada, source, root.resolve("after"))).contains("sent this message 2 times");
+        }
+    }
+
+    @Test
+    void aRepeatDoesNotJoinTwoTipsThatWereBothMeant(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = sendOnlyToTheFirstHost(newsroom);
+            for (int times = 0; times < 2; times++) newsroom.send(source, "tip", FILE);
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "tip");
+        }
+    }
+
+    @Test
+    void aTipThatIsMeantTwiceInOneVisitIsShownTwice(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            for (int times = 0; times < 2; times++) visit.send("tip", List.of(FILE), QUIET);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "tip");
         }
     }
 
@@ -614,6 +680,12 @@ class SendingAgainTest {
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
             assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
         }
+    }
+
+    /** This marks the thread as read. */
+    private static String transcript(JournalistStore desk, SourceKeys source, Path folder) throws Exception {
+        Export.write(desk, source.thread().id(), folder);
+        return Files.readString(folder.resolve(Export.TRANSCRIPT));
     }
 
     /** The program is stopped, and then that host is cut off. */

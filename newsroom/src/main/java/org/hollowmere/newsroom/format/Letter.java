@@ -96,8 +96,8 @@ public record Letter(
         return number == Integer.MAX_VALUE ? number : number + 1;
     }
 
-    /** Whether the letter before it is missing from the {@code numbers} of its side's letters. */
-    public boolean followsGapIn(Set<Integer> numbers) {
+    /** Whether the letter before that one is missing from the {@code numbers} of its side's letters. */
+    public static boolean followsGap(int number, Set<Integer> numbers) {
         return number > 0 && !numbers.contains(number - 1);
     }
 

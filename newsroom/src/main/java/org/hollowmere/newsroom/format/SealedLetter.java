@@ -4,7 +4,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
@@ -22,7 +22,11 @@ public final class SealedLetter {
 
     private static final int MAX_SLOTS = Roster.MAX_JOURNALISTS + 1;
     private static final int MEMO = Memo.SIZE + Crypto.TAG;
-    private static final int MAX_POSTSCRIPT = EncryptionKey.SLOT - Crypto.TAG;
+
+    /** A tip's last slot has its postscript, and then its {@link SeenTips}, where earlier versions do not look for them. */
+    private static final int SEEN_AT = EncryptionKey.SLOT - SeenTips.MAX_BYTES - Crypto.TAG;
+
+    private static final int MAX_POSTSCRIPT = SEEN_AT - Crypto.TAG;
     private static final int MIN_BODY = 4096;
 
     static final int MIN_PAYLOAD = MEMO + Crypto.KEY + Short.BYTES + MIN_BODY + Crypto.TAG;
@@ -30,7 +34,7 @@ public final class SealedLetter {
     static final int MAX_PAYLOAD = 192 << 10;
 
     /** A letter whose signature is its stated author's. Whether a journalist is in the roster is not yet checked. */
-    public record Opened(Letter letter, Tombstone tombstone) {}
+    public record Opened(Letter letter, Tombstone tombstone, SeenTips seen) {}
 
     /** What comes before the encrypted letter. */
     private record Preamble(byte[] memo, byte[] commitment, List<byte[]> slots) {
@@ -50,7 +54,7 @@ public final class SealedLetter {
         }
     }
 
-    /** The parts of the preamble that only the author can read. */
+    /** The parts of the preamble in which tips and replies differ. */
     private record Own(byte[] memo, List<byte[]> slots) {}
 
     private SealedLetter() {}
@@ -58,24 +62,25 @@ public final class SealedLetter {
     /** The source cannot open it again, but can read its {@link #memo}. */
     public static Item tip(
             Letter letter, SourceKeys source, KeyDirectory directory, boolean provisional, RandomGenerator random) {
-        return tip(letter, source, directory, provisional, new byte[0], random);
+        return tip(letter, source, directory, provisional, new byte[0], SeenTips.UNKNOWN, random);
     }
 
-    /** They can also read its {@link #postscript}, which takes the place of one more reader's slot, unless it is empty. */
+    /** They can also read its {@link #postscript}. Unless that is empty, it and {@code seen} take one more reader's slot. */
     public static Item tip(
             Letter letter,
             SourceKeys source,
             KeyDirectory directory,
             boolean provisional,
             byte[] postscript,
+            SeenTips seen,
             RandomGenerator random) {
         assert postscript.length <= MAX_POSTSCRIPT;
         byte[] memo = Encoding.bytesOf(Memo.of(letter, source.newsroom())::write);
-        Function<Item.Header, Own> own = header -> new Own(
+        BiFunction<Item.Header, byte[], Own> own = (header, contentKey) -> new Own(
                 Suite.seal(source.ownKey(header), 0, memo),
                 postscript.length == 0
                         ? List.of()
-                        : List.of(Suite.seal(source.ownKey(header), 1, Arrays.copyOf(postscript, MAX_POSTSCRIPT))));
+                        : List.of(lastSlot(postscript, source.ownKey(header), seen, contentKey)));
         return seal(letter, source.signer(), source.boxKey(letter.day()), provisional, directory, own, random);
     }
 
@@ -88,7 +93,7 @@ public final class SealedLetter {
                 boxKey,
                 false,
                 directory,
-                _ -> new Own(Bytes.random(random, MEMO), List.of()),
+                (_, _) -> new Own(Bytes.random(random, MEMO), List.of()),
                 random);
     }
 
@@ -102,7 +107,13 @@ public final class SealedLetter {
     public static byte[] postscript(Item tip, SourceKeys source) throws Malformed {
         List<byte[]> slots = Preamble.read(new WireReader(tip.payload())).slots;
         if (slots.isEmpty()) throw new Malformed("it has no slots");
-        return Suite.open(source.ownKey(tip.header()), 1, slots.getLast());
+        byte[] key = source.ownKey(tip.header());
+        try {
+            return Suite.open(key, 1, Arrays.copyOf(slots.getLast(), SEEN_AT));
+        } catch (Malformed _) {
+            // Earlier versions gave it the whole slot.
+            return Suite.open(key, 1, slots.getLast());
+        }
     }
 
     public static Opened open(Item item, DecryptionKey key) throws Malformed {
@@ -129,7 +140,7 @@ public final class SealedLetter {
         if (letter.day() != header.day() || letter.isReply() != inReplyBox || !header.unlockedBy(deleteToken)) {
             throw new Malformed("the letter does not belong to its header");
         }
-        return new Opened(letter, item.tombstone(deleteToken));
+        return new Opened(letter, item.tombstone(deleteToken), seenIn(preamble.slots.getLast(), contentKey));
     }
 
     private static Item seal(
@@ -138,7 +149,7 @@ public final class SealedLetter {
             Seed boxKey,
             boolean provisional,
             KeyDirectory directory,
-            Function<Item.Header, Own> forAuthor,
+            BiFunction<Item.Header, byte[], Own> forAuthor,
             RandomGenerator random) {
         Roster roster = directory.roster();
         Seed drawn = Seed.generate(random);
@@ -152,7 +163,7 @@ public final class SealedLetter {
         if (letter.isReply()) readers.add(letter.thread().replyKey());
         var slots = new ArrayList<byte[]>();
         for (EncryptionKey reader : readers) slots.add(reader.wrap(contentKey, random));
-        Own own = forAuthor.apply(header);
+        Own own = forAuthor.apply(header, contentKey);
         slots.addAll(own.slots);
         var preamble = new Preamble(own.memo, commitment(contentKey), slots);
 
@@ -163,6 +174,27 @@ public final class SealedLetter {
         preamble.write(payload);
         payload.bytes(Suite.seal(bodyKey(contentKey, context), 0, body));
         return Item.inBox(roster.newsroom(), header, payload.toBytes(), boxKey);
+    }
+
+    private static byte[] lastSlot(byte[] postscript, byte[] ownKey, SeenTips seen, byte[] contentKey) {
+        byte[] list = Arrays.copyOf(Encoding.bytesOf(seen::write), SeenTips.MAX_BYTES);
+        return new WireWriter()
+                .bytes(Suite.seal(ownKey, 1, Arrays.copyOf(postscript, MAX_POSTSCRIPT)))
+                .bytes(Suite.seal(seenKey(contentKey), 0, list))
+                .toBytes();
+    }
+
+    private static SeenTips seenIn(byte[] lastSlot, byte[] contentKey) {
+        try {
+            byte[] sealed = Arrays.copyOfRange(lastSlot, SEEN_AT, lastSlot.length);
+            return SeenTips.read(new WireReader(Suite.open(seenKey(contentKey), 0, sealed)));
+        } catch (Malformed _) {
+            return SeenTips.UNKNOWN;
+        }
+    }
+
+    private static byte[] seenKey(byte[] contentKey) {
+        return Suite.derive(contentKey, "seen tips");
     }
 
     /** Padded with zeros to a power of two. */

@@ -1,11 +1,22 @@
 package org.hollowmere.newsroom.journalist;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.journalist.Repeats.Copies;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
+import org.hollowmere.newsroom.text.Text;
 
 /** A thread's table of contents. A stranger can make a thread of any length, so its letters are loaded one at a time. */
 final class Contents {
@@ -16,20 +27,32 @@ final class Contents {
     private static final int ROW_LENGTH = 500;
 
     private final List<Entry> all;
-    private final List<Entry> entries;
+    private final List<Entry> entries = new ArrayList<>();
+    private final Map<ItemId, Copies> copies = new HashMap<>();
     private final Set<Integer> tipNumbers = new HashSet<>();
     private final Set<Integer> replyNumbers = new HashSet<>();
 
-    /** The numbers of {@code all} are used up, though their {@link Repeats} are not {@code shown}. */
-    Contents(List<Entry> all, List<Entry> shown) {
+    /** Of a tip with {@link Repeats}, the copy is shown that has the most bytes of its files. */
+    Contents(List<Entry> all, ToLongFunction<Entry> bytesFetched) {
         this.all = all;
-        entries = LetterOrder.of(shown);
+        for (Copies letter : Repeats.in(all)) {
+            Entry shown = Collections.max(letter.entries().reversed(), Comparator.comparingLong(bytesFetched));
+            entries.add(shown);
+            copies.put(shown.id(), letter);
+        }
         for (Entry entry : all) (entry.reply() ? replyNumbers : tipNumbers).add(entry.number());
     }
 
     /** Oldest first. */
     List<Entry> entries() {
         return entries;
+    }
+
+    /** Some of the {@link #entries}, with their repeats. */
+    List<Entry> withRepeats(List<Entry> shown) {
+        return shown.stream()
+                .flatMap(entry -> copiesOf(entry).entries().stream())
+                .toList();
     }
 
     /** In no order. Which of a tip and its repeats is shown can change as their files arrive. */
@@ -53,9 +76,25 @@ final class Contents {
         return pages.reversed();
     }
 
+    /** Of one of the {@link #entries}, which is among them. */
+    Copies copiesOf(Entry shown) {
+        return requireNonNull(copies.get(shown.id()));
+    }
+
     /** Whether an earlier letter of the same side is missing: expired, deleted, or withheld by the hosts. */
-    boolean hasGapBefore(Letter letter) {
-        return letter.followsGapIn(letter.isReply() ? replyNumbers : tipNumbers);
+    boolean hasGapBefore(Entry shown) {
+        Set<Integer> numbers = shown.reply() ? replyNumbers : tipNumbers;
+        return copiesOf(shown).entries().stream().anyMatch(copy -> Letter.followsGap(copy.number(), numbers));
+    }
+
+    /** Says what showing a tip once leaves out: how often it was sent, and where it first stood. */
+    Optional<String> describeRepeats(Entry shown) {
+        Copies tip = copiesOf(shown);
+        if (tip.entries().size() == 1) return Optional.empty();
+        String often = Text.of(
+                "desk_repeated", tip.entries().size(), Text.day(tip.last().day()));
+        return Optional.of(
+                tip.lettersBetween() == 0 ? often : often + " " + Text.of("desk_repeated_first", tip.lettersBetween()));
     }
 
     /** How many replies, or tips, the thread has had. The letters' numbers show this even if some have expired. */

@@ -29,8 +29,14 @@ import org.hollowmere.node.problem.Problem;
 public final class Export {
     public static final String TRANSCRIPT = "messages.txt";
 
-    /** {@code byNumber} has the attachments that were written: not those that are damaged, or have not been fetched. */
-    public record Saved(ItemId letter, boolean afterGap, SortedMap<Integer, Path> byNumber) {
+    /**
+     * One letter of the transcript.
+     *
+     * @param repeated empty unless its source sent it more than once
+     * @param byNumber the attachments that were written: not those that are damaged, or have not been fetched
+     */
+    public record Saved(
+            ItemId letter, boolean afterGap, boolean replyMissing, String repeated, SortedMap<Integer, Path> byNumber) {
         public List<Path> files() {
             return List.copyOf(byNumber.values());
         }
@@ -58,7 +64,12 @@ public final class Export {
                         StoredLetter stored = desk.inbox().letter(entry.id());
                         SortedMap<Integer, Path> files = saveFiles(desk, stored.letter(), folder, uses);
                         if (!saved.isEmpty()) transcript.write('\n');
-                        saved.add(new Saved(stored.id(), contents.hasGapBefore(stored.letter()), files));
+                        saved.add(new Saved(
+                                stored.id(),
+                                contents.hasGapBefore(entry),
+                                contents.copiesOf(entry).anyHas(Mark.REPLY_MISSING),
+                                contents.describeRepeats(entry).orElse(""),
+                                files));
                         transcript.write(describe(stored, saved.getLast()));
                     }
                 }
@@ -67,7 +78,7 @@ public final class Export {
             } finally {
                 Files.deleteIfExists(draft);
             }
-            desk.inbox().markRead(contents.entries());
+            desk.inbox().markRead(contents.withRepeats());
             return saved;
         } catch (IOException e) {
             throw JournalistStore.diskProblem(folder, e);
@@ -95,8 +106,8 @@ public final class Export {
         }
         if (stored.marks().contains(Mark.NEVER_CONFIRMED))
             text.append(Text.of("desk_never_confirmed")).append('\n');
-        if (stored.marks().contains(Mark.REPLY_MISSING))
-            text.append(Text.of("desk_reply_missing")).append('\n');
+        if (!saved.repeated.isEmpty()) text.append(saved.repeated).append('\n');
+        if (saved.replyMissing) text.append(Text.of("desk_reply_missing")).append('\n');
         return text.toString();
     }
 

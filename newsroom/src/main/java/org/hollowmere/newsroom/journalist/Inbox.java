@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,7 @@ import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.format.Tombstone;
+import org.hollowmere.newsroom.journalist.Repeats.Copies;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.hollowmere.newsroom.sql.Database;
@@ -131,8 +133,7 @@ public final class Inbox {
     }
 
     synchronized Contents contents(ThreadId thread) {
-        List<Entry> all = index.entriesOf(thread);
-        return new Contents(all, Repeats.once(all, this::bytesFetched));
+        return new Contents(index.entriesOf(thread), this::bytesFetched);
     }
 
     private long bytesFetched(Entry tip) {
@@ -183,16 +184,8 @@ public final class Inbox {
         setUnread(entries, false);
     }
 
-    /** Of their repeats too. */
     private void setUnread(List<Entry> entries, boolean unread) throws IOException {
-        Set<Object> letters = entries.stream().map(Repeats::keyOf).collect(Collectors.toSet());
-        mark(
-                index.entries()
-                        .filter(entry -> letters.contains(Repeats.keyOf(entry)))
-                        .map(Entry::id)
-                        .toList(),
-                Mark.UNREAD,
-                unread);
+        mark(entries.stream().map(Entry::id).toList(), Mark.UNREAD, unread);
     }
 
     /** Sets or clears a mark on those of the letters that are on the desk. */
@@ -315,7 +308,7 @@ public final class Inbox {
         ItemId id = item.id();
         var mark = new Seen(item.header().expires(), Integer.MAX_VALUE);
         if (hasSeen(id)) return;
-        StoredLetter letter = place(arrived);
+        StoredLetter letter = arrived.withArrival(index.nextArrival());
         vault.transaction(() -> {
             save(id, mark);
             vault.put(Vault.Kind.LETTER, id, letter::write);
@@ -324,14 +317,6 @@ public final class Inbox {
         });
         seen.put(id, mark);
         index.put(Entry.of(letter));
-    }
-
-    /** A repeat is not news. */
-    private StoredLetter place(StoredLetter arrived) {
-        Entry entry = Entry.of(arrived);
-        return Repeats.originalOf(entry, index)
-                .map(first -> arrived.withArrival(first.arrival()).with(Mark.UNREAD, first.has(Mark.UNREAD)))
-                .orElseGet(() -> arrived.withArrival(index.nextArrival()));
     }
 
     /** Passes over a reply whose author is not in this roster, until there is a newer one. */
@@ -383,11 +368,25 @@ public final class Inbox {
     }
 
     /** The letters whose files have not expired, and are not all here, nor are a repeat's. */
-    synchronized List<Entry> lackingFiles(int today) {
-        return Repeats.grouped(index.entries().filter(entry -> entry.files() != null)).stream()
-                .filter(group -> group.stream().noneMatch(entry -> attachments.has(requireNonNull(entry.files()))))
-                .flatMap(List::stream)
-                .filter(entry -> requireNonNull(entry.files()).key().expires() > today)
+    List<Entry> lackingFiles(int today) {
+        return copiesLackingFiles(today).stream().flatMap(List::stream).toList();
+    }
+
+    /** The same, with a tip and its repeats together. */
+    synchronized List<List<Entry>> copiesLackingFiles(int today) {
+        return index
+                .entries()
+                .collect(Collectors.groupingBy(Entry::thread, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(thread -> Repeats.in(thread).stream())
+                .filter(letter -> letter.last().files() != null)
+                .map(Copies::entries)
+                .filter(copies -> copies.stream().noneMatch(entry -> attachments.has(requireNonNull(entry.files()))))
+                .map(copies -> copies.stream()
+                        .filter(entry -> requireNonNull(entry.files()).key().expires() > today)
+                        .toList())
+                .filter(copies -> !copies.isEmpty())
                 .toList();
     }
 

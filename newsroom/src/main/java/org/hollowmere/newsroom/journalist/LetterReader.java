@@ -160,6 +160,11 @@ final class LetterReader implements LogFetcher.Reader {
             inbox.add(
                     item,
                     new StoredLetter(
-                            item.id(), name.get(), Set.of(StoredLetter.Mark.UNREAD), opened.tombstone(), letter));
+                            item.id(),
+                            name.get(),
+                            Set.of(StoredLetter.Mark.UNREAD),
+                            opened.tombstone(),
+                            letter,
+                            opened.seen()));
     }
 }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.MailboxTag;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.format.ThreadKeys;
@@ -77,12 +76,7 @@ final class MissingReplies {
                         .thenComparing(Entry::day, Comparator.reverseOrder())
                         .thenComparingLong(Entry::arrival))
                 .orElseThrow();
-        // Any of its repeats may be the one that is shown.
-        List<ItemId> marked = earlier.stream()
-                .filter(entry -> Repeats.keyOf(entry).equals(Repeats.keyOf(place)))
-                .map(Entry::id)
-                .toList();
-        inbox.mark(marked, Mark.REPLY_MISSING, true);
+        inbox.mark(List.of(place.id()), Mark.REPLY_MISSING, true);
     }
 
     private MailboxTag replyBox(Entry letter, int day) throws IOException {

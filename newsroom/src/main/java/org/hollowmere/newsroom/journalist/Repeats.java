@@ -1,79 +1,88 @@
 package org.hollowmere.newsroom.journalist;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.hollowmere.newsroom.format.ResumeNote;
+import java.util.Set;
+import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 
 /**
- * A source whose program was stopped seals a tip again, if the first is only on hosts that do not answer. A desk keeps
- * both, since either's files may be lost, and shows one. The repeat is given the first's arrival, which ties them.
+ * A source who cannot see that a tip has arrived may seal it again. Equal tips are copies of one if they are concurrent,
+ * which is to say that neither is among the other's {@link SeenTips}. A desk keeps every copy, since the files of any may
+ * be lost, and shows the tip in the place of the last, since that may be the source's last word.
  */
 final class Repeats {
-    private record Tip(long arrival, long fingerprint) {}
+    /**
+     * A letter with its repeats, in the thread's order.
+     *
+     * @param lettersBetween how many other letters are shown between the places of the first and the last
+     */
+    record Copies(List<Entry> entries, int lettersBetween) {
+        Entry last() {
+            return entries.getLast();
+        }
+
+        boolean anyHas(Mark mark) {
+            return entries.stream().anyMatch(entry -> entry.has(mark));
+        }
+    }
+
+    /** A source cannot see a tip that was deleted, though it had arrived. So one that follows it is new. */
+    private record Kind(long fingerprint, boolean deleted) {}
+
+    private static final class Group {
+        final List<Entry> entries = new ArrayList<>();
+        final Set<Integer> tags = new HashSet<>();
+        final Set<Integer> seen = new HashSet<>();
+        int lettersBefore;
+
+        boolean isRepeatedBy(Entry tip) {
+            if (!SeenTips.covers(entries.getFirst().day(), tip.day())) return false;
+            if (seen.contains(SeenTips.tagOf(tip.id())) || tip.seen().tags().anyMatch(tags::contains)) return false;
+            // Without both lists, only a number that was used again shows that the other tip was not seen.
+            Entry last = entries.getLast();
+            return (last.seen().isKnown() && tip.seen().isKnown()) || last.number() == tip.number();
+        }
+
+        void add(Entry letter) {
+            entries.add(letter);
+            tags.add(SeenTips.tagOf(letter.id()));
+            letter.seen().tags().forEach(seen::add);
+        }
+    }
 
     private Repeats() {}
 
-    /** The earlier tip of the thread that this one repeats. */
-    static Optional<Entry> originalOf(Entry tip, ThreadIndex index) {
-        if (tip.fingerprint() == 0) return Optional.empty();
-        return index.entriesOf(tip.thread()).stream()
-                .filter(first -> first.fingerprint() == tip.fingerprint())
-                .max(Comparator.comparingLong(Entry::arrival).thenComparing(Entry::id))
-                .filter(first -> isResumed(first, tip) || isSentAgain(first, tip));
+    /** Each of a thread's letters once, oldest first. */
+    static List<Copies> in(List<Entry> thread) {
+        List<Entry> ordered = LetterOrder.of(thread);
+        List<Group> groups = groupOfEach(ordered);
+        var letters = new ArrayList<Copies>();
+        for (int i = 0; i < ordered.size(); i++) {
+            Group group = groups.get(i);
+            if (ordered.get(i).id().equals(group.entries.getFirst().id())) group.lettersBefore = letters.size();
+            if (ordered.get(i).id().equals(group.entries.getLast().id()))
+                letters.add(
+                        new Copies(Collections.unmodifiableList(group.entries), letters.size() - group.lettersBefore));
+        }
+        return letters;
     }
 
-    /** Each letter with its repeats. */
-    static Collection<List<Entry>> grouped(Stream<Entry> entries) {
-        return entries.collect(Collectors.groupingBy(Repeats::keyOf, LinkedHashMap::new, Collectors.toList()))
-                .values();
-    }
-
-    /** One of each, and of a tip with repeats the one with the most bytes of its files. */
-    static List<Entry> once(List<Entry> entries, ToLongFunction<Entry> bytesFetched) {
-        Comparator<Entry> bestFirst = Comparator.comparingLong(bytesFetched)
-                .reversed()
-                .thenComparingInt(Entry::day)
-                .thenComparingInt(Entry::number)
-                .thenComparing(Entry::id);
-        return grouped(entries.stream()).stream()
-                .map(group -> group.stream().min(bestFirst).orElseThrow())
-                .toList();
-    }
-
-    /** The same for a letter and its repeats. */
-    static Object keyOf(Entry entry) {
-        return entry.fingerprint() == 0 ? entry.id() : new Tip(entry.arrival(), entry.fingerprint());
-    }
-
-    private static boolean isResumed(Entry one, Entry other) {
-        return one.number() == other.number()
-                && Arrays.equals(
-                        requireNonNull(one.files()).payloadDigest(),
-                        requireNonNull(other.files()).payloadDigest());
-    }
-
-    /**
-     * A source who could not see the first has used its number again. One with a higher number may be meant, and must be
-     * the last word. And if the first is known to be lost or deleted, the journalist must be told of this one.
-     */
-    private static boolean isSentAgain(Entry first, Entry tip) {
-        if (first.has(Mark.FILES_LOST) || first.has(Mark.DELETED_ELSEWHERE)) return false;
-        return first.number() == tip.number() && areClose(first, tip);
-    }
-
-    /** Numbers start again once a thread has expired. */
-    private static boolean areClose(Entry one, Entry other) {
-        return Math.abs(one.day() - other.day()) < ResumeNote.LIFETIME_DAYS;
+    private static List<Group> groupOfEach(List<Entry> ordered) {
+        var latest = new HashMap<Kind, Group>();
+        var groups = new ArrayList<Group>();
+        for (Entry entry : ordered) {
+            var kind = new Kind(entry.fingerprint(), entry.has(Mark.DELETED_ELSEWHERE));
+            Group group = latest.get(kind);
+            if (group == null || !group.isRepeatedBy(entry)) group = new Group();
+            if (entry.fingerprint() != 0) latest.put(kind, group);
+            group.add(entry);
+            groups.add(group);
+        }
+        return groups;
     }
 }

@@ -10,6 +10,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.text.Text;
 
@@ -20,7 +21,7 @@ import org.hollowmere.newsroom.text.Text;
  * @param arrival rises with each letter that this desk takes in, since letters themselves carry only a day
  */
 public record StoredLetter(
-        ItemId id, String author, long arrival, Set<Mark> marks, Tombstone tombstone, Letter letter) {
+        ItemId id, String author, long arrival, Set<Mark> marks, Tombstone tombstone, Letter letter, SeenTips seen) {
     public enum Mark {
         UNREAD(1),
         /** The hosts have a tombstone for this tip, not of our making. */
@@ -40,13 +41,20 @@ public record StoredLetter(
     }
 
     /** One that the inbox has yet to take in. */
-    StoredLetter(ItemId id, String author, Set<Mark> marks, Tombstone tombstone, Letter letter) {
-        this(id, author, 0, marks, tombstone, letter);
+    StoredLetter(ItemId id, String author, Set<Mark> marks, Tombstone tombstone, Letter letter, SeenTips seen) {
+        this(id, author, 0, marks, tombstone, letter, seen);
     }
 
+    /** Earlier versions wrote nothing after the letter. */
     static StoredLetter read(WireReader in) throws Malformed {
         return new StoredLetter(
-                ItemId.read(in), Encoding.text(in), in.i64(), readMarks(in), Tombstone.read(in), Letter.read(in));
+                ItemId.read(in),
+                Encoding.text(in),
+                in.i64(),
+                readMarks(in),
+                Tombstone.read(in),
+                Letter.read(in),
+                in.remaining() > 0 ? SeenTips.read(in) : SeenTips.UNKNOWN);
     }
 
     void write(WireWriter out) {
@@ -54,6 +62,7 @@ public record StoredLetter(
         out.i64(arrival).u8(marks.stream().mapToInt(mark -> mark.bit).sum());
         tombstone.write(out);
         letter.write(out);
+        seen.write(out);
     }
 
     public boolean unread() {
@@ -66,12 +75,12 @@ public record StoredLetter(
     }
 
     StoredLetter withArrival(long number) {
-        return new StoredLetter(id, author, number, marks, tombstone, letter);
+        return new StoredLetter(id, author, number, marks, tombstone, letter, seen);
     }
 
     StoredLetter with(Mark mark, boolean present) {
         Set<Mark> changed = marksWhere(each -> each == mark ? present : marks.contains(each));
-        return new StoredLetter(id, author, arrival, changed, tombstone, letter);
+        return new StoredLetter(id, author, arrival, changed, tombstone, letter, seen);
     }
 
     private static Set<Mark> readMarks(WireReader in) throws Malformed {

@@ -15,7 +15,9 @@ import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.format.ThreadId;
+import org.hollowmere.newsroom.journalist.Repeats.Copies;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.text.Text;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ final class ThreadIndex {
             Set<Mark> marks,
             @Nullable FilesLink files,
             long fingerprint,
+            SeenTips seen,
             int attachments,
             int textLength,
             String preview) {
@@ -60,6 +63,7 @@ final class ThreadIndex {
                     files == null || letter.isReply()
                             ? 0
                             : files.key().fingerprintOf(letter.text(), letter.attachments()),
+                    stored.seen(),
                     letter.attachments().size(),
                     letter.text().length(),
                     Text.firstLine(letter.text(), PREVIEW_LENGTH));
@@ -135,17 +139,18 @@ final class ThreadIndex {
     }
 
     private ThreadSummary summarise(ThreadId id, String name, List<Entry> all) {
-        List<Entry> entries = Repeats.once(all, _ -> 0);
-        Entry last = LetterOrder.of(entries).getLast();
+        List<Copies> shownOnce = Repeats.in(all);
+        List<Entry> entries = shownOnce.stream().map(Copies::last).toList();
+        Entry last = entries.getLast();
         List<Entry> tips = all.stream().filter(entry -> !entry.reply).toList();
         // Not by their numbers, which start again once the hosts have none of the thread.
         Entry shown = tips.stream()
                 .max(Comparator.comparingInt(Entry::day).thenComparingLong(Entry::arrival))
                 .orElse(last);
         boolean deleted = !tips.isEmpty() && tips.stream().allMatch(tip -> tip.has(Mark.DELETED_ELSEWHERE));
-        long arrival = entries.stream().mapToLong(Entry::arrival).max().orElseThrow();
-        int unread =
-                (int) entries.stream().filter(entry -> entry.has(Mark.UNREAD)).count();
+        long arrival = all.stream().mapToLong(Entry::arrival).max().orElseThrow();
+        int unread = (int)
+                shownOnce.stream().filter(letter -> letter.anyHas(Mark.UNREAD)).count();
         int replies = (int) entries.stream().filter(Entry::reply).count();
         int files = entries.stream().mapToInt(Entry::attachments).sum();
         return new ThreadSummary(

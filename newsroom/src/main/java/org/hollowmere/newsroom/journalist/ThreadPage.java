@@ -16,6 +16,7 @@ import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.ThreadId;
+import org.hollowmere.newsroom.journalist.Repeats.Copies;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.hollowmere.newsroom.rpc.Upload;
@@ -135,9 +136,9 @@ final class ThreadPage implements AutoCloseable {
         values.putAll(composer.describe());
         ThreadSummary summary = desk.thread(Encoding.hex(thread));
         Contents contents = inbox.contents(thread);
-        List<Entry> letters = choosePage(contents.pages(), request.number("page"), values);
+        List<Entry> letters = choosePage(contents, request.number("page"), values);
         var described = new ArrayList<Map<String, Object>>();
-        for (Entry entry : letters) described.add(describe(inbox.letter(entry.id()), contents));
+        for (Entry entry : letters) described.add(describe(entry, contents));
         Labels labels = summary.labels();
         values.putAll(InboxPage.describe(summary));
         values.putAll(Json.object(
@@ -153,23 +154,26 @@ final class ThreadPage implements AutoCloseable {
         values.put("receipt", request.isAutomatic() ? "" : receipt.getAndSet(""));
         request.page("journalist/thread", values, problem);
         // A page that merely updates itself may have nobody in front of it.
-        if (!request.isAutomatic()) inbox.markRead(letters);
+        if (!request.isAutomatic()) inbox.markRead(contents.withRepeats(letters));
     }
 
     /** Without a number, the last. The links to the others say how much they have that is unread. */
-    private List<Entry> choosePage(List<List<Entry>> pages, long asked, Map<String, Object> values) throws Problem {
+    private List<Entry> choosePage(Contents contents, long asked, Map<String, Object> values) throws Problem {
+        List<List<Entry>> pages = contents.pages();
         if (pages.isEmpty()) throw Text.problem("no_thread");
         int number = asked < 0 || asked >= pages.size() ? pages.size() - 1 : (int) asked;
         values.put("address", number == pages.size() - 1 ? address() : address() + "&page=" + number);
-        values.put("earlier", linkTo(number - 1, "desk_earlier", pages.subList(0, number)));
-        values.put("later", linkTo(number + 1, "desk_later", pages.subList(number + 1, pages.size())));
+        values.put("earlier", linkTo(number - 1, "desk_earlier", pages.subList(0, number), contents));
+        values.put("later", linkTo(number + 1, "desk_later", pages.subList(number + 1, pages.size()), contents));
         return pages.get(number);
     }
 
-    private Object linkTo(int page, String label, List<List<Entry>> beyond) {
+    private Object linkTo(int page, String label, List<List<Entry>> beyond, Contents contents) {
         if (beyond.isEmpty()) return false;
         List<Entry> letters = beyond.stream().flatMap(List::stream).toList();
-        long unread = letters.stream().filter(entry -> entry.has(Mark.UNREAD)).count();
+        long unread = letters.stream()
+                .filter(entry -> contents.copiesOf(entry).anyHas(Mark.UNREAD))
+                .count();
         return Json.object("link", address() + "&page=" + page, "label", Text.of(label, letters.size(), unread));
     }
 
@@ -177,12 +181,15 @@ final class ThreadPage implements AutoCloseable {
         return "thread?id=" + Encoding.hex(thread);
     }
 
-    private Map<String, Object> describe(StoredLetter stored, Contents contents) throws IOException {
+    private Map<String, Object> describe(Entry entry, Contents contents) throws IOException {
+        StoredLetter stored = inbox.letter(entry.id());
+        Copies copies = contents.copiesOf(entry);
         Letter letter = stored.letter();
         FilesLink link = letter.files();
         Map<String, Object> values = Json.object("letter", Encoding.hex(stored.id()), "heading", stored.heading());
         values.putAll(Json.object("text", Text.printable(letter.text()), "reply", letter.isReply()));
-        values.putAll(Json.object("new", stored.unread(), "gap", contents.hasGapBefore(letter)));
+        values.putAll(Json.object("new", copies.anyHas(Mark.UNREAD), "gap", contents.hasGapBefore(entry)));
+        values.put("repeated", contents.describeRepeats(entry).orElse(""));
         values.put("has_files", link != null);
         if (link != null)
             values.putAll(describeFiles(letter, link, stored.marks().contains(Mark.FILES_LOST)));
@@ -190,7 +197,7 @@ final class ThreadPage implements AutoCloseable {
                 "any_cleaned",
                 !letter.isReply() && letter.attachments().stream().anyMatch(Letter.Attachment::cleaned));
         values.put("never_confirmed", stored.marks().contains(Mark.NEVER_CONFIRMED));
-        values.put("reply_missing", stored.marks().contains(Mark.REPLY_MISSING));
+        values.put("reply_missing", copies.anyHas(Mark.REPLY_MISSING));
         values.put("unconfirmed", inbox.outbox().isUnconfirmed(stored.id()));
         return values;
     }

@@ -43,6 +43,7 @@ import org.hollowmere.node.problem.Problem;
  * @param tipsStored how many of those a host has, with all of their files
  * @param nextNumber for the source's next tip; less than {@code tips} if some have the same number
  * @param resumable the stored tips whose files still have a note, because their sending was not seen to end
+ * @param tipsWithFiles the day of each
  * @param complete false if a host did not answer or had not caught up, so that there may be more
  * @param warnings what the source must be shown beside the replies
  */
@@ -53,16 +54,19 @@ public record SourceThread(
         int nextNumber,
         List<ResumeNote> notes,
         Map<Memo, Item> resumable,
+        Map<ItemId, Integer> tipsWithFiles,
         boolean complete,
         List<String> warnings) {
-    static final SourceThread NONE = new SourceThread(List.of(), 0, 0, 0, List.of(), Map.of(), true, List.of());
+    static final SourceThread NONE =
+            new SourceThread(List.of(), 0, 0, 0, List.of(), Map.of(), Map.of(), true, List.of());
 
     /** With {@code afterGap}, the reply before this one has expired, been deleted or been withheld. */
     public record Reply(ItemId id, String from, Letter letter, Tombstone tombstone, boolean afterGap) {}
 
     /** While only stale hosts answer. */
     static SourceThread unread() {
-        return new SourceThread(List.of(), 0, 0, 0, List.of(), Map.of(), false, List.of(Text.of("source_incomplete")));
+        return new SourceThread(
+                List.of(), 0, 0, 0, List.of(), Map.of(), Map.of(), false, List.of(Text.of("source_incomplete")));
     }
 
     static SourceThread fetch(HostGroup hosts, DirectoryView view, SourceKeys keys) throws Problem {
@@ -132,6 +136,7 @@ public record SourceThread(
         private final List<ResumeNote> notes = new ArrayList<>();
         private final List<Memo> tips = new ArrayList<>();
         private final Map<Memo, Item> withFiles = new LinkedHashMap<>();
+        private final Map<ItemId, Integer> daysWithFiles = new LinkedHashMap<>();
         private final List<Checkpoint> checkpoints = new ArrayList<>();
         private int nextNumber;
         private boolean unverified;
@@ -178,7 +183,10 @@ public record SourceThread(
         }
 
         private void readTip(Item item, Memo tip) {
-            if (tip.files() != null) withFiles.put(tip, item);
+            if (tip.files() != null) {
+                withFiles.put(tip, item);
+                daysWithFiles.put(item.id(), item.header().day());
+            }
             tips.add(tip);
             nextNumber = Math.max(nextNumber, Letter.after(tip.number()));
         }
@@ -212,7 +220,8 @@ public record SourceThread(
                     replies.stream().map(reply -> reply.letter.number()).collect(Collectors.toSet());
             List<Reply> ordered = replies.stream()
                     .sorted(Comparator.comparing(Reply::letter, Letter.IN_ORDER))
-                    .map(it -> new Reply(it.id, it.from, it.letter, it.tombstone, it.letter.followsGapIn(numbers)))
+                    .map(it -> new Reply(
+                            it.id, it.from, it.letter, it.tombstone, Letter.followsGap(it.letter.number(), numbers)))
                     .toList();
             var warnings = new ArrayList<String>();
             // A journalist who has been removed, and has a host, can go on showing the last roster that named them.
@@ -240,6 +249,7 @@ public record SourceThread(
                     nextNumber,
                     List.copyOf(notes),
                     withFiles,
+                    daysWithFiles,
                     complete && today.clocksAgree(),
                     warnings);
         }

@@ -30,6 +30,27 @@ class SealedLetterTest {
     }
 
     @Test
+    void aTipTellsItsReadersWhichTipsItsSourceHadSeenAndIsNoLongerForIt() throws Exception {
+        ItemId earlier = Example.tip().id();
+        Item tip = tipAfter(List.of(earlier));
+
+        assertThat(SealedLetter.open(tip, Example.BENS_KEY).seen().tags()).containsExactly(SeenTips.tagOf(earlier));
+        assertThat(SealedLetter.postscript(tip, Example.SOURCE)).startsWith(7, 0);
+        assertThat(tip.payload()).hasSameSizeAs(Example.reply().payload());
+    }
+
+    @Test
+    void whatASourceHadSeenIsUnknownIfTheListIsAbsentOrDidNotFit() throws Exception {
+        ItemId earlier = Example.tip().id();
+        assertThat(List.of(
+                        Example.tip(),
+                        tipAfter(Collections.nCopies(128, earlier)),
+                        tipAfter(Collections.nCopies(127, earlier))))
+                .map(tip -> SealedLetter.open(tip, Example.BENS_KEY).seen().isKnown())
+                .containsExactly(false, false, true);
+    }
+
+    @Test
     void theSourceAndColleaguesOpenAReply() throws Exception {
         for (DecryptionKey key : List.of(Example.SOURCE.replyKey(), Example.BENS_KEY)) {
             assertThat(SealedLetter.open(Example.reply(), key).letter().journalist())
@@ -158,5 +179,16 @@ class SealedLetterTest {
     private static void assertMalformed(Item item) {
         var bytes = new WireReader(Encoding.bytesOf(item::write));
         assertThatThrownBy(() -> Item.read(bytes, Example.NEWSROOM)).isInstanceOf(Malformed.class);
+    }
+
+    private static Item tipAfter(List<ItemId> seen) throws Exception {
+        return SealedLetter.tip(
+                Example.tipLetter(),
+                Example.SOURCE,
+                Example.directory(),
+                false,
+                new byte[] {7},
+                SeenTips.of(seen),
+                Example.random("tip"));
     }
 }

@@ -17,6 +17,7 @@ import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadKeys;
 
@@ -59,9 +60,10 @@ public final class LetterCostTarget implements Target {
     /** Of this thread's processor time, so that a busy machine makes no difference. */
     private static long nanosFor(Letter letter) {
         long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        var stored = new StoredLetter(new ItemId(new byte[Id.SIZE]), "", Set.of(), FILES.tombstone(), letter);
+        var stored = new StoredLetter(
+                new ItemId(new byte[Id.SIZE]), "", Set.of(), FILES.tombstone(), letter, SeenTips.UNKNOWN);
         var _ = ThreadIndex.Entry.of(stored);
-        var _ = Export.describe(stored, new Export.Saved(stored.id(), false, new TreeMap<>()));
+        var _ = Export.describe(stored, new Export.Saved(stored.id(), false, false, "", new TreeMap<>()));
         for (int i = 0; i < letter.attachments().size(); i++) FileNames.forSaving(letter, i);
         int longest = Letter.MAX_TEXT_BYTES + Letter.MAX_ATTACHMENTS * (Letter.MAX_FILE_NAME_BYTES + 1);
         if (Search.wordsOf(letter).getBytes(UTF_8).length > MAX_GROWTH_ON_DISK * longest)

@@ -1,0 +1,61 @@
+package org.hollowmere.newsroom.format;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+
+/**
+ * A tip's causal history: the recent tips with files that its source knew to have arrived. So it is no repeat of those.
+ * Each is named by the start of its id. A collision can show a repeat twice, but hides nothing.
+ */
+public final class SeenTips {
+    /** Of a reply, of a tip by an earlier version, and of one whose list did not fit. */
+    public static final SeenTips UNKNOWN = new SeenTips(false, List.of());
+
+    private static final int MAX_TIPS = 127;
+    static final int MAX_BYTES = 1 + Short.BYTES + MAX_TIPS * Integer.BYTES;
+
+    private final boolean known;
+    private final int[] tags;
+
+    private SeenTips(boolean known, List<Integer> tags) {
+        this.known = known;
+        this.tags = tags.stream().mapToInt(tag -> tag).sorted().toArray();
+    }
+
+    public static SeenTips of(Collection<ItemId> tips) {
+        if (tips.size() > MAX_TIPS) return UNKNOWN;
+        return new SeenTips(true, tips.stream().map(SeenTips::tagOf).toList());
+    }
+
+    /** Whether tips of these days are close enough for one to repeat the other: while an upload can be resumed. */
+    public static boolean covers(int day, int otherDay) {
+        return Math.abs(day - otherDay) < ResumeNote.LIFETIME_DAYS;
+    }
+
+    public static int tagOf(ItemId tip) {
+        return ByteBuffer.wrap(tip.reveal()).getInt();
+    }
+
+    public static SeenTips read(WireReader in) throws Malformed {
+        return in.flag() ? new SeenTips(true, Encoding.list(in, MAX_TIPS, _ -> (int) in.u32())) : UNKNOWN;
+    }
+
+    public void write(WireWriter out) {
+        out.flag(known);
+        if (known) Encoding.writeList(out, tags().boxed().toList(), (tag, _) -> out.u32(Integer.toUnsignedLong(tag)));
+    }
+
+    public boolean isKnown() {
+        return known;
+    }
+
+    public IntStream tags() {
+        return Arrays.stream(tags);
+    }
+}
