@@ -54,7 +54,7 @@ final class FullMailboxWarning {
         return switch (lastRefusal) {
             case DISK_FULL -> "Its disk was full, or could not be written. Free some space on it.";
             case TOO_MANY_KEYS ->
-                "It had no room for more keys, which it keeps for 8 days, so it took only messages without a key. Raise --mail-quota-mib.";
+                "It had no room for more keys, which it keeps for 8 days, so it took only a few new ones from each sender. Raise --mail-quota-mib.";
             default -> "It had reached its quota. Read its mail, or raise --mail-quota-mib.";
         };
     }

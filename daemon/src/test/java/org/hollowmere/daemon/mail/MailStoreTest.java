@@ -10,15 +10,18 @@ import static org.hollowmere.daemon.mail.MailStore.Verdict.SKIPPED;
 import static org.hollowmere.daemon.mail.MailStore.Verdict.TOO_MANY_KEYS;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
@@ -37,9 +40,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class MailStoreTest {
     private static final int QUOTA = 1 << 20;
     private static final long MINUTE = 60_000;
+    private static final long HOUR = 60 * MINUTE;
 
     private Path file;
     private MailStore store;
+    private int keysSent;
 
     @BeforeEach
     void open(@TempDir Path root) throws Exception {
@@ -135,9 +140,40 @@ class MailStoreTest {
     }
 
     @Test
-    @ExpectedToFail("Keys must be kept for a week, and do not say whose they are")
     void oneSendersKeysLeaveRoomForAnothers() throws Exception {
         fillWithKeys();
+
+        assertThat(store(keyed(1, "another sender's"))).containsExactly(SAFE);
+    }
+
+    @Test
+    void alsoWhileThatSenderGoesOnAndTheKeysStayBounded() throws Exception {
+        fillWithKeys();
+        long taken = 0;
+        for (long time = 0; time < Duration.ofDays(7).toMillis(); time += 6 * HOUR) {
+            taken += flood(_ -> 0, time);
+            Arrival other = new Arrival(keyed(1, "x").stored(), Bytes.of(time), deadline(() -> 0));
+            assertThat(store.store(List.of(other), time)).containsExactly(SAFE);
+        }
+        assertThat(taken).isLessThan(QUOTA / 64 / 4);
+    }
+
+    @Test
+    void aFloodFromManyAddressesDoesNotUseUpTheRoomOfLaterDays() throws Exception {
+        fillWithKeys();
+        flood(key -> 2 + key, 0);
+
+        assertThat(store.store(List.of(keyed(1, "later")), 5 * MINUTE)).containsExactly(SAFE);
+        reopen();
+        assertThat(store.store(List.of(keyed(0, "after a restart")), 10 * MINUTE))
+                .containsExactly(SAFE);
+    }
+
+    @Test
+    @ExpectedToFail("A new address costs next to nothing, and looks like any other sender's")
+    void aFloodFromManyAddressesLeavesRoomWhileItLasts() throws Exception {
+        fillWithKeys();
+        flood(key -> 2 + key, 0);
 
         assertThat(store(keyed(1, "another sender's"))).containsExactly(SAFE);
     }
@@ -312,17 +348,24 @@ class MailStoreTest {
         assertThat(texts()).containsExactly("sent again");
     }
 
-    /** One sender sends until nothing more is taken, and the reader acknowledges all. */
     private void fillWithKeys() throws SQLException {
-        long key = 0;
-        for (boolean taken = true; taken; ) {
-            assertThat(key).as("keys are bounded").isLessThan(QUOTA);
+        flood(_ -> 0, 0);
+    }
+
+    /** Sends new keys until no more are taken, and returns how many were. The reader acknowledges all. */
+    private long flood(IntUnaryOperator senderOfKey, long networkTime) throws SQLException {
+        for (long total = 0; ; ) {
+            assertThat(total).as("keys are bounded").isLessThan(QUOTA);
             var batch = new ArrayList<Arrival>();
-            while (batch.size() < 1_000) {
-                batch.add(new Arrival(stored("flood", batch.size(), "x").stored(), Bytes.of(key++), deadline(() -> 0)));
+            for (; batch.size() < 1_000; keysSent++) {
+                var message =
+                        new StoredMessage("flood", batch.size(), sender(senderOfKey.applyAsInt(keysSent)), new byte[1]);
+                batch.add(new Arrival(message, Bytes.of((long) keysSent), deadline(() -> 0)));
             }
-            taken = store.store(batch, 0).contains(SAFE);
+            int taken = Collections.frequency(store.store(batch, networkTime), SAFE);
             store.remove(List.of(new Ack("flood", batch.size())), store.newestId());
+            if (taken == 0) return total;
+            total += taken;
         }
     }
 
@@ -380,7 +423,7 @@ class MailStoreTest {
 
     private static Address sender(int number) {
         byte[] key = new byte[Address.SIZE];
-        key[0] = (byte) number;
+        ByteBuffer.wrap(key).putInt(number);
         return new Address(key);
     }
 }
