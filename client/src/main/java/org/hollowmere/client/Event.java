@@ -18,7 +18,7 @@ public sealed interface Event {
 
     record Published(long version) implements Event {}
 
-    /** The mailbox was lately started from a copy, so mail may be missing or repeated. It precedes every message. */
+    /** The mailbox was lately started from a copy or lost its file, so mail may be missing or repeated. It precedes every message. */
     record Restored(String hint) implements Event {}
 
     /** Null for a kind that needs no action, or that a later router has added. */

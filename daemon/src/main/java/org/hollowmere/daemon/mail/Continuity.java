@@ -9,7 +9,7 @@ import java.util.Optional;
  * Since when a mailbox is known to have forgotten nothing: neither mail, nor acknowledgements, nor keys.
  *
  * @param since when its file was made, or found to be a copy, by this machine's clock
- * @param restored whether it was the latter
+ * @param restored whether it was the latter, or took the place of a lost file
  */
 record Continuity(long since, boolean restored) {
     /** For as long as a key that it has forgotten should have kept a message out. */
@@ -17,9 +17,9 @@ record Continuity(long since, boolean restored) {
 
     Optional<String> warning(String mailbox) {
         if (!restored || System.currentTimeMillis() - since > WARN_FOR_MILLIS) return Optional.empty();
-        return Optional.of("The mailbox " + mailbox + " was started from a copy at "
+        return Optional.of("The mailbox " + mailbox + " was started from a copy, or empty in place of a lost file, at "
                 + Instant.ofEpochMilli(since).truncatedTo(ChronoUnit.SECONDS)
-                + ". Mail that it confirmed after that copy was made is lost, and mail that you have read may be shown"
-                + " again. Ask your senders to repeat what they sent in that time.");
+                + ". Mail that it had confirmed may be lost, and mail that you have read may be shown"
+                + " again. Ask your senders to repeat what may be missing.");
     }
 }

@@ -38,7 +38,7 @@ final class RollbackDetector {
     /** The count in the witness's name. Null if the disk had no room to begin; the next opening then tries again. */
     private @Nullable Long witnessed;
 
-    RollbackDetector(Connection database, Path file, boolean isNew) throws SQLException, IOException {
+    RollbackDetector(Connection database, Path file) throws SQLException, IOException {
         this.database = database;
         this.file = file;
         NavigableSet<Long> counts = witnessCounts(file);
@@ -50,7 +50,7 @@ final class RollbackDetector {
             return;
         }
         // A file from before there were witnesses has no row, and at most the witness of an attempt to give it one.
-        boolean restored = row != null || (!isNew && counts.higher(0L) != null);
+        boolean restored = row != null || counts.higher(0L) != null;
         long now = System.currentTimeMillis();
         continuity = new Continuity(row == null ? now : Math.max(now, row.continuity.since() + 1), restored);
         try {
@@ -59,6 +59,13 @@ final class RollbackDetector {
         } catch (IOException | SQLException e) {
             LOG.debug("Cannot give a mailbox a witness: {}", e.getMessage()); // Mail must be readable on a full disk.
         }
+    }
+
+    /** Before a new file is made. An empty one in place of one that was {@code lost} is the oldest of copies. */
+    static void prepareForNewFile(Path file, boolean lost) throws IOException {
+        PrivateFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
+        if (!lost) deleteWitnesses(file);
+        else if (Files.notExists(witness(file, 1))) PrivateFiles.createAnywhere(witness(file, 1), new byte[0]);
     }
 
     static void deleteWitnesses(Path file) throws IOException {

@@ -129,6 +129,25 @@ class MailboxesTest {
         assertThat(restarted.warnings()).singleElement().asString().contains("lost its mail file");
     }
 
+    /** A reader opens its mailbox at every connection, so that is no sign that anybody knows of the loss. */
+    @Test
+    void aLostMailFileIsStillReportedOnceTheMailboxHasStartedEmpty() throws Exception {
+        daemon.directory().markMailbox("box", true);
+
+        assertThat(openNow().restoredWarning()).get().asString().contains("in place of a lost file");
+        assertThat(daemon.loop().submit(mailboxes::warnings).get()).hasSize(1);
+    }
+
+    @Test
+    void aMailboxWhoseDeletionWasInterruptedHasLostNothing() throws Exception {
+        try (var store = new MailStore(file, QUOTA)) {
+            store.store(List.of(arrival(0, "read long ago")), 0);
+        }
+        Files.delete(file);
+
+        assertThat(openNow().restoredWarning()).isEmpty();
+    }
+
     @Test
     void aRestoredMailFileIsReported() throws Exception {
         try (var store = new MailStore(file, QUOTA)) {
