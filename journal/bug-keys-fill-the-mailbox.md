@@ -8,7 +8,7 @@
 
 **Cause.** The quota counted every page in use, including those of the keys, which only age deletes.
 
-**Fix.** Keys have a quota of their own. When it is used up, only a message with a new key is refused, and the warning says so. The keys' pages are measured at opening and at the hourly sweep, and estimated in between. Files that keys have already filled take mail again at once. [One sender can still use up the keys' quota](bug-keys-shut-out-keyed-mail.md).
+**Fix.** Keys have a quota of their own. When it is used up, only a message with a new key is refused, and the warning says so. The keys' pages are measured at opening and at the hourly sweep, and estimated in between. Files that keys have already filled take mail again at once. [One sender could still use up the keys' quota](bug-keys-shut-out-keyed-mail.md).
 
 **Cost.** The file can grow to about twice the quota. The default holds 33 million keys, where an otherwise empty mailbox held 42 million. No format changes.
 

@@ -9,7 +9,7 @@ A mailbox has one copy, so on an old or empty disk it has lost the mail that it 
 **How it showed.** Every plan of the review that restarts a router with such a disk (R30). It is the first of A9's three exceptions.
 
 **What was done.** Every loss that leaves evidence on the machine is reported. Confirmed mail is [never only in a log](bug-mail-in-the-log.md), damage to the file takes the mailbox offline,
-a mark beside the keys shows that the file is gone, and [a restored copy is noticed](bug-rollback-unnoticed.md).
+a mark beside the keys shows that the file is gone, [also to its reader](bug-empty-mailbox-tells-nobody.md), and [a restored copy is noticed](bug-rollback-unnoticed.md).
 
 **Why it cannot always know, in any design that keeps promise 4.** Let the mailbox be on router R. Split the other routers into two groups, A and B, each of which makes half of the network with R.
 
@@ -37,6 +37,22 @@ Keep `mail/` on mirrored disks, and after going back to a snapshot, tell the sen
 **Attacked.** A second reader agreed that one router cannot do it, but thought that a second machine would mend it. A third agrees with the argument, but it shows less than that no fix is possible.
 In its first run the message is lost only because A holds no copy. If A did, the mailbox would catch up when A returned, and the fault would have cost time and order, but no mail.
 So the loss has a fix: keep each sealed message at several other destinations before confirming it, through tunnels, as a newsroom's hosts do. That is a new protocol, with holders to choose and quotas to defend. Its smallest form was then tried.
+
+## What a client's own state can show
+
+Each way in which such a mailbox is wrong, and who could know. The disk is a snapshot, or empty with its keys imported again: otherwise the router says so itself.
+
+| what is wrong | who has evidence | what they can do today |
+| --- | --- | --- |
+| The file is new | A reader that kept `unbroken_since` | Compare it with the reply to `open`. The Java `Client` does not pass it on |
+| Acknowledged mail is shown again | A reader that kept what it acknowledged | It has the same `stream` and `seq`, and `again`, since all that is on the disk at a start is so marked. A reader must already expect that after a lost `ack` |
+| A position is used for other mail | - | It does not happen. A row's id never leaves the router, and a sender's stream gets a random label, which no disk decides. A label that a reader chose is refused while stored mail has it |
+| A key is forgotten, so a message is stored twice | A reader that kept the first | Compare the contents. It is not shown the key |
+| Mail that no reader was shown is gone | Only its sender | Nothing tells the sender. Sending everything again, with its keys, mends it within 7 days |
+
+Only the last loses data, and no reader's state can show it. Take two runs in which the reader leaves before the snapshot is taken. In one a message is then confirmed, and in the other none is sent.
+After the return to the snapshot, the disk and the reader are the same in both. A reader could hand back a token of the last state that it saw, but that shows only a snapshot from before its last visit, is a new field of the socket,
+and brings no mail back. The sender's router could be told, if each receipt had such a token and it kept them. But it keeps nothing about whom it wrote to, on purpose, and no longer has the message.
 
 ## An attempt that failed: a mirror on the owner's second machine
 

@@ -12,7 +12,7 @@
 
 **What failed.** The first cure still tied consecutive numbers, if another tip that was not deleted had the lower.
 
-**Cost.** A true repeat is shown twice if another tip was written in between, which is [an open bug](bug-repeat-cannot-be-told.md). A tip that is shown twice misleads less than a last word that is hidden.
+**Cost.** A true repeat was shown twice if another tip was written in between, until [tips said what their source had seen](bug-repeat-cannot-be-told.md). A tip that is shown twice misleads less than a last word that is hidden.
 
 **Rerun.** The same story, on real processes.
 

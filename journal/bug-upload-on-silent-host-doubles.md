@@ -5,7 +5,7 @@
     Test: SendingAgainTest
 
 **How it showed.** Found by the author of [resuming without every host](bug-resume-needs-every-host.md), as a cost of that, against T22. It takes two faults: one host is away at the first visit, and the other at the second.
-The tip also doubled if the source wrote something else before resuming, since the two letters then had different numbers. That part is [still open](bug-repeat-cannot-be-told.md).
+The tip also doubled if the source wrote something else before resuming, since the two letters then had different numbers. That part was [mended later](bug-repeat-cannot-be-told.md).
 
 **Cause.** The source keeps nothing, so the second upload has a new key, and a desk knew a repeat only by its number, text and item of files.
 
@@ -18,7 +18,7 @@ A new field in the letter would make stored letters unreadable. Comparing the fi
 **A wrong guess.** Tips with one text and one item of files were at first tied whatever their numbers. `HiddenTipsTest` has ten such, which must stay ten.
 
 **Cost.** A source reads the files once more, and hashes them twice. Against someone who has the phrase and a guess at the files, their secret has 128 bits, and not 256. A desk may fetch both uploads until it has one.
-The numbers [do not always show](bug-repeat-cannot-be-told.md) whether a source saw the first. A repeat is shown as new if the desk knows by then that the first was deleted, or its files lost.
+The numbers [did not always show](bug-repeat-cannot-be-told.md) whether a source saw the first. A repeat is shown as new if the desk knows by then that the first was deleted, or its files lost.
 
 **Rerun.** `aTipArrivesOnceThoughAllOfItsUploadIsOnASilentHost`, which failed before.
 

@@ -466,6 +466,30 @@ async def run_this_again(room):
 
 
 @story("desks")
+async def sent_again_after_another_tip(room):
+    """The first copy is only on a host that is silent while its source writes something else, and then repeats it."""
+    one, two = await room.open()
+    file, text = file_of(300_000), room.compose()
+    two.pause()
+    await room.send("s", file, text=text)
+    one.pause()
+    two.resume()
+    await sleep(10)
+    other, tip = await room.send("s"), await room.send("s", file, text=text)
+    one.resume()
+    await room.settled()
+    inbox = await room.inbox("Ada")
+    room.repeats()
+    room.claim(
+        "T22",
+        len(inbox.rows) == 2 and whole(inbox, other) and whole(inbox, tip) and inbox.rows[-1]["repeated"],
+        "it is shown once, last, and as sent twice",
+        tip,
+        inbox,
+    )
+
+
+@story("desks")
 async def the_largest_letter(room):
     await room.open()
     files, text = [file_of(n, f"{n:03}" + "é" * 120) for n in range(100)], room.compose()

@@ -195,6 +195,22 @@ class MailboxIT {
         }
     }
 
+    /** A reader opens its mailbox at every connection, so that is no sign that anybody knows of the loss. */
+    @Test
+    void soIsTheReaderOfOneThatStartsEmptyInPlaceOfALostFile() throws Exception {
+        create(4);
+        NETWORK.kill(4);
+        Files.delete(NETWORK.data(4).resolve("mail/box.db"));
+        NETWORK.restart(4);
+
+        try (Client reader = NETWORK.connect(4)) {
+            reader.openMailbox("box");
+            Event first = reader.next();
+            while (first instanceof Event.Published) first = reader.next();
+            assertThat(first).isInstanceOf(Event.Restored.class);
+        }
+    }
+
     /** The request is in the socket when the router wakes, so it is read before any floodfill can have answered. */
     @Test
     void aReaderThatConnectsAsTheRouterResumesIsAccepted() throws Exception {
