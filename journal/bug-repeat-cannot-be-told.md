@@ -21,7 +21,8 @@ The groups are worked out from the letters each time, and no longer stored as a 
 - Asking the source. The question would come at every upload while a host is silent, and a wrong answer would hide a tip.
 - Tying tips by their numbers, whatever lay between or only if consecutive. Both [hid a source's last word](bug-meant-tip-taken-for-a-repeat.md).
 
-**Cost.** A repeat makes a tip that was read unread again. A tip's readers learn the first 4 bytes of the ids of its source's other recent tips with files.
+**Cost.** A repeat makes a tip that was read unread again. If a colleague has deleted only one of the copies, both are shown: a source cannot see a deleted tip, and may have meant the other.
+A tip's readers learn the first 4 bytes of the ids of its source's other recent tips with files.
 A desk's stored letters gain the list, which earlier versions cannot read. An earlier program of a source cannot read a new tip's checkpoint.
 Tips without a list are tied only by an equal number, as before: those of earlier versions, and those after 127 tips with files in four days.
 
