@@ -29,7 +29,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host whose disk has damaged some mail does not pass for one that has it. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -239,7 +238,6 @@ class DamagedHostTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-damaged-id-erases-sound-mail.md")
     void aDamagedIdErasesNoTip(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -259,7 +257,6 @@ class DamagedHostTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-damaged-row-number.md")
     void anIndexOfBodiesThatNamesAnotherRowErasesNoTip(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");

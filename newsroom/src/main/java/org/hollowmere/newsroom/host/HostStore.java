@@ -1,14 +1,21 @@
 package org.hollowmere.newsroom.host;
 
+import static java.util.Objects.requireNonNullElse;
+import static org.hollowmere.newsroom.host.HostTables.placeholders;
+
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Encoding;
@@ -29,31 +36,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A host's items, tombstones and directory: in SQLite, with the chunks in files beside it. Whatever it reports is
  * synced. Any thread may use it.
+ *
+ * <p>Damage has one cure: the database is made anew by a {@link Salvage}. Nothing is erased on the word of an index or
+ * a row that has not just been checked.
  */
 public final class HostStore implements Closeable {
-    private static final int VERSION = 5;
-    private static final List<String> SCHEMA = List.of(
-            // The log of changes. `moved` is the day of the last chunk, and `paid` the multiple of the base effort that
-            // the proof has. A tombstone keeps its proof, but has no size and no body. `fetched` says
-            // that a desk has a letter and its files.
-            """
-            CREATE TABLE items (
-                id BLOB PRIMARY KEY, position INTEGER NOT NULL UNIQUE, kind INTEGER NOT NULL, box BLOB NOT NULL,
-                expires INTEGER NOT NULL, size INTEGER NOT NULL DEFAULT 0, chunks INTEGER NOT NULL DEFAULT 0,
-                all_chunks INTEGER NOT NULL DEFAULT 0, chunk_bytes INTEGER NOT NULL DEFAULT 0,
-                moved INTEGER NOT NULL DEFAULT 0, proof INTEGER NOT NULL, paid INTEGER NOT NULL DEFAULT 0,
-                provisional INTEGER NOT NULL DEFAULT 0, fetched INTEGER NOT NULL DEFAULT 0, tombstone BLOB)""",
-            "CREATE INDEX items_by_box ON items (box)",
-            "CREATE INDEX items_unfinished ON items (moved) WHERE chunks < all_chunks",
-            "CREATE TABLE bodies (id BLOB PRIMARY KEY, item BLOB NOT NULL)",
-            "CREATE TABLE directory (only INTEGER PRIMARY KEY, bytes BLOB NOT NULL)");
-
     private static final int FILES = Item.Kind.FILES.ordinal();
     private static final String UNFETCHED = "fetched = 0 AND tombstone IS NULL";
     private static final int CACHED_ITEMS = 8;
-
-    /** The columns that repeat what the item itself says, in the order of {@link #factsOf}. */
-    private static final String FACTS = "kind, box, expires, size, all_chunks, chunk_bytes, provisional";
 
     /** Chunks take space as they come, so that filling a host takes an upload as well as a proof. */
     private static final String BYTES_STORED = "size - max(0, chunk_bytes - chunks * " + Manifest.SEALED_CHUNK + ")";
@@ -74,26 +64,46 @@ public final class HostStore implements Closeable {
 
     private record Body(long proof, byte[] bytes) {}
 
+    @FunctionalInterface
+    private interface Step<T> {
+        T run() throws IOException;
+    }
+
     private final NewsroomId newsroom;
-    private final Database database;
+    private final Path file;
     private final ChunkFiles files;
 
     /** Items whose chunks are coming or going, so that their manifests are not read for each chunk. */
     private final LinkedHashMap<ItemId, Item> cache = new LinkedHashMap<>();
 
+    private Database database;
+
+    /** As last read or saved, so that damage to it costs a running host nothing. */
+    private byte @Nullable [] directory;
+
     private Runnable onDamage = () -> {};
+    private boolean hasFoundDamage;
     private long position;
     private long fileBytes;
     private long letterBytes;
 
     public HostStore(Path folder, NewsroomId newsroom) throws IOException {
         this.newsroom = newsroom;
+        file = folder.resolve("host.db");
         files = new ChunkFiles(folder.resolve("files"));
         PrivateFiles.createDirectories(files.folder());
-        database = Database.open(folder.resolve("host.db"), VERSION, SCHEMA);
         try {
-            position = database.number("SELECT max(position) FROM items");
-            reconcile();
+            database = open();
+        } catch (Database.Damaged e) {
+            hasFoundDamage = true;
+            replaceFile(fresh -> {
+                // It may not be a host's file at all, and is then left as it is.
+                if (!new Salvage(file, newsroom, files, fresh, 0).run()) throw e;
+            });
+            database = open();
+        }
+        try {
+            checkAtStart();
         } catch (IOException e) {
             database.close();
             throw e;
@@ -105,94 +115,99 @@ public final class HostStore implements Closeable {
         onDamage = listener;
     }
 
-    synchronized Optional<KeyDirectory> directory() throws IOException {
-        return database.first(
-                "SELECT bytes FROM directory",
-                row -> Encoding.whole(row.getBytes(1), in -> KeyDirectory.read(in, newsroom)));
+    /** Since it was opened, and so also before there was a listener. */
+    synchronized boolean hasFoundDamage() {
+        return hasFoundDamage;
     }
 
-    synchronized void saveDirectory(byte[] directory) throws IOException {
-        database.update("REPLACE INTO directory VALUES (0, ?)", (Object) directory);
+    synchronized Optional<KeyDirectory> directory() throws IOException {
+        return mending(() -> database.first("SELECT bytes FROM directory", row -> {
+            byte[] bytes = bytes(row, 1);
+            KeyDirectory found = Encoding.whole(bytes, in -> KeyDirectory.read(in, newsroom));
+            directory = bytes;
+            return found;
+        }));
+    }
+
+    synchronized void saveDirectory(byte[] bytes) throws IOException {
+        var _ = directory(); // If its chain of pages were damaged, replacing it would free those of a letter.
+        mend(() -> HostTables.saveDirectory(database, bytes));
+        directory = bytes;
     }
 
     synchronized Optional<State> state(ItemId id) throws IOException {
-        return database.first(
-                "SELECT chunks, all_chunks, proof, paid, tombstone IS NOT NULL FROM items WHERE id = ?",
-                row -> new State(row.getInt(1), row.getInt(2), row.getLong(3), row.getInt(4), row.getBoolean(5)),
-                id);
+        // The index may name another item's row, or none.
+        String query = """
+                SELECT t.chunks, t.all_chunks, t.proof, t.paid, t.tombstone IS NOT NULL,
+                    t.id = i.id AND (t.tombstone IS NULL) = (t.size > 0)
+                FROM items i LEFT JOIN items t ON t.rowid = i.rowid WHERE i.id = ?""";
+        return mending(() -> database.first(
+                query,
+                row -> {
+                    if (!row.getBoolean(6)) throw new Malformed("a row is not its item's");
+                    return new State(row.getInt(1), row.getInt(2), row.getLong(3), row.getInt(4), row.getBoolean(5));
+                },
+                id));
     }
 
     /** Does nothing if the item or its tombstone is there. */
     synchronized void add(Item item, long proof, int paid, int today) throws IOException {
-        ItemId id = item.id();
-        if (state(id).isPresent()) return;
-        var values = new ArrayList<>(factsOf(item));
-        values.addAll(List.of(id, ++position, today, proof, paid));
-        database.transaction(() -> {
-            database.update(
-                    "INSERT INTO items (" + FACTS + ", id, position, moved, proof, paid) VALUES ("
-                            + placeholders(values) + ")",
-                    values.toArray());
-            database.update("INSERT INTO bodies VALUES (?, ?)", id, Encoding.bytesOf(item::write));
+        mend(() -> {
+            if (state(item.id()).isPresent()) return;
+            var progress = new HostTables.Progress(++position, 0, today, proof, paid, false);
+            database.transaction(() -> HostTables.insert(database, item, progress));
+            count(item.header().kind().ordinal(), item.size() - item.manifest().sealedLength());
         });
-        count(item.header().kind().ordinal(), item.size() - item.manifest().sealedLength());
     }
 
     /** Keeps a proof for an item that is held, if it is better than the one before. */
     synchronized void improveProof(ItemId id, long proof, int paid) throws IOException {
-        database.update("UPDATE items SET proof = ?, paid = ? WHERE id = ? AND paid < ?", proof, paid, id, paid);
+        mend(() -> database.update(
+                "UPDATE items SET proof = ?, paid = ? WHERE id = ? AND paid < ?", proof, paid, id, paid));
     }
 
     /** For a proof that the disk has damaged. The other hosts and the readers take nothing without one. */
     synchronized void replaceProof(ItemId id, long proof) throws IOException {
-        database.update("UPDATE items SET proof = ? WHERE id = ?", proof, id);
+        mend(() -> database.update("UPDATE items SET proof = ? WHERE id = ?", proof, id));
     }
 
-    /** An item that the disk has damaged is forgotten, so that it is copied again. A damaged row is mended from it. */
+    /** An item that the disk has damaged is forgotten, so that it is copied again. */
     synchronized Optional<Response.Found> get(ItemId id) throws IOException {
-        Optional<Body> body = body(id);
-        if (body.isEmpty()) {
+        return mending(() -> {
             if (state(id).map(State::deleted).orElse(true)) return Optional.empty();
-            // A body that only its index has lost could be neither read nor erased.
-            database.update("REINDEX bodies");
-            body = body(id);
-        }
-        try {
-            if (body.isEmpty()) throw new Malformed("its body is missing");
-            Item item = Item.read(new WireReader(body.get().bytes), newsroom);
-            if (!item.id().equals(id)) throw new Malformed("its hash is wrong");
-            mendRow(item);
-            return Optional.of(new Response.Found(body.get().proof, item));
-        } catch (Malformed _) {
-            forgetDamaged(id);
-            return Optional.empty();
-        }
+            Body body = database.first(
+                            "SELECT proof, item FROM bodies JOIN items USING (id) WHERE id = ?",
+                            row -> new Body(row.getLong(1), bytes(row, 2)),
+                            id)
+                    .orElseThrow(() -> new Database.Damaged("a body is missing"));
+            try {
+                Item item = Item.read(new WireReader(body.bytes), newsroom);
+                if (!item.id().equals(id)) throw new Malformed("its hash is wrong");
+                HostTables.checkRow(database, item);
+                return Optional.of(new Response.Found(body.proof, item));
+            } catch (Malformed _) {
+                forgetDamaged(id);
+                return Optional.empty();
+            }
+        });
     }
 
     /** False if the disk has damaged it. It is then forgotten, so that it is copied again. */
-    synchronized boolean checkTombstone(ItemId id, Tombstone stored) throws IOException {
-        boolean isIntact = stored.item(newsroom).equals(id);
-        if (!isIntact) forgetDamaged(id);
-        return isIntact;
+    synchronized boolean checkTombstone(ItemId id) throws IOException {
+        return mending(() -> {
+            Optional<Tombstone> stored = tombstone(id);
+            if (stored.isPresent()) HostTables.checkRow(database, id, stored.get().header());
+            return stored.isPresent();
+        });
     }
 
-    /** A damaged index hides rows from listings, though each can still be read by its id. */
-    synchronized void mendIndexes() throws IOException {
-        if (database.isSound("items")) return;
-        database.transaction(() -> {
-            // REINDEX would fail if two rows had the same position. Readers start again in any case, in the new run.
-            database.update("CREATE TEMP TABLE saved AS SELECT * FROM items NOT INDEXED ORDER BY position");
-            database.update(
-                    "UPDATE saved SET position = ? + rowid, kind = ifnull(kind, 0), proof = ifnull(proof, 0)",
-                    position);
-            database.update("DELETE FROM items");
-            database.update("INSERT OR IGNORE INTO items SELECT * FROM saved");
-            database.update("DROP TABLE saved");
-            // The damage may be to a row's own id.
-            database.update("DELETE FROM bodies WHERE id NOT IN (SELECT id FROM items)");
-            position = Math.max(position, database.number("SELECT max(position) FROM items"));
+    /** Finds the damage that reading each item would not, such as a row that is hidden. It reads the whole database. */
+    synchronized void checkStructure() throws IOException {
+        mend(() -> {
+            HostTables.checkStructure(database);
+            var _ = directory();
+            reconcile();
         });
-        onDamage.run();
     }
 
     synchronized Optional<Item> item(ItemId id) throws IOException {
@@ -205,66 +220,69 @@ public final class HostStore implements Closeable {
 
     /** Keeps a chunk that has been checked against the manifest, if it is the next. */
     synchronized void addChunk(ItemId id, int index, byte[] chunk, int today) throws IOException {
-        if (state(id).filter(state -> !state.deleted && state.chunks == index).isEmpty()) return;
+        if (!awaitsChunk(id, index)) return;
         files.write(id, index, chunk);
-        database.update(
-                "UPDATE items SET chunks = ?, moved = max(moved, ?), position = ? WHERE id = ?",
-                index + 1,
-                today,
-                ++position,
-                id);
-        fileBytes += chunk.length;
+        mend(() -> {
+            // A salvage finds the chunk by itself.
+            if (!awaitsChunk(id, index)) return;
+            database.update(
+                    "UPDATE items SET chunks = ?, moved = max(moved, ?), position = ? WHERE id = ?",
+                    index + 1,
+                    today,
+                    ++position,
+                    id);
+            fileBytes += chunk.length;
+        });
     }
 
     /** A chunk that the disk has damaged is forgotten with those after it, so that they are copied again. */
     synchronized Optional<byte[]> chunk(ItemId id, int index) throws IOException {
         Optional<Item> item = item(id);
-        if (item.isEmpty() || index >= state(id).orElseThrow().chunks) return Optional.empty();
+        if (item.isEmpty() || index >= state(id).map(State::chunks).orElse(0)) return Optional.empty();
         byte[] chunk = files.read(id, index, item.get().manifest().sealedLength(index));
         if (item.get().manifest().matches(index, chunk)) return Optional.of(chunk);
-        truncate(id, index);
-        countBytes();
+        mend(() -> {
+            truncate(id, index);
+            countBytes();
+        });
         return Optional.empty();
     }
 
     synchronized void delete(Deletion deletion) throws IOException {
-        Tombstone tombstone = deletion.tombstone();
-        ItemId id = tombstone.item(newsroom);
-        if (state(id).filter(State::deleted).isPresent()) return;
-        Item.Header header = tombstone.header();
-        long size = database.number("SELECT " + BYTES_STORED + " FROM items WHERE id = ?", id);
-        database.transaction(() -> {
-            database.update("DELETE FROM bodies WHERE id = ?", id);
-            database.update(
-                    "REPLACE INTO items (id, position, kind, box, expires, proof, tombstone) VALUES (?, ?, ?, ?, ?, ?, ?)",
-                    id,
-                    ++position,
-                    header.kind().ordinal(),
-                    header.box(),
-                    header.expires(),
-                    deletion.proof(),
-                    Encoding.bytesOf(tombstone::write));
+        ItemId id = deletion.tombstone().item(newsroom);
+        mend(() -> {
+            var _ = get(id); // It shows that the indexes lead to this item, and not to another.
+            if (state(id).filter(State::deleted).isPresent()) return;
+            long size = database.number("SELECT " + BYTES_STORED + " FROM items WHERE id = ?", id);
+            database.transaction(() -> {
+                deleteRows(id);
+                HostTables.insert(database, id, deletion, ++position);
+            });
+            count(deletion.tombstone().header().kind().ordinal(), -size);
         });
-        count(header.kind().ordinal(), -size);
-
         cache.remove(id);
         files.delete(id);
     }
 
     synchronized Optional<Tombstone> tombstone(ItemId id) throws IOException {
-        return database.first(
+        return mending(() -> database.first(
                 "SELECT tombstone FROM items WHERE id = ? AND tombstone IS NOT NULL",
-                row -> Encoding.whole(row.getBytes(1), Tombstone::read),
-                id);
+                row -> tombstoneOf(id, row.getBytes(1)),
+                id));
     }
 
     /** Erases what has expired, and uploads that were abandoned. */
     void expire(int today) throws IOException {
-        String due = "expires <= ? OR (chunks < all_chunks AND moved <= ?)";
-        Object[] days = {today, today - ResumeNote.LIFETIME_DAYS};
-        // Reading an item mends its row, so that a damaged date erases nothing.
-        for (ItemId id : ids(due, days)) get(id);
-        erase(due, days);
+        // Each is compared with its row, so that a damaged date erases nothing. Requests are let in between them.
+        var verified = new HashSet<ItemId>();
+        for (ItemId id : due(today)) {
+            if (get(id).isPresent() || checkTombstone(id)) verified.add(id);
+        }
+        if (verified.isEmpty()) return;
+        synchronized (this) {
+            checkStructure();
+            erase(due(today).stream().filter(verified::contains).toList());
+        }
     }
 
     List<Change> allChanges(long after) throws IOException {
@@ -288,15 +306,16 @@ public final class HostStore implements Closeable {
     synchronized void markFetched(long upTo, boolean withProvisional, List<ItemId> except) throws IOException {
         var values = new ArrayList<Object>(List.of(upTo));
         values.addAll(except);
-        database.update(
+        mend(() -> database.update(
                 "UPDATE items SET fetched = 1 WHERE " + letters(withProvisional) + " AND " + UNFETCHED
                         + " AND position <= ? AND id NOT IN (" + placeholders(except) + ")",
-                values.toArray());
+                values.toArray()));
     }
 
     /** The day on which the first letter expires that no desk has fetched with its files. */
     synchronized OptionalInt firstUnfetchedExpiry() throws IOException {
-        int day = (int) database.number("SELECT min(expires) FROM items WHERE " + letters(true) + " AND " + UNFETCHED);
+        String query = "SELECT min(expires) FROM items WHERE " + letters(true) + " AND " + UNFETCHED;
+        int day = mending(() -> database.number(query)).intValue();
         return day == 0 ? OptionalInt.empty() : OptionalInt.of(day);
     }
 
@@ -305,104 +324,135 @@ public final class HostStore implements Closeable {
         database.close();
     }
 
-    private Optional<Body> body(ItemId id) throws IOException {
-        return database.first(
-                "SELECT proof, item FROM bodies JOIN items USING (id) WHERE id = ?",
-                row -> new Body(row.getLong(1), row.getBytes(2)),
-                id);
+    private Database open() throws IOException {
+        return Database.open(file, HostTables.VERSION, HostTables.SCHEMA);
     }
 
-    private synchronized List<Change> changes(long after, String condition, List<?> values) throws IOException {
+    private void replaceFile(Database.Contents contents) throws IOException {
+        Database.replace(file, HostTables.VERSION, HostTables.SCHEMA, contents);
+    }
+
+    /** Before anything is written, since writing to a damaged file can spread the damage. */
+    private void checkAtStart() throws IOException {
         try {
-            return readChanges(after, condition, values);
-        } catch (IOException _) {
-            forgetUnreadableTombstones();
-            return readChanges(after, condition, values);
+            checkStructure();
+        } catch (IOException e) {
+            // With no room for a salvage, what is intact can still be read. The scrubber tries again.
+            if (!hasFoundDamage) throw e;
+            countBytes();
+        }
+        position = database.number("SELECT max(position) FROM items");
+    }
+
+    /** If the step meets damage, it is run again on a new database. */
+    private <T> T mending(Step<T> step) throws IOException {
+        try {
+            return step.run();
+        } catch (Database.Damaged _) {
+            salvage();
+            return step.run();
         }
     }
 
-    /** One of them would keep everyone from reading the log past it. */
-    private void forgetUnreadableTombstones() throws IOException {
-        record Row(ItemId id, byte[] tombstone) {}
-        for (Row row : database.query(
-                "SELECT id, tombstone FROM items WHERE tombstone IS NOT NULL",
-                found -> new Row(new ItemId(found.getBytes(1)), found.getBytes(2)))) {
+    private void mend(Database.Changes step) throws IOException {
+        var _ = mending(() -> {
+            step.make();
+            return true;
+        });
+    }
+
+    private void salvage() throws IOException {
+        try {
+            if (files.freeSpace() < Files.size(file)) throw new IOException("there is no room to mend its database");
+            database.close();
             try {
-                var _ = Encoding.whole(row.tombstone, Tombstone::read);
-            } catch (Malformed _) {
-                if (body(row.id).isEmpty()) forgetDamaged(row.id);
-                else {
-                    // It still has its body, so it was never deleted.
-                    database.update("UPDATE items SET tombstone = NULL WHERE id = ?", row.id);
-                    onDamage.run();
-                }
+                replaceFile(fresh -> {
+                    var _ = new Salvage(file, newsroom, files, fresh, position).run();
+                    if (directory != null) HostTables.saveDirectory(fresh, directory);
+                });
+            } finally {
+                database = open();
             }
+            cache.clear();
+            position = Math.max(position, database.number("SELECT max(position) FROM items"));
+            reconcile();
+        } finally {
+            reportDamage();
         }
     }
 
-    private List<Change> readChanges(long after, String condition, List<?> values) throws IOException {
-        var all = new ArrayList<Object>(values);
-        all.add(after);
-        all.add(Response.Listing.PAGE);
-        return database.query(
-                "SELECT position, id, chunks, tombstone, proof FROM items WHERE " + condition
-                        + " AND position > ? ORDER BY position LIMIT ?",
-                row -> {
-                    byte[] tombstone = row.getBytes(4);
-                    return new Change(
-                            row.getLong(1),
-                            new ItemId(row.getBytes(2)),
-                            row.getInt(3),
-                            tombstone == null
-                                    ? null
-                                    : new Deletion(row.getLong(5), Encoding.whole(tombstone, Tombstone::read)));
-                },
-                all.toArray());
+    /** If nothing else is damaged, this needs no room for a second database. */
+    private void forgetDamaged(ItemId id) throws IOException {
+        HostTables.checkStructure(database);
+        try {
+            erase(List.of(id));
+        } finally {
+            reportDamage();
+        }
     }
 
-    private synchronized List<ItemId> ids(String condition, Object... values) throws IOException {
-        return database.query("SELECT id FROM items WHERE " + condition, row -> new ItemId(row.getBytes(1)), values);
-    }
-
-    /** A new run follows, since whoever has read the log past this row may have missed it. */
-    private void mendRow(Item item) throws IOException {
-        List<Object> facts = factsOf(item);
-        String assignment = "(" + FACTS + ") = (" + placeholders(facts) + ")";
-        var values = new ArrayList<>(facts);
-        values.addAll(List.of(item.manifest().chunks(), item.id()));
-        String isSound = "SELECT " + assignment + " AND chunks BETWEEN 0 AND ? FROM items WHERE id = ?";
-        if (database.number(isSound, values.toArray()) == 1) return;
-        mendIndexes();
-        database.update(
-                "UPDATE items SET " + assignment + ", chunks = min(abs(chunks), ?) WHERE id = ?", values.toArray());
-        countBytes();
+    private void reportDamage() {
+        hasFoundDamage = true;
         onDamage.run();
     }
 
-    private void forgetDamaged(ItemId id) throws IOException {
-        try {
-            erase("id = ?", id);
-        } finally {
-            onDamage.run();
-        }
+    private boolean awaitsChunk(ItemId id, int index) throws IOException {
+        return state(id).filter(state -> !state.deleted && state.chunks == index).isPresent();
     }
 
-    private synchronized void erase(String condition, Object... values) throws IOException {
+    private synchronized List<Change> changes(long after, String condition, List<?> values) throws IOException {
+        var all = new ArrayList<Object>(values);
+        all.add(after);
+        all.add(Response.Listing.PAGE);
+        return mending(() -> database.query(
+                "SELECT position, id, chunks, tombstone, proof FROM items WHERE " + condition
+                        + " AND position > ? ORDER BY position LIMIT ?",
+                row -> {
+                    ItemId id = id(row, 2);
+                    byte[] tombstone = row.getBytes(4);
+                    return new Change(
+                            row.getLong(1),
+                            id,
+                            row.getInt(3),
+                            tombstone == null ? null : new Deletion(row.getLong(5), tombstoneOf(id, tombstone)));
+                },
+                all.toArray()));
+    }
+
+    private synchronized List<ItemId> due(int today) throws IOException {
+        return mending(() -> database.query(
+                "SELECT id FROM items WHERE expires <= ? OR (chunks < all_chunks AND moved <= ?)",
+                row -> id(row, 1),
+                today,
+                today - ResumeNote.LIFETIME_DAYS));
+    }
+
+    /** Only just after the structure has been checked. */
+    private void erase(List<ItemId> ids) throws IOException {
         database.transaction(() -> {
-            database.update("DELETE FROM bodies WHERE id IN (SELECT id FROM items WHERE " + condition + ")", values);
-            database.update("DELETE FROM items WHERE " + condition, values);
+            for (ItemId id : ids) deleteRows(id);
         });
         cache.clear();
         reconcile();
     }
 
-    /** A crash can leave a file without its row, and a partial restore a row without all of its file. */
+    private void deleteRows(ItemId id) throws IOException {
+        database.update("DELETE FROM bodies WHERE id = ?", id);
+        database.update("DELETE FROM items WHERE id = ?", id);
+    }
+
+    /**
+     * A crash can leave a file without its row, and a partial restore a row without all of its file. Only just after the
+     * structure has been checked.
+     */
     private void reconcile() throws IOException {
         record Row(ItemId id, long length) {}
         List<Row> rows = database.query(
-                // Either column will do, since one may be damaged.
-                "SELECT id, min(chunks * ?, chunk_bytes) FROM items WHERE (kind = ? OR chunks > 0) AND tombstone IS NULL",
-                row -> new Row(new ItemId(row.getBytes(1)), row.getLong(2)),
+                // Any one of these columns will do, since the others may be damaged.
+                """
+                SELECT id, min(chunks * ?, chunk_bytes) FROM items
+                WHERE (kind = ? OR chunks > 0 OR all_chunks > 0) AND tombstone IS NULL""",
+                row -> new Row(id(row, 1), row.getLong(2)),
                 Manifest.SEALED_CHUNK,
                 FILES);
         files.deleteAllBut(rows.stream().map(Row::id).toList());
@@ -421,27 +471,26 @@ public final class HostStore implements Closeable {
     /** The item may have had a receipt, so it must not be taken for an abandoned upload. */
     private void truncate(ItemId id, long chunks) throws IOException {
         database.update("UPDATE items SET chunks = ?, moved = expires WHERE id = ?", chunks, id);
-        onDamage.run();
+        reportDamage();
     }
 
-    private static List<Object> factsOf(Item item) {
-        Item.Header header = item.header();
-        return List.of(
-                header.kind().ordinal(),
-                header.box(),
-                header.expires(),
-                item.size(),
-                item.manifest().chunks(),
-                item.manifest().sealedLength(),
-                header.provisional() ? 1 : 0);
+    private Tombstone tombstoneOf(ItemId id, byte[] bytes) throws Malformed {
+        Tombstone tombstone = Encoding.whole(bytes, Tombstone::read);
+        if (!tombstone.item(newsroom).equals(id)) throw new Malformed("a tombstone's hash is wrong");
+        return tombstone;
+    }
+
+    private static ItemId id(ResultSet row, int column) throws SQLException, Malformed {
+        return Encoding.whole(bytes(row, column), in -> new ItemId(in.bytes(Id.SIZE)));
+    }
+
+    /** Damage may have made any column NULL. */
+    private static byte[] bytes(ResultSet row, int column) throws SQLException {
+        return requireNonNullElse(row.getBytes(column), new byte[0]);
     }
 
     private static String letters(boolean withProvisional) {
         return "kind = " + Item.Kind.LETTER.ordinal() + (withProvisional ? "" : " AND provisional = 0");
-    }
-
-    private static String placeholders(List<?> values) {
-        return String.join(",", Collections.nCopies(values.size(), "?"));
     }
 
     private void count(int kind, long bytes) {

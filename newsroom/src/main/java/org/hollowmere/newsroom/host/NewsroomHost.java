@@ -47,6 +47,8 @@ import org.slf4j.LoggerFactory;
 /** One of a newsroom's hosts: it answers requests, copies from the others, and erases what has expired. */
 public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger("host");
+    private static final String DAMAGE = "The newsroom host's disk has damaged some mail. It is copied again, if another host has it.";
+
     /** A desk has a new address each time that it starts. */
     private static final int MAX_DESKS = 256;
 
@@ -97,6 +99,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     /** Once the host's destination is ready. Until then it answers that it is catching up. */
     public void start(RpcTransport network) {
         startedAt = runBeganAt = Platform.current().nanoTime();
+        if (store.hasFoundDamage()) LOG.warn(DAMAGE);
         store.onDamage(() -> beginNewRun(network));
         followRoster(network);
         this.network = network;
@@ -382,7 +385,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     /** As after a restart, it copies from the start of every log, and neither it nor a peer can vouch for the last run. */
     private void beginNewRun(RpcTransport network) {
-        LOG.warn("The newsroom host's disk has damaged some mail. It is copied again, if another host has it.");
+        LOG.warn(DAMAGE);
         synchronized (peers) {
             lineages = new LineageKeeper(key, this::roster);
             runBeganAt = Platform.current().nanoTime();

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.ProofOfWork;
-import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.platform.Signal;
 import org.hollowmere.newsroom.protocol.Deletion;
@@ -65,7 +64,7 @@ final class Scrubber {
 
     private boolean tryPass() throws InterruptedException {
         try {
-            store.mendIndexes();
+            store.checkStructure();
             for (long after = 0; ; ) {
                 List<HostStore.Change> page = store.allChanges(after);
                 for (HostStore.Change change : page) check(change);
@@ -81,8 +80,8 @@ final class Scrubber {
 
     private void check(HostStore.Change change) throws IOException, InterruptedException {
         onRead();
-        if (change.deletion() instanceof Deletion(long proof, Tombstone tombstone)) {
-            if (store.checkTombstone(change.item(), tombstone))
+        if (change.deletion() instanceof Deletion(long proof, _)) {
+            if (store.checkTombstone(change.item()))
                 checkProof(change.item(), proof, ProofOfWork.EFFORT_PER_ITEM);
             return;
         }

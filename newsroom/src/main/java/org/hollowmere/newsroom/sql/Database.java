@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.platform.Platform;
@@ -22,6 +23,7 @@ import org.hollowmere.node.sqlite.Scrubber;
 import org.hollowmere.node.store.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import org.sqlite.SQLiteErrorCode;
 
 /**
  * An SQLite file in which a commit is synced, and what is deleted is overwritten. It has a rollback journal, since a
@@ -55,9 +57,34 @@ public final class Database implements Closeable {
         }
     }
 
+    /** What the file holds is wrong, so trying again will not help. */
+    public static final class Damaged extends IOException {
+        private static final long serialVersionUID = 1;
+
+        public Damaged(@Nullable String what) {
+            super(what);
+        }
+    }
+
+    @FunctionalInterface
+    public interface Contents {
+        void writeTo(Database empty) throws IOException;
+    }
+
+    /** Every command here is valid, so a plain error means that the schema or the file's header is not what it was. */
+    private static final Set<Integer> SIGNS_OF_DAMAGE = Set.of(
+            SQLiteErrorCode.SQLITE_ERROR.code,
+            SQLiteErrorCode.SQLITE_CORRUPT.code,
+            SQLiteErrorCode.SQLITE_NOTADB.code,
+            SQLiteErrorCode.SQLITE_CONSTRAINT.code,
+            SQLiteErrorCode.SQLITE_TOOBIG.code);
+
+    private static final int WRITE_VERSION_AT = 18;
+    private static final int LAST_WRITE_VERSION = 2;
     private static final int ZEROS = 64 << 10;
 
     private final Connection connection;
+    private final Path file;
     private final Path journal;
     private final Scrubber scrubber;
     private boolean inTransaction;
@@ -67,6 +94,7 @@ public final class Database implements Closeable {
     private boolean hasDeletedRows = true;
 
     private Database(Path file) throws IOException {
+        this.file = file;
         journal = RollbackJournal.of(file);
         try {
             connection = Platform.current().disk().openSqlite(file);
@@ -81,14 +109,14 @@ public final class Database implements Closeable {
         Path journal = RollbackJournal.of(file);
         if (Files.notExists(file)) {
             Files.deleteIfExists(journal);
-            create(file, version, schema);
+            Platform.current().disk().publish(draft(file, version, schema, _ -> {}), file);
         }
         // What a killed process committed can be read at once, and will be vouched for, so it must be durable.
         if (Files.exists(journal)) Platform.current().disk().settle(journal);
         var database = new Database(file);
         try {
             long found = database.number("PRAGMA user_version");
-            if (found == 0) throw new IOException("it is damaged or foreign");
+            if (found == 0) throw new Damaged("it is damaged or foreign");
             if (found != version) throw new OtherVersion();
             for (String setting : SETTINGS) database.execute(setting);
             database.eraseDeletedRows();
@@ -96,6 +124,29 @@ public final class Database implements Closeable {
         } catch (IOException e) {
             database.close();
             throw e;
+        }
+    }
+
+    /**
+     * Puts a new file in the place of one that is closed. Until the new one is whole and synced, the old one is left as
+     * it is. It is then overwritten, since what is deleted later must not survive in its blocks.
+     */
+    public static void replace(Path name, int version, List<String> schema, Contents contents) throws IOException {
+        Path file = name.toRealPath();
+        Path journal = RollbackJournal.of(file);
+        if (RollbackJournal.isHot(journal)) throw new IOException("a change to it is half done");
+        Path draft = draft(file, version, schema, contents);
+        try (var old = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            boolean hasOtherName = (int) Files.getAttribute(file, "unix:nlink") > 1; // It may be a backup's.
+            if (Files.exists(journal)) {
+                try (var copies = FileChannel.open(journal, StandardOpenOption.WRITE)) {
+                    overwrite(copies, journal);
+                }
+            }
+            Platform.current().disk().publish(draft, file);
+            if (!hasOtherName) overwrite(old, file);
+        } finally {
+            Files.deleteIfExists(draft);
         }
     }
 
@@ -136,10 +187,14 @@ public final class Database implements Closeable {
         return passes("quick_check");
     }
 
-    /** Like {@link #isSound}, for one table with its indexes. A failure to read is not taken for damage. */
-    public boolean isSound(String table) throws IOException {
-        return query("PRAGMA integrity_check(" + table + ")", row -> row.getString(1))
-                .equals(List.of("ok"));
+    /** Throws {@link Damaged} unless the file {@link #isSound} and has exactly this schema. */
+    public void check(List<String> schema) throws IOException {
+        if (!query("SELECT sql FROM sqlite_schema WHERE sql IS NOT NULL", row -> row.getString(1)).equals(schema)) {
+            throw new Damaged("its schema has changed");
+        }
+        if (!query("PRAGMA integrity_check(1)", row -> row.getString(1)).equals(List.of("ok"))) {
+            throw new Damaged("it fails SQLite's check");
+        }
     }
 
     private boolean passes(String check) {
@@ -180,14 +235,21 @@ public final class Database implements Closeable {
         }
     }
 
-    private static void create(Path file, int version, List<String> schema) throws IOException {
+    private static Path draft(Path file, int version, List<String> schema, Contents contents) throws IOException {
         Path draft = PrivateFiles.newDraft(file);
         try (var database = new Database(draft)) {
             database.execute("PRAGMA journal_mode = OFF");
+            database.execute("BEGIN");
+            database.inTransaction = true;
             for (String command : schema) database.execute(command);
             database.execute("PRAGMA user_version = " + version);
+            contents.writeTo(database);
+            database.execute("COMMIT");
+        } catch (IOException e) {
+            Files.deleteIfExists(draft);
+            throw e;
         }
-        Platform.current().disk().publish(draft, file);
+        return draft;
     }
 
     /** Only between transactions, when the journal is not needed. */
@@ -213,14 +275,18 @@ public final class Database implements Closeable {
         if (Files.notExists(journal)) return;
         execute("BEGIN IMMEDIATE"); // Without the write lock, it could be the journal of another program's transaction.
         try (var channel = FileChannel.open(journal, StandardOpenOption.WRITE)) {
-            long size = channel.size();
-            while (channel.position() < size)
-                channel.write(ByteBuffer.allocate((int) Math.min(ZEROS, size - channel.position())));
-            if (size > 0) Platform.current().disk().force(channel, journal);
+            overwrite(channel, journal);
             channel.truncate(0);
         } finally {
             execute("ROLLBACK");
         }
+    }
+
+    private static void overwrite(FileChannel channel, Path file) throws IOException {
+        long size = channel.size();
+        while (channel.position() < size)
+            channel.write(ByteBuffer.allocate((int) Math.min(ZEROS, size - channel.position())));
+        if (size > 0) Platform.current().disk().force(channel, file);
     }
 
     private void execute(String sql, @Nullable Object... values) throws IOException {
@@ -239,7 +305,19 @@ public final class Database implements Closeable {
         return statement;
     }
 
-    private static IOException failure(Exception cause) {
-        return new IOException(cause.getMessage(), cause);
+    /** SQLite takes a file whose write version it does not know for one that is read-only. */
+    private boolean isDamage(SQLException failure) throws IOException {
+        if (failure.getErrorCode() != SQLiteErrorCode.SQLITE_READONLY.code) return SIGNS_OF_DAMAGE.contains(failure.getErrorCode());
+        try (var header = Files.newInputStream(file)) {
+            header.skipNBytes(WRITE_VERSION_AT);
+            return header.read() > LAST_WRITE_VERSION;
+        }
+    }
+
+    private IOException failure(Exception cause) throws IOException {
+        boolean isDamage = !(cause instanceof SQLException e) || isDamage(e);
+        IOException failure = isDamage ? new Damaged(cause.getMessage()) : new IOException(cause.getMessage());
+        failure.initCause(cause);
+        return failure;
     }
 }

@@ -12,7 +12,7 @@ import java.util.BitSet;
  */
 final class PageFile {
     private static final int HEADER_BYTES = 100;
-    private static final int PAGE_SIZE = 16;
+    static final int PAGE_SIZE = 16;
     private static final int WRITE_VERSION = 18;
     private static final int FIRST_TRUNK = 32;
     private static final int AUTO_VACUUM = 52;
@@ -22,7 +22,7 @@ final class PageFile {
     private static final int INDEX_LEAF = 10;
     private static final int TABLE_LEAF = 13;
     private static final int FIRST_FREEBLOCK = 1;
-    private static final int CELL_COUNT = 3;
+    static final int CELL_COUNT = 3;
     private static final int CONTENT_START = 5;
 
     /** Too large for the two bytes that give a page's size, or the start of its content. */

@@ -29,6 +29,14 @@ public final class RollbackJournal {
         return file.resolveSibling(file.getFileName() + "-journal");
     }
 
+    /** Whether SQLite has yet to undo a transaction with it. */
+    public static boolean isHot(Path journal) throws IOException {
+        if (Files.notExists(journal)) return false;
+        try (var in = Files.newInputStream(journal)) {
+            return in.read() > 0;
+        }
+    }
+
     /** The number of each page that was in use before the transaction, and that it has changed so far. */
     static void forEachPage(Path journal, IntConsumer action) throws IOException {
         if (Files.notExists(journal)) return;
