@@ -70,7 +70,7 @@ final class HostTables {
 
     /** Fails unless every index agrees with its table, and the rows of items with the bodies. It reads the whole file. */
     static void checkStructure(Database database) throws IOException {
-        database.check(SCHEMA);
+        if (!database.isSound(SCHEMA)) throw new Database.Damaged("it fails SQLite's check");
         long unmatched = database.number("""
                 SELECT count(*) FROM (SELECT id FROM items WHERE tombstone IS NULL UNION ALL SELECT id FROM bodies)
                 GROUP BY id HAVING count(*) != 2 LIMIT 1""");

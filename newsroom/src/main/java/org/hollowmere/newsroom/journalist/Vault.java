@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -28,6 +29,7 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.sql.Database;
+import org.hollowmere.node.sqlite.RowScanner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,19 +76,15 @@ final class Vault implements Closeable {
         void visit(byte[] tag, WireReader record) throws IOException, Malformed;
     }
 
-    private record Master(byte[] salt, byte[] wrapped) {}
+    private record Master(byte[] salt, byte[] wrapped) {
+        boolean isWellFormed() {
+            return salt.length == Argon2id.SALT && wrapped.length == Crypto.KEY + Crypto.TAG;
+        }
+    }
 
     private record Row(byte[] tag, byte[] value) {}
 
-    private record NumberedRow(long number, String kind, Row row) {
-        /** Damage may have made any column NULL. */
-        static NumberedRow read(ResultSet columns) throws SQLException {
-            byte[] none = new byte[0];
-            var row = new Row(
-                    requireNonNullElse(columns.getBytes(3), none), requireNonNullElse(columns.getBytes(4), none));
-            return new NumberedRow(columns.getLong(1), String.valueOf(columns.getString(2)), row);
-        }
-    }
+    private record NumberedRow(long number, Row row) {}
 
     private record Place(Kind kind, String tag) {
         Place(Kind kind, byte[] tag) {
@@ -116,24 +114,21 @@ final class Vault implements Closeable {
 
     /** Empty if the passphrase is wrong. */
     static Optional<Vault> unlock(Path file, String passphrase) throws IOException {
-        Database database = Database.open(file, VERSION, SCHEMA);
+        Database database = tryOpen(file);
         try {
-            Master master = database.first(
-                            "SELECT salt, wrapped FROM master", row -> new Master(row.getBytes(1), row.getBytes(2)))
-                    .filter(found -> found.salt.length == Argon2id.SALT)
-                    .orElseThrow(() -> new IOException("it has no key"));
-            var vault = new Vault(database, master, decrypt(stretch(passphrase, master.salt), master.wrapped));
-            // A damaged index hides records without an error, and any of them may be a letter.
-            if (!database.isSound()) {
-                vault.damaged.add(new Place(Kind.LETTER, ""));
-                vault.tryRebuildIndex();
-            }
+            Master master = readMaster(file, database);
+            byte[] key = decrypt(stretch(passphrase, master.salt), master.wrapped);
+            // Damage can hide records without an error, and writing to a damaged file can erase others.
+            boolean isSound = database != null && database.isSound(SCHEMA);
+            if (database == null || !isSound) database = salvage(file, database, master, key);
+            var vault = new Vault(database, master, key);
+            if (!isSound) vault.damaged.add(new Place(Kind.LETTER, ""));
             return Optional.of(vault);
         } catch (Malformed _) {
-            database.close();
+            if (database != null) database.close();
             return Optional.empty();
         } catch (IOException e) {
-            database.close();
+            if (database != null) database.close();
             throw e;
         }
     }
@@ -162,7 +157,7 @@ final class Vault implements Closeable {
     synchronized void put(Kind kind, @Nullable Id id, Consumer<WireWriter> record) throws IOException {
         byte[] tag = tag(id);
         byte[] nonce = Bytes.random(random, NONCE);
-        byte[] sealed = encrypt(recordKey(kind.name(), tag, nonce), Encoding.bytesOf(record));
+        byte[] sealed = encrypt(recordKey(key, kind.name(), tag, nonce), Encoding.bytesOf(record));
         write(kind, new Row(tag, new WireWriter().bytes(nonce).bytes(sealed).toBytes()));
     }
 
@@ -267,6 +262,57 @@ final class Vault implements Closeable {
         return new Vault(database, master, key);
     }
 
+    private static @Nullable Database tryOpen(Path file) throws IOException {
+        try {
+            return Database.open(file, VERSION, SCHEMA);
+        } catch (Database.Damaged _) {
+            return null;
+        }
+    }
+
+    private static Master readMaster(Path file, @Nullable Database database) throws IOException {
+        var found = new ArrayList<Master>();
+        try {
+            if (database != null) {
+                found.addAll(database.query(
+                        "SELECT salt, wrapped FROM master", row -> new Master(bytes(row, 1), bytes(row, 2))));
+            }
+        } catch (Database.Damaged _) {
+            // Its row may still be in the file.
+        }
+        if (found.stream().noneMatch(Master::isWellFormed)) {
+            RowScanner.scan(file, 2, row -> found.add(new Master(row.bytes(0), row.bytes(1))));
+        }
+        return found.stream()
+                .filter(Master::isWellFormed)
+                .findFirst()
+                .orElseThrow(() -> new IOException("it is damaged or foreign, and has no key"));
+    }
+
+    /** Closes the damaged database, and opens what is then in its place. */
+    private static Database salvage(Path file, @Nullable Database damaged, Master master, byte[] key)
+            throws IOException {
+        var salvage = new VaultSalvage(
+                file, (place, value) -> tryDecrypt(key, place.kind(), new Row(place.tag(), value)).isPresent());
+        try (damaged) {
+            if (damaged != null) salvage.consult(damaged);
+        }
+        try {
+            Database.replace(file, VERSION, SCHEMA, fresh -> {
+                fresh.update("INSERT INTO master VALUES (?, ?)", master.salt, master.wrapped);
+                salvage.writeTo(fresh);
+            });
+        } catch (IOException _) {
+            // The disk may be full. What SQLite can read is shown, with a warning, and the next unlock tries again.
+        }
+        return Database.open(file, VERSION, SCHEMA);
+    }
+
+    /** Damage may have made any column NULL. */
+    private static byte[] bytes(ResultSet row, int column) throws SQLException {
+        return requireNonNullElse(row.getBytes(column), new byte[0]);
+    }
+
     private List<Row> page(Kind kind, byte[] after) throws IOException {
         return database.query(
                 "SELECT tag, value FROM records WHERE kind = ? AND tag > ? ORDER BY tag LIMIT ?",
@@ -279,38 +325,11 @@ final class Vault implements Closeable {
     /** Without the index, which may be damaged past mending. */
     private List<NumberedRow> pageOfTable(Kind kind, long after) throws IOException {
         return database.query(
-                "SELECT rowid, kind, tag, value FROM records NOT INDEXED WHERE kind = ? AND rowid > ? ORDER BY rowid LIMIT ?",
-                NumberedRow::read,
+                "SELECT rowid, tag, value FROM records NOT INDEXED WHERE kind = ? AND rowid > ? ORDER BY rowid LIMIT ?",
+                row -> new NumberedRow(row.getLong(1), new Row(bytes(row, 2), bytes(row, 3))),
                 kind.name(),
                 after,
                 PAGE);
-    }
-
-    /**
-     * A record's kind and tag are both in its row and in the index. Where they differ, the right ones are those under which
-     * it opens. If whole pages are damaged nothing is changed, since rebuilding could hide that rows have been lost.
-     */
-    private void tryRebuildIndex() {
-        try {
-            if (!database.hasSoundPages()) return;
-            List<NumberedRow> asIndexed = database.query("""
-                    SELECT i.rowid, i.kind, i.tag, t.value
-                    FROM records i INDEXED BY sqlite_autoindex_records_1 CROSS JOIN records t NOT INDEXED ON t.rowid = i.rowid
-                    WHERE +i.kind IS NOT +t.kind OR +i.tag IS NOT +t.tag ORDER BY i.kind, i.tag""", NumberedRow::read);
-            database.transaction(() -> {
-                database.update("REINDEX");
-                for (NumberedRow each : asIndexed) {
-                    if (tryDecrypt(each.kind, each.row).isEmpty()) continue;
-                    database.update(
-                            "UPDATE records SET kind = ?, tag = ? WHERE rowid = ?",
-                            each.kind,
-                            each.row.tag,
-                            each.number);
-                }
-            });
-        } catch (IOException _) {
-            // The desk warns of the damage at each unlock, and a backup does not copy the index.
-        }
     }
 
     private void write(Kind kind, Row row) throws IOException {
@@ -319,22 +338,22 @@ final class Vault implements Closeable {
     }
 
     private Optional<byte[]> open(Kind kind, Row row) {
-        Optional<byte[]> record = tryDecrypt(kind.name(), row);
+        Optional<byte[]> record = tryDecrypt(key, kind.name(), row);
         if (record.isEmpty()) damaged.add(new Place(kind, row.tag));
         return record;
     }
 
-    private Optional<byte[]> tryDecrypt(String kind, Row row) {
+    private static Optional<byte[]> tryDecrypt(byte[] key, String kind, Row row) {
         try {
             var in = new WireReader(row.value);
-            return Optional.of(decrypt(recordKey(kind, row.tag, in.bytes(NONCE)), in.rest()));
+            return Optional.of(decrypt(recordKey(key, kind, row.tag, in.bytes(NONCE)), in.rest()));
         } catch (Malformed _) {
             return Optional.empty();
         }
     }
 
     /** Used once, and only for this place in the vault. */
-    private byte[] recordKey(String kind, byte[] tag, byte[] nonce) {
+    private static byte[] recordKey(byte[] key, String kind, byte[] tag, byte[] nonce) {
         return Platform.current().crypto().hmac(key, Bytes.ascii("record "), tag, nonce, Bytes.ascii(kind));
     }
 

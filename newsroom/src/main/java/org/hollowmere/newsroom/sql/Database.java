@@ -177,30 +177,13 @@ public final class Database implements Closeable {
         return first(sql, row -> row.getLong(1), values).orElse(0L);
     }
 
-    /** Whether SQLite's own structures are intact. It reads the whole file. */
-    public boolean isSound() {
-        return passes("integrity_check");
-    }
-
-    /** Like {@link #isSound}, but it does not compare the indexes with their tables. */
-    public boolean hasSoundPages() {
-        return passes("quick_check");
-    }
-
-    /** Throws {@link Damaged} unless the file {@link #isSound} and has exactly this schema. */
-    public void check(List<String> schema) throws IOException {
-        if (!query("SELECT sql FROM sqlite_schema WHERE sql IS NOT NULL", row -> row.getString(1)).equals(schema)) {
-            throw new Damaged("its schema has changed");
-        }
-        if (!query("PRAGMA integrity_check(1)", row -> row.getString(1)).equals(List.of("ok"))) {
-            throw new Damaged("it fails SQLite's check");
-        }
-    }
-
-    private boolean passes(String check) {
+    /** Whether it has exactly this schema, and SQLite's own structures are intact. It reads the whole file. */
+    public boolean isSound(List<String> schema) throws IOException {
         try {
-            return query("PRAGMA " + check + "(1)", row -> row.getString(1)).equals(List.of("ok"));
-        } catch (IOException _) {
+            return query("SELECT sql FROM sqlite_schema WHERE sql IS NOT NULL", row -> row.getString(1)).equals(schema)
+                    && query("PRAGMA integrity_check(1)", row -> row.getString(1)).equals(List.of("ok"))
+                    && !hasUnknownWriteVersion();
+        } catch (Damaged _) {
             return false;
         }
     }
@@ -305,9 +288,13 @@ public final class Database implements Closeable {
         return statement;
     }
 
-    /** SQLite takes a file whose write version it does not know for one that is read-only. */
     private boolean isDamage(SQLException failure) throws IOException {
-        if (failure.getErrorCode() != SQLiteErrorCode.SQLITE_READONLY.code) return SIGNS_OF_DAMAGE.contains(failure.getErrorCode());
+        int code = failure.getErrorCode();
+        return SIGNS_OF_DAMAGE.contains(code) || (code == SQLiteErrorCode.SQLITE_READONLY.code && hasUnknownWriteVersion());
+    }
+
+    /** SQLite takes such a file for one that is read-only. */
+    private boolean hasUnknownWriteVersion() throws IOException {
         try (var header = Files.newInputStream(file)) {
             header.skipNBytes(WRITE_VERSION_AT);
             return header.read() > LAST_WRITE_VERSION;

@@ -219,7 +219,7 @@ class ErasureTest {
     }
 
     private void assertIntact(Database database) throws IOException {
-        assertThat(database.isSound()).isTrue();
+        assertThat(database.isSound(SCHEMA)).isTrue();
         assertThat(database.query("SELECT tag, value FROM t", row -> Map.entry(row.getString(1), row.getString(2))))
                 .containsExactlyInAnyOrderElementsOf(rows.entrySet());
     }

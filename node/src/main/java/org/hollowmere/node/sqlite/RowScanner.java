@@ -27,8 +27,11 @@ public final class RowScanner {
     private static final int FIRST_STRING_TYPE = 12;
     private static final int[] NUMBER_SIZES = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0};
 
-    /** Columns are numbered from 0. A blob or a text is a {@code byte[]}, and anything else a {@code Long}. */
-    public record Row(List<Object> columns) {
+    /**
+     * @param isListed whether its page points to it. If not, it is stale or the page is damaged.
+     * @param columns a blob or a text is a {@code byte[]}, and anything else a {@code Long}
+     */
+    public record Row(long id, boolean isListed, List<Object> columns) {
         /** Empty if the column is no blob or text. */
         public byte[] bytes(int column) {
             return columns.get(column) instanceof byte[] bytes ? bytes : new byte[0];
@@ -77,17 +80,17 @@ public final class RowScanner {
         for (int at = LEAF_HEADER; at < pointersEnd; at += Character.BYTES) listed.set(page.getChar(at));
 
         for (int at = LEAF_HEADER; at < pageSize; ) {
-            Cell cell = cellAt(page.position(at));
+            Cell cell = cellAt(page.position(at), listed.get(at));
             if (cell != null && cell.row.columns.size() == columns) visitor.visit(cell.row);
             // What a sender has put inside a row is not searched for more rows.
-            at = cell != null && listed.get(at) ? cell.end : at + 1;
+            at = cell != null && cell.row.isListed ? cell.end : at + 1;
         }
     }
 
     /** Null unless the length of the row is the sum of those of its columns. */
-    private @Nullable Cell cellAt(ByteBuffer page) throws IOException {
+    private @Nullable Cell cellAt(ByteBuffer page, boolean isListed) throws IOException {
         long length = varint(page);
-        var _ = varint(page); // The row's number.
+        long id = varint(page);
         int start = page.position();
         long headerSize = varint(page);
         if (length > LONGEST_ROW || headerSize < 2 || headerSize > length) return null;
@@ -114,7 +117,7 @@ public final class RowScanner {
             payload.put(overflow.array(), Integer.BYTES, Math.min(payload.remaining(), overflow.remaining()));
         }
         payload.position((int) headerSize);
-        return new Cell(new Row(types.stream().map(type -> value(type, payload)).toList()), end);
+        return new Cell(new Row(id, isListed, types.stream().map(type -> value(type, payload)).toList()), end);
     }
 
     /** How much of a row is in its leaf. */
