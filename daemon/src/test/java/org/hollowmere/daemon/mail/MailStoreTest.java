@@ -29,6 +29,7 @@ import org.hollowmere.daemon.mail.MailStore.Ack;
 import org.hollowmere.daemon.mail.MailStore.Arrival;
 import org.hollowmere.daemon.mail.MailStore.Verdict;
 import org.hollowmere.node.Deadline;
+import org.hollowmere.node.problem.Problem;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -323,6 +324,47 @@ class MailStoreTest {
             assertThatThrownBy(() -> new MailStore(file, QUOTA)).hasMessageContaining("is damaged");
             assertThat(file).hasBinaryContent(damaged);
         }
+    }
+
+    /** A mailbox may go offline instead, and its file is then left as it is. */
+    @Test
+    void aFlippedBitInTheIndexNeitherErasesAMessageNorKeepsOne() throws Exception {
+        store(stored("b", 0, "b0"), stored("a", 2, "a2"), stored("b", 2, "b2"), stored("a", 3, "a3"), stored("a", 4, "a4"));
+        store.close();
+        byte[] good = Files.readAllBytes(file);
+        int endOfIndex = 4 * 4096;
+        int cellsOfIndex = 40;
+        int mended = 0;
+        for (int bit = 0; bit < cellsOfIndex * Byte.SIZE; bit++) {
+            byte[] damaged = good.clone();
+            damaged[endOfIndex - 1 - bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            Files.write(file, damaged);
+            try {
+                reopen();
+                var _ = texts();
+            } catch (Problem | SQLException e) {
+                assertThat(e).hasMessageMatching(".*(is damaged|CORRUPT).*");
+                continue;
+            }
+            store.remove(List.of(new Ack("a", 3)), store.newestId());
+            assertThat(texts()).as("bit " + bit).containsExactly("b0", "b2", "a4");
+            mended++;
+        }
+        assertThat(mended).isGreaterThan(100);
+    }
+
+    @Test
+    void anIndexThatIsDamagedAfterTheReadingErasesNoOtherMessage() throws Exception {
+        store(stored("b", 0, "b0"), stored("a", 2, "a2"), stored("b", 2, "b2"));
+        store.close();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[new String(bytes, ISO_8859_1).indexOf("a\2\2", 3 * 4096) + 2] ^= 1;
+        Files.write(file, bytes);
+        reopen();
+
+        store.remove(List.of(new Ack("a", 2)), store.newestId());
+
+        assertThat(texts()).contains("b0", "b2");
     }
 
     @Test
