@@ -3,8 +3,10 @@ package org.hollowmere.node.sqlite;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * The pages of a database, as in section 1 of SQLite's "Database File Format". They are numbered from 1. Nobody else
@@ -28,12 +30,19 @@ final class PageFile {
     /** Too large for the two bytes that give a page's size, or the start of its content. */
     static final int LARGEST_PAGE = 1 << 16;
 
+    @FunctionalInterface
+    interface Sync {
+        void run() throws IOException;
+    }
+
     private final RandomAccessFile file;
     private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     private final ByteBuffer page;
     private final byte[] zeros;
     private final int count;
-    private boolean written;
+
+    /** The offset of the last byte of each range that has been zeroed, and is not yet synced. */
+    private final List<Long> unsynced = new ArrayList<>();
 
     PageFile(RandomAccessFile file) throws IOException {
         this.file = file;
@@ -97,8 +106,20 @@ final class PageFile {
         if (!Arrays.equals(page.array(), from, to, zeros, from, to)) zero(number, from, to);
     }
 
-    void sync() throws IOException {
-        if (written) file.getFD().sync();
+    /**
+     * After a failed sync the system's cache shows the zeros, though they may never reach the disk. So a byte is then left in
+     * each range, for which the next scrub, in this process or another, writes the range again.
+     */
+    void sync(Sync sync) throws IOException {
+        try {
+            if (!unsynced.isEmpty()) sync.run();
+        } catch (IOException e) {
+            for (long offset : unsynced) {
+                file.seek(offset);
+                file.write(1);
+            }
+            throw e;
+        }
     }
 
     private boolean exists(int number) {
@@ -111,7 +132,7 @@ final class PageFile {
     }
 
     private void zero(int number, int from, int to) throws IOException {
-        written = true;
+        unsynced.add((number - 1L) * zeros.length + to - 1);
         file.seek((number - 1L) * zeros.length + from);
         file.write(zeros, from, to - from);
     }

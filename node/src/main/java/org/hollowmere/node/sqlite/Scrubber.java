@@ -61,7 +61,7 @@ public final class Scrubber {
         try (var raw = new RandomAccessFile(file.toFile(), "rw")) {
             execute("BEGIN IMMEDIATE"); // Keeps other writers out, and undoes what a crash left half done.
             try {
-                scrub(new PageFile(raw));
+                scrub(new PageFile(raw), raw.getFD()::sync);
             } finally {
                 execute("ROLLBACK");
                 execute("PRAGMA shrink_memory"); // Or SQLite would write the copies back from its cache.
@@ -69,7 +69,7 @@ public final class Scrubber {
         }
     }
 
-    private void scrub(PageFile pages) throws IOException, SQLException {
+    private void scrub(PageFile pages, PageFile.Sync sync) throws IOException, SQLException {
         String version = ask("PRAGMA data_version");
         if (!version.equals(dataVersion)) pagesAtLastScrub = 0; // Another connection has written.
         BitSet free = pages.freePages();
@@ -84,7 +84,7 @@ public final class Scrubber {
         if (!leftByRollback.isEmpty() && ask("PRAGMA quick_check(1)").equals("ok")) {
             for (int page : leftByRollback.stream().toArray()) pages.zero(page);
         }
-        pages.sync();
+        pages.sync(sync);
 
         journaled.clear();
         freeAtLastScrub = free;

@@ -1,0 +1,45 @@
+package org.hollowmere.node.sqlite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.SyncFailedException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PageFileTest {
+    private static final int PAGE = 4096;
+
+    @Test
+    void zerosWhoseSyncFailedAreWrittenAndSyncedAgain(@TempDir Path folder) throws IOException {
+        var header = ByteBuffer.allocate(2 * PAGE).putChar(16, (char) PAGE).put(18, (byte) 1);
+        var withEmptyLeaf = header.put(PAGE, (byte) 13).putChar(PAGE + 5, (char) PAGE);
+        byte[] clean = withEmptyLeaf.array().clone();
+        Path file = Files.write(
+                folder.resolve("a.db"), withEmptyLeaf.putLong(PAGE + 100, -1).array());
+
+        assertThatThrownBy(() -> scrub(file, () -> {
+                    throw new SyncFailedException("the disk failed");
+                }))
+                .hasMessage("the disk failed");
+        var syncs = new AtomicInteger();
+        scrub(file, syncs::incrementAndGet);
+
+        assertThat(syncs).hasValue(1);
+        assertThat(file).hasBinaryContent(clean);
+    }
+
+    private static void scrub(Path file, PageFile.Sync sync) throws IOException {
+        try (var raw = new RandomAccessFile(file.toFile(), "rw")) {
+            var pages = new PageFile(raw);
+            pages.zeroUnallocatedSpace(2);
+            pages.sync(sync);
+        }
+    }
+}
