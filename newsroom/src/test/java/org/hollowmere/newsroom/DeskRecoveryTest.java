@@ -122,6 +122,29 @@ class DeskRecoveryTest {
     }
 
     @Test
+    void aDeletionWhoseCopiesCannotBeOverwrittenIsNotCalledErased(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            ada.checkErased();
+            ada.close();
+            try (var other = DriverManager.getConnection("jdbc:sqlite:" + root.resolve("Ada/desk.db"));
+                    var statement = other.createStatement()) {
+                statement.executeUpdate("PRAGMA auto_vacuum = FULL; VACUUM"); // Such a file is not scrubbed.
+            }
+
+            JournalistStore desk = newsroom.unlock(root.resolve("Ada"));
+            desk.inbox().onListed(desk.inbox().threads());
+            desk.delete(source.thread().id());
+
+            assertThatThrownBy(desk::checkErased).hasMessageStartingWith(Text.of("problem_not_erased"));
+            assertThat(desk.warnings().texts()).containsExactly(Text.of("warning_not_erased"));
+        }
+    }
+
+    @Test
     void aWrongBitInTheVaultsIndexDoesNotHideALetterInSilence(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");

@@ -139,6 +139,11 @@ public final class JournalistStore implements AutoCloseable {
         delete(Set.of(thread));
     }
 
+    /** A deletion stands even if its copies could not be overwritten, so call this before saying that it is erased. */
+    public void checkErased() throws Problem {
+        if (vault.mayHoldDeletedRecords()) throw Text.problem("not_erased");
+    }
+
     /** Erases threads here, unless one has a letter that was never shown. {@link HostSync} tells the hosts. */
     void delete(Set<ThreadId> threads) throws Problem {
         try {

@@ -59,8 +59,9 @@ public final class StoredWarnings {
     public synchronized List<String> texts() {
         var texts = new ArrayList<String>();
         raised.values().forEach(warning -> texts.add(warning.text()));
-        // This one need not be stored, since its cause is.
+        // These need not be stored, since their causes are.
         if (vault.countDamaged() > 0) texts.add(Text.of("warning_damaged", vault.countDamaged()));
+        if (vault.mayHoldDeletedRecords()) texts.add(Text.of("warning_not_erased"));
         return texts;
     }
 

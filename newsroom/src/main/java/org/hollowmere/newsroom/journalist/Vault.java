@@ -199,6 +199,10 @@ final class Vault implements Closeable {
         return damaged.size();
     }
 
+    synchronized boolean mayHoldDeletedRecords() {
+        return database.mayHoldDeletedRows();
+    }
+
     synchronized boolean hasDamaged(Kind kind) {
         return damaged.stream().anyMatch(place -> place.kind == kind);
     }

@@ -88,7 +88,7 @@ public final class Database implements Closeable {
     private final Path journal;
     private final Scrubber scrubber;
     private boolean inTransaction;
-    private boolean warned;
+    private boolean erasureFailed;
 
     /** At first the files may hold what a killed process, or an earlier version, deleted. */
     private boolean hasDeletedRows = true;
@@ -188,6 +188,11 @@ public final class Database implements Closeable {
         }
     }
 
+    /** Whether overwriting what was deleted has failed. The next commit or opening tries again. */
+    public boolean mayHoldDeletedRows() {
+        return erasureFailed;
+    }
+
     public void transaction(Changes changes) throws IOException {
         inTransaction = true;
         try {
@@ -244,11 +249,11 @@ public final class Database implements Closeable {
                 overwriteJournal();
             }
             hasDeletedRows = false;
-            warned = false;
+            erasureFailed = false;
         } catch (IOException | SQLException e) {
             // The commit stands, and the next one tries again.
-            if (warned) return;
-            warned = true;
+            if (erasureFailed) return;
+            erasureFailed = true;
             LoggerFactory.getLogger("newsroom")
                     .warn("Copies of deleted records may still be on the disk: {}", e.getMessage());
         }
