@@ -1,18 +1,31 @@
 # A damaged id makes a host erase a letter that is intact
 
     Findings: new
-    Status: open
-    Test: DamagedHostTest
+    Status: fixed
+    Test: FlippedBitTest, DamagedHostTest
 
 **How it showed.** Found by the second reader of [the cure for damaged rows](bug-damaged-rows-unnoticed.md), on real processes, once. One bit flips in the `id` of a letter's row on host 1, and host 2 loses its disk.
 The tip is gone, and the desk is told that the hosts may have lost mail. By reading, another host that has the letter makes it good, and before that cure nobody could list it either.
 
-**Cause.** `HostStore.mendIndexes` rebuilds the index from the damaged row, and deletes the body, which no row then names. `aDamagedIdErasesNoTip` is expected to fail.
+**Cause.** The host rebuilt its index from the damaged row, and deleted the body, which no row then named. More widely, each earlier cure mended one structure by trusting another.
+By reading, a lowered `chunks`, a tombstone's `expires` or `kind`, and an id in `bodies` did like harm. [A damaged row number](bug-damaged-row-number.md) was seen to.
 
-**A cure to try.** None has been tried. Make the row again from a body whose hash is its id. At a start that must come before `reconcile`, which deletes files that no row names.
+**Fix.** One rule replaces those cures: only what verifies itself is trusted, and all else is made from it.
 
-**Its kin, by reading only.**
+- On any sign of damage, `Salvage` fills a new database with each body, tombstone and directory that still verifies, and that file takes the old one's place. `RowScanner` finds them without SQLite, so a damaged b-tree, schema or header costs nothing. The old file is overwritten.
+- The structure is checked at the start before anything is written, before the sweep erases, and before a file that no row names is deleted.
+- A write that would change a page which was damaged while the host ran is rolled back, and repeated after a salvage. For that, the scrub keeps each page's CRC-32C in memory.
 
-- A `chunks` that damage has lowered passes for sound. The sweep then takes old files for an abandoned upload, though all their chunks are there.
-- A tombstone's `expires` and `kind` are not compared with it, so it can be swept early or hidden from desks.
-- If the `id` in `bodies` is damaged and its index is not, SQLite may refuse to delete the row, and the sweep would fail.
+A flipped bit now costs at most the record that it is in, with its lengths and overflow pointers, and the host logs it. If the bit is in the file's version number, the host takes it for another version's, does not start, and leaves it as it is.
+
+**Test.** `FlippedBitTest` flips a bit in each byte of a small store, but only one in 256 amid zeros or ciphertext. It does so with the host stopped, and with it running and about to write. `-DeveryBit=true` flips all eight.
+
+**What failed.** The first form had no checksums. With every bit flipped under a running host, seven in the headers of pages made the next write overwrite a neighbouring record.
+
+**Options that lost.** Salvaging through SQL loses every row under a damaged page. Checking the whole file before each write takes time in proportion to the file.
+
+**Cost.** No format changes. A start checks the structure once more. A scrub follows each commit of a host or a desk, and not only those that delete: COST
+A salvage holds up requests while it copies the database, without the files, and needs as much free space as that has. With less, what SQLite can read is served, writes to the damaged page fail, and the host does not catch up.
+An upload that was unfinished at a salvage is kept until it expires. A host whose directory is lost at a start has only the roster in its key, as with an empty disk, until a peer or `publish` gives it the newest.
+
+**Rerun.** RERUN

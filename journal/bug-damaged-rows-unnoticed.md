@@ -30,4 +30,4 @@ The read-back goes through the system's cache, so it may not see damage to what 
 **Rerun.** All five flips on real processes, and one in a letter that nobody had read. All mail was shown.
 
 **Attacked.** On real processes, with a bit flipped in a tombstone's token and digest, a row's position and id, and the index of bodies. [Three faults are mended](bug-damaged-tombstone-stops-host.md), of which this cure had made one, and
-[one is open](bug-damaged-id-erases-sound-mail.md). No deleted tip came back. By reading only, mending leaves sound mail alone: the date comes from the item's own header, which a change of retention does not touch, and a deleted item has no body to mend from.
+[the last took a wider cure](bug-damaged-id-erases-sound-mail.md). No deleted tip came back. By reading only, mending leaves sound mail alone: the date comes from the item's own header, which a change of retention does not touch, and a deleted item has no body to mend from.

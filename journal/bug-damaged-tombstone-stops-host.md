@@ -27,4 +27,4 @@ The rest of the change was only read. **The cure for the index of bodies is part
 - If the entry names another letter's row, the host erases both letters, though both are intact. The desk gets one tip of three, and is told that the hosts may have lost mail. By reading, `get` sees a wrong hash, and `erase` deletes through the same index.
 - If it names no row, SQLite reports corruption at each read-back. Neither host caught up in 70 s, and the desk got one tip of three, with warnings.
 
-When host 2 kept its disk, once for each case, the desk got all three tips, but host 1 did not catch up in 70 s. `mendIndexes` checks only `items`. A cure to try is to check `bodies` there too, and before a letter is given up. That is [an open bug](bug-damaged-row-number.md).
+When host 2 kept its disk, once for each case, the desk got all three tips, but host 1 did not catch up in 70 s. `mendIndexes` checks only `items`. A cure to try is to check `bodies` there too, and before a letter is given up. [One cure](bug-damaged-row-number.md) has since replaced all of these.

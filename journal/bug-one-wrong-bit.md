@@ -9,8 +9,8 @@ checksums, so `desk restore` made a damaged desk, and said that all was well.
 
 A damaged record is now counted, left in the file, and taken to be absent. The desk warns for as long as one is there. A damaged letter is
 fetched again if the hosts still have it, and until then no file is tidied away that may be its own. The profile is the exception, since it
-has the journalist's key; a backup now makes up for that in full. Damage to SQLite's own pages, and not to a record, can still need a
-backup.
+has the journalist's key; a backup now makes up for that in full. Damage to SQLite's own pages
+[is now mended](bug-damaged-page-locks-desk.md).
 
 `desk restore` compares each checksum, and both copies of each name. It reads the backup twice for that.
 

@@ -130,7 +130,6 @@ public final class HostStore implements Closeable {
     }
 
     synchronized void saveDirectory(byte[] bytes) throws IOException {
-        var _ = directory(); // If its chain of pages were damaged, replacing it would free those of a letter.
         mend(() -> HostTables.saveDirectory(database, bytes));
         directory = bytes;
     }
@@ -196,7 +195,8 @@ public final class HostStore implements Closeable {
     synchronized boolean checkTombstone(ItemId id) throws IOException {
         return mending(() -> {
             Optional<Tombstone> stored = tombstone(id);
-            if (stored.isPresent()) HostTables.checkRow(database, id, stored.get().header());
+            if (stored.isPresent())
+                HostTables.checkRow(database, id, stored.get().header());
             return stored.isPresent();
         });
     }
@@ -385,6 +385,9 @@ public final class HostStore implements Closeable {
     private void forgetDamaged(ItemId id) throws IOException {
         HostTables.checkStructure(database);
         try {
+            // It would otherwise refuse to change the damaged page.
+            database.close();
+            database = open();
             erase(List.of(id));
         } finally {
             reportDamage();
@@ -397,7 +400,9 @@ public final class HostStore implements Closeable {
     }
 
     private boolean awaitsChunk(ItemId id, int index) throws IOException {
-        return state(id).filter(state -> !state.deleted && state.chunks == index).isPresent();
+        return state(id)
+                .filter(state -> !state.deleted && state.chunks == index)
+                .isPresent();
     }
 
     private synchronized List<Change> changes(long after, String condition, List<?> values) throws IOException {
@@ -451,10 +456,7 @@ public final class HostStore implements Closeable {
                 // Any one of these columns will do, since the others may be damaged.
                 """
                 SELECT id, min(chunks * ?, chunk_bytes) FROM items
-                WHERE (kind = ? OR chunks > 0 OR all_chunks > 0) AND tombstone IS NULL""",
-                row -> new Row(id(row, 1), row.getLong(2)),
-                Manifest.SEALED_CHUNK,
-                FILES);
+                WHERE (kind = ? OR chunks > 0 OR all_chunks > 0) AND tombstone IS NULL""", row -> new Row(id(row, 1), row.getLong(2)), Manifest.SEALED_CHUNK, FILES);
         files.deleteAllBut(rows.stream().map(Row::id).toList());
         for (Row row : rows) {
             long length = files.length(row.id);

@@ -47,7 +47,8 @@ import org.slf4j.LoggerFactory;
 /** One of a newsroom's hosts: it answers requests, copies from the others, and erases what has expired. */
 public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger("host");
-    private static final String DAMAGE = "The newsroom host's disk has damaged some mail. It is copied again, if another host has it.";
+    private static final String DAMAGE =
+            "The newsroom host's disk has damaged some mail. It is copied again, if another host has it.";
 
     /** A desk has a new address each time that it starts. */
     private static final int MAX_DESKS = 256;

@@ -106,7 +106,8 @@ final class Salvage {
                     || hints.containsKey(item.id())
                     || resembles(item.id(), row.bytes(ID));
             if (isIntact && !tombstones.containsKey(item.id()) && items.add(item.id())) insert(item);
-        } else if (parse(row.bytes(VALUE), in -> KeyDirectory.read(in, newsroom)).isPresent()) {
+        } else if (parse(row.bytes(VALUE), in -> KeyDirectory.read(in, newsroom))
+                .isPresent()) {
             HostTables.saveDirectory(fresh, row.bytes(VALUE));
             hasDirectory = true;
         }
@@ -150,7 +151,10 @@ final class Salvage {
     private static boolean resembles(ItemId computed, byte[] stored) {
         byte[] hash = computed.reveal();
         return stored.length == hash.length
-                && IntStream.range(0, hash.length).filter(i -> hash[i] == stored[i]).count() >= hash.length / 2;
+                && IntStream.range(0, hash.length)
+                                .filter(i -> hash[i] == stored[i])
+                                .count()
+                        >= hash.length / 2;
     }
 
     private static <T> Optional<T> parse(byte[] bytes, Encoding.Reader<T> reader) {

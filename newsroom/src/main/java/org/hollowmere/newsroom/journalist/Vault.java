@@ -297,7 +297,9 @@ final class Vault implements Closeable {
     private static Database salvage(Path file, @Nullable Database damaged, Master master, byte[] key)
             throws IOException {
         var salvage = new VaultSalvage(
-                file, (place, value) -> tryDecrypt(key, place.kind(), new Row(place.tag(), value)).isPresent());
+                file,
+                (place, value) -> tryDecrypt(key, place.kind(), new Row(place.tag(), value))
+                        .isPresent());
         try (damaged) {
             if (damaged != null) salvage.consult(damaged);
         }

@@ -101,7 +101,9 @@ final class VaultSalvage {
     }
 
     private List<Key> missing() {
-        return indexed.keySet().stream().filter(key -> !written.containsKey(key)).toList();
+        return indexed.keySet().stream()
+                .filter(key -> !written.containsKey(key))
+                .toList();
     }
 
     private void write(Database fresh, Key key, byte[] value, long rank) throws IOException {

@@ -119,7 +119,7 @@ public final class Database implements Closeable {
             if (found == 0) throw new Damaged("it is damaged or foreign");
             if (found != version) throw new OtherVersion();
             for (String setting : SETTINGS) database.execute(setting);
-            database.eraseDeletedRows();
+            database.scrub();
             return database;
         } catch (IOException e) {
             database.close();
@@ -180,8 +180,10 @@ public final class Database implements Closeable {
     /** Whether it has exactly this schema, and SQLite's own structures are intact. It reads the whole file. */
     public boolean isSound(List<String> schema) throws IOException {
         try {
-            return query("SELECT sql FROM sqlite_schema WHERE sql IS NOT NULL", row -> row.getString(1)).equals(schema)
-                    && query("PRAGMA integrity_check(1)", row -> row.getString(1)).equals(List.of("ok"))
+            return query("SELECT sql FROM sqlite_schema WHERE sql IS NOT NULL", row -> row.getString(1))
+                            .equals(schema)
+                    && query("PRAGMA integrity_check(1)", row -> row.getString(1))
+                            .equals(List.of("ok"))
                     && !hasUnknownWriteVersion();
         } catch (Damaged _) {
             return false;
@@ -198,6 +200,7 @@ public final class Database implements Closeable {
         try {
             execute("BEGIN IMMEDIATE");
             changes.make();
+            checkChangedPages();
             scrubber.beforeCommit();
             execute("COMMIT");
         } catch (IOException | RuntimeException e) {
@@ -211,7 +214,7 @@ public final class Database implements Closeable {
         } finally {
             inTransaction = false;
         }
-        if (hasDeletedRows) eraseDeletedRows();
+        scrub();
     }
 
     @Override
@@ -240,19 +243,28 @@ public final class Database implements Closeable {
         return draft;
     }
 
-    /** Only between transactions, when the journal is not needed. */
-    private void eraseDeletedRows() {
+    private void checkChangedPages() throws IOException {
+        try {
+            if (scrubber.hasChangedDamagedPage())
+                throw new Damaged("the disk has damaged a page, which is mended at the next opening");
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    /** Only between transactions, when the journal is not needed. It follows each, to keep the pages' checksums. */
+    private void scrub() {
         try {
             try {
                 scrubber.scrub();
             } finally {
-                overwriteJournal();
+                if (hasDeletedRows) overwriteJournal();
             }
             hasDeletedRows = false;
             erasureFailed = false;
         } catch (IOException | SQLException e) {
             // The commit stands, and the next one tries again.
-            if (erasureFailed) return;
+            if (erasureFailed || !hasDeletedRows) return;
             erasureFailed = true;
             LoggerFactory.getLogger("newsroom")
                     .warn("Copies of deleted records may still be on the disk: {}", e.getMessage());
@@ -295,7 +307,8 @@ public final class Database implements Closeable {
 
     private boolean isDamage(SQLException failure) throws IOException {
         int code = failure.getErrorCode();
-        return SIGNS_OF_DAMAGE.contains(code) || (code == SQLiteErrorCode.SQLITE_READONLY.code && hasUnknownWriteVersion());
+        return SIGNS_OF_DAMAGE.contains(code)
+                || (code == SQLiteErrorCode.SQLITE_READONLY.code && hasUnknownWriteVersion());
     }
 
     /** SQLite takes such a file for one that is read-only. */

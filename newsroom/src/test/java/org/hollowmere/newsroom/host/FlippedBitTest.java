@@ -43,7 +43,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("slow")
 class FlippedBitTest {
     private static final int PAGE = 4096;
-    private static final int CHANGE_COUNTER = 24;
     private static final int USER_VERSION = 60;
     private static final int TABLE_LEAF = 13;
     private static final int SWEEP_DAY = DAY + ResumeNote.LIFETIME_DAYS;
@@ -60,6 +59,7 @@ class FlippedBitTest {
     private static byte[] image;
     private static Tombstone tombstone;
     private static Item expiring;
+    private static Item lateLetter;
     private static Deletion lateDeletion;
 
     @BeforeAll
@@ -70,6 +70,7 @@ class FlippedBitTest {
         tombstone = SampleMail.tombstoneOfFiles(2);
         RECORDS.put("tombstone", Encoding.bytesOf(tombstone::write));
         RECORDS.put("directory", Encoding.bytesOf(SampleMail.directory()::write));
+        lateLetter = SampleMail.letter("late");
         expiring = SampleMail.note();
         lateDeletion = new Deletion(7, SampleMail.tombstoneOfFiles(3));
         try (var store = new HostStore(sound, NEWSROOM)) {
@@ -78,6 +79,9 @@ class FlippedBitTest {
             for (Item item : ITEMS.values()) store.add(item, 7, 1, DAY);
             for (int i = 0; i < 2; i++) store.addChunk(ITEMS.get("files").id(), i, SampleMail.chunk(1, i), DAY);
             store.delete(new Deletion(7, tombstone));
+            // So that some pages are free.
+            store.saveDirectory(new byte[6 * PAGE]);
+            store.saveDirectory(RECORDS.get("directory"));
         }
         image = Files.readAllBytes(sound.resolve("host.db"));
     }
@@ -107,7 +111,7 @@ class FlippedBitTest {
         flipEach(page, folder, (at, damaged) -> {
             Files.write(folder.resolve("host.db"), image);
             try (var store = new HostStore(folder, NEWSROOM)) {
-                damaged[CHANGE_COUNTER] ^= 3; // So that SQLite drops its cache.
+                store.markFetched(0, false, List.of()); // It changes nothing, but SQLite's cache is then dropped.
                 Files.write(folder.resolve("host.db"), damaged, StandardOpenOption.WRITE);
                 return problem(store, at);
             }
@@ -144,6 +148,7 @@ class FlippedBitTest {
     }
 
     private static String problem(HostStore store, int at) throws IOException {
+        store.add(lateLetter, 7, 1, DAY);
         store.delete(lateDeletion);
         store.expire(SWEEP_DAY);
         readBack(store);
@@ -153,9 +158,10 @@ class FlippedBitTest {
         if (!Set.of(recordAt(at)).containsAll(lost)) return "it lost " + lost;
         if (!lost.isEmpty() && !store.hasFoundDamage()) return "it did not say that it lost " + lost;
         if (store.state(expiring.id()).isPresent()) return "it kept what has expired";
+        if (store.get(lateLetter.id()).isEmpty()) return "it lost what came after the damage";
         if (store.tombstone(lateDeletion.tombstone().item(NEWSROOM)).isEmpty()) return "it undid a deletion";
-        int records = RECORDS.size() - (lost.isEmpty() || lost.contains("directory") ? 0 : 1);
-        if (store.allChanges(0).size() != records) return "it lists something that it was never given";
+        int records = RECORDS.size() + 1 - (lost.isEmpty() || lost.contains("directory") ? 0 : 1);
+        if (store.allChanges(0).size() != records) return "it lists more or less than it has";
 
         var again = new AtomicBoolean();
         store.onDamage(() -> again.set(true));
@@ -179,7 +185,8 @@ class FlippedBitTest {
             boolean isServed = store.get(item.id()).isPresent()
                     && store.state(item.id()).orElseThrow().isWhole()
                     && lists(store.allChanges(0), item.id());
-            if (item.header().kind() == Item.Kind.FILES) isServed &= store.chunk(item.id(), 0).isPresent();
+            if (item.header().kind() == Item.Kind.FILES)
+                isServed &= store.chunk(item.id(), 0).isPresent();
             else {
                 isServed &= lists(store.letterChanges(0, false), item.id())
                         && lists(store.changesIn(List.of(item.header().box()), 0), item.id());
@@ -198,21 +205,25 @@ class FlippedBitTest {
     /** In the midst of zeros or of a record, one byte in 256 stands for the rest. */
     private static boolean isLikeItsNeighbours(int at) {
         if (at < 128 || at % PAGE < 32 || at % PAGE >= PAGE - 32 || at % 256 == 0) return false;
-        return Arrays.equals(image, at - 12, at + 12, new byte[24], 0, 24) || recordWith(at - 12, at + 12).isPresent();
+        return Arrays.equals(image, at - 12, at + 12, new byte[24], 0, 24)
+                || recordWith(at - 12, at + 12).isPresent();
     }
 
     /** The record whose own bytes, lengths or overflow pointers are there. A copy of its id is not part of it. */
     private static String recordAt(int at) {
         int start = at - at % PAGE;
         var page = ByteBuffer.wrap(image, start, PAGE).slice();
-        if (page.get(0) != TABLE_LEAF) return page.get(0) == 0 ? recordWith(start + 4, start + 36).orElse("") : "";
+        if (page.get(0) != TABLE_LEAF)
+            return page.get(0) == 0 ? recordWith(start + 4, start + 36).orElse("") : "";
         var cells = new TreeSet<>(List.of(0, PAGE));
         for (int i = 0; i < page.getChar(3); i++) cells.add((int) page.getChar(8 + 2 * i));
         int from = start + cells.floor(at % PAGE);
         int to = start + cells.higher(at % PAGE);
         String name = from == start ? "" : recordWith(to - 36, to - 4).orElse("");
         if (name.isEmpty() || name.equals("directory")) return name;
-        ItemId id = name.equals("tombstone") ? tombstone.item(NEWSROOM) : ITEMS.get(name).id();
+        ItemId id = name.equals("tombstone")
+                ? tombstone.item(NEWSROOM)
+                : ITEMS.get(name).id();
         int idAt = text(image).indexOf(text(id.reveal()), from);
         return at >= idAt && at < idAt + id.reveal().length ? "" : name;
     }

@@ -58,7 +58,8 @@ class DamagedVaultTest {
     @BeforeAll
     static void fillAVault(@TempDir Path folder) throws Exception {
         Path file = folder.resolve("desk.db");
-        try (Vault vault = ScopedValue.where(Platform.SIMULATED, WITHOUT_STRETCHING).call(() -> Vault.create(file, ""))) {
+        try (Vault vault =
+                ScopedValue.where(Platform.SIMULATED, WITHOUT_STRETCHING).call(() -> Vault.create(file, ""))) {
             vault.put(Vault.Kind.PROFILE, null, out -> out.u8(1));
             for (int i = 0; i < LETTERS; i++) put(vault, i);
         }

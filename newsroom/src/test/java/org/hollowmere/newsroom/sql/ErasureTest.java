@@ -183,6 +183,21 @@ class ErasureTest {
                 .array());
     }
 
+    @Test
+    void aChangeIsRefusedIfTheFreeListWasDamagedSinceTheOpening() throws Exception {
+        try (Database database = open()) {
+            database.transaction(() -> insert(database, 300));
+            database.transaction(() -> delete(database, 200));
+            var bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+            byte[] damaged = bytes.putInt((bytes.getInt(32) - 1) * PAGE + 8, 3).array();
+            Files.write(file, damaged);
+
+            assertThatThrownBy(() -> database.update("INSERT INTO t VALUES ('long', zeroblob(9000), 2)"))
+                    .hasMessageContaining("the disk has damaged a page");
+            assertThat(file).hasBinaryContent(damaged);
+        }
+    }
+
     private void assertLeftAlone(byte[] damaged) throws IOException {
         Files.write(file, damaged);
         open().close();

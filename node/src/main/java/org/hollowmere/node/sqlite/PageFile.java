@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * The pages of a database, as in section 1 of SQLite's "Database File Format". They are numbered from 1. Nobody else
@@ -18,6 +19,7 @@ final class PageFile {
     private static final int WRITE_VERSION = 18;
     private static final int FIRST_TRUNK = 32;
     private static final int AUTO_VACUUM = 52;
+    private static final int VERSION_VALID_FOR = 92;
 
     private static final int INDEX_INTERIOR = 2;
     private static final int TABLE_INTERIOR = 5;
@@ -40,6 +42,7 @@ final class PageFile {
     private final ByteBuffer page;
     private final byte[] zeros;
     private final int count;
+    private int lastRead;
 
     /** The offset of the last byte of each range that has been zeroed, and is not yet synced. */
     private final List<Long> unsynced = new ArrayList<>();
@@ -80,6 +83,18 @@ final class PageFile {
     boolean isBlank(int number) throws IOException {
         read(number);
         return Arrays.equals(page.array(), zeros);
+    }
+
+    int checksum(int number) throws IOException {
+        if (number != lastRead) read(number);
+        return checksum(number, page);
+    }
+
+    /** Of the first page it covers only the header's middle, since a commit changes the counters on either side. */
+    static int checksum(int number, ByteBuffer page) {
+        var crc = new CRC32C();
+        crc.update(number == 1 ? page.slice(FIRST_TRUNK, VERSION_VALID_FOR - FIRST_TRUNK) : page.duplicate());
+        return (int) crc.getValue();
     }
 
     void zero(int number) throws IOException {
@@ -129,9 +144,11 @@ final class PageFile {
     private void read(int number) throws IOException {
         file.seek((number - 1L) * zeros.length);
         file.readFully(page.array());
+        lastRead = number;
     }
 
     private void zero(int number, int from, int to) throws IOException {
+        lastRead = 0;
         unsynced.add((number - 1L) * zeros.length + to - 1);
         file.seek((number - 1L) * zeros.length + from);
         file.write(zeros, from, to - from);

@@ -5,7 +5,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 
 /** Finds a database's journal, and reads that of an open transaction: section 3 of SQLite's "Database File Format". */
 public final class RollbackJournal {
@@ -37,8 +37,8 @@ public final class RollbackJournal {
         }
     }
 
-    /** The number of each page that was in use before the transaction, and that it has changed so far. */
-    static void forEachPage(Path journal, IntConsumer action) throws IOException {
+    /** Each page that was in use before the transaction and that it has changed so far: its old bytes, and its number. */
+    static void forEachPage(Path journal, ObjIntConsumer<ByteBuffer> action) throws IOException {
         if (Files.notExists(journal)) return;
         try (var in = new RandomAccessFile(journal.toFile(), "r")) {
             long length = in.length();
@@ -60,7 +60,7 @@ public final class RollbackJournal {
                     if (at + record.capacity() > length) return;
                     in.readFully(record.array());
                     if (record.getInt(0) <= 0 || !hasRightChecksum(record, header.getInt(NONCE))) return;
-                    action.accept(record.getInt(0));
+                    action.accept(record.slice(Integer.BYTES, pageSize), record.getInt(0));
                 }
                 at = Math.ceilDiv(at, sectorSize) * sectorSize;
             }

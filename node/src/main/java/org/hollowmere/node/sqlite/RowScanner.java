@@ -117,7 +117,12 @@ public final class RowScanner {
             payload.put(overflow.array(), Integer.BYTES, Math.min(payload.remaining(), overflow.remaining()));
         }
         payload.position((int) headerSize);
-        return new Cell(new Row(id, isListed, types.stream().map(type -> value(type, payload)).toList()), end);
+        return new Cell(
+                new Row(
+                        id,
+                        isListed,
+                        types.stream().map(type -> value(type, payload)).toList()),
+                end);
     }
 
     /** How much of a row is in its leaf. */

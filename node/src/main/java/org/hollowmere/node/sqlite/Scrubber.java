@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -18,6 +19,9 @@ import java.util.BitSet;
  *
  * <p>It writes only bytes that SQLite never reads, so a crash at any point loses nothing. The first scrub reads the
  * whole file, and later ones only the pages that have changed. For that it must hear of every transaction.
+ *
+ * <p>On the way it notes each page's checksum, since SQLite has none, and in changing a damaged page can overwrite rows
+ * that are intact.
  */
 public final class Scrubber {
     /** The first page has only the file's header and the schema. */
@@ -35,6 +39,9 @@ public final class Scrubber {
     private String dataVersion = "";
     private boolean rolledBack;
 
+    /** By page, as of the last scrub. */
+    private int[] checksums = {};
+
     public Scrubber(Connection database, Path file) {
         this.database = database;
         this.file = file;
@@ -44,10 +51,25 @@ public final class Scrubber {
     /** After a transaction's last change. */
     public void beforeCommit() {
         try {
-            RollbackJournal.forEachPage(journal, journaled::set);
+            RollbackJournal.forEachPage(journal, (_, page) -> journaled.set(page));
         } catch (IOException _) {
             pagesAtLastScrub = 0;
         }
+    }
+
+    /**
+     * Whether the open transaction has changed a page that the disk had damaged since the last scrub. Ask before {@link
+     * #beforeCommit}. It can tell only if nothing has been committed since that scrub.
+     */
+    public boolean hasChangedDamagedPage() throws IOException, SQLException {
+        boolean anotherHasWritten = !ask("PRAGMA data_version").equals(dataVersion);
+        if (anotherHasWritten || !journaled.isEmpty()) return false;
+        var damaged = new BitSet();
+        RollbackJournal.forEachPage(journal, (bytes, page) -> {
+            boolean isKnown = page <= pagesAtLastScrub && !freeAtLastScrub.get(page);
+            if (isKnown && PageFile.checksum(page, bytes) != checksums[page]) damaged.set(page);
+        });
+        return !damaged.isEmpty();
     }
 
     public void onRollback() {
@@ -74,11 +96,15 @@ public final class Scrubber {
         if (!version.equals(dataVersion)) pagesAtLastScrub = 0; // Another connection has written.
         BitSet free = pages.freePages();
         BitSet changed = changedPages(pages.count(), free);
+        journaled.or(changed); // If this scrub fails, their checksums are out of date.
 
+        if (checksums.length <= pages.count()) checksums = Arrays.copyOf(checksums, 2 * pages.count());
+        if (changed.get(1)) checksums[1] = pages.checksum(1);
         var leftByRollback = new BitSet();
         for (int page = changed.nextSetBit(FIRST_PAGE_OF_ROWS); page > 0; page = changed.nextSetBit(page + 1)) {
             if (!free.get(page)) pages.zeroUnallocatedSpace(page);
             else if (!pages.isBlank(page)) leftByRollback.set(page);
+            checksums[page] = pages.checksum(page);
         }
         // A damaged free list may name pages that are in use.
         if (!leftByRollback.isEmpty() && ask("PRAGMA quick_check(1)").equals("ok")) {
