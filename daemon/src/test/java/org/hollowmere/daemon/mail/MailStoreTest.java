@@ -329,7 +329,12 @@ class MailStoreTest {
     /** A mailbox may go offline instead, and its file is then left as it is. */
     @Test
     void aFlippedBitInTheIndexNeitherErasesAMessageNorKeepsOne() throws Exception {
-        store(stored("b", 0, "b0"), stored("a", 2, "a2"), stored("b", 2, "b2"), stored("a", 3, "a3"), stored("a", 4, "a4"));
+        store(
+                stored("b", 0, "b0"),
+                stored("a", 2, "a2"),
+                stored("b", 2, "b2"),
+                stored("a", 3, "a3"),
+                stored("a", 4, "a4"));
         store.close();
         byte[] good = Files.readAllBytes(file);
         int endOfIndex = 4 * 4096;

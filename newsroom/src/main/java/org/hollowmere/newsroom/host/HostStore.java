@@ -278,7 +278,6 @@ public final class HostStore implements Closeable {
         for (ItemId id : due(today)) {
             if (get(id).isPresent() || checkTombstone(id)) verified.add(id);
         }
-        if (verified.isEmpty()) return;
         synchronized (this) {
             checkStructure();
             erase(due(today).stream().filter(verified::contains).toList());

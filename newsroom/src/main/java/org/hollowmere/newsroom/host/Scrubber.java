@@ -80,9 +80,9 @@ final class Scrubber {
 
     private void check(HostStore.Change change) throws IOException, InterruptedException {
         onRead();
-        if (change.deletion() instanceof Deletion(long proof, _)) {
+        if (change.deletion() instanceof Deletion deletion) {
             if (store.checkTombstone(change.item()))
-                checkProof(change.item(), proof, ProofOfWork.EFFORT_PER_ITEM);
+                checkProof(change.item(), deletion.proof(), ProofOfWork.EFFORT_PER_ITEM);
             return;
         }
         Response.Found found = store.get(change.item()).orElse(null);

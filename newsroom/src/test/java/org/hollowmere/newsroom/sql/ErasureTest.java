@@ -189,7 +189,10 @@ class ErasureTest {
             database.transaction(() -> insert(database, 300));
             database.transaction(() -> delete(database, 200));
             var bytes = ByteBuffer.wrap(Files.readAllBytes(file));
-            byte[] damaged = bytes.putInt((bytes.getInt(32) - 1) * PAGE + 8, 3).array();
+            int leafInUse = 4;
+            while (bytes.get((leafInUse - 1) * PAGE) != 13) leafInUse++;
+            byte[] damaged =
+                    bytes.putInt((bytes.getInt(32) - 1) * PAGE + 8, leafInUse).array();
             Files.write(file, damaged);
 
             assertThatThrownBy(() -> database.update("INSERT INTO t VALUES ('long', zeroblob(9000), 2)"))
