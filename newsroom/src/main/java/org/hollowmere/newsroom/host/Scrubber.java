@@ -80,7 +80,8 @@ final class Scrubber {
 
     private void check(HostStore.Change change) throws IOException, InterruptedException {
         onRead();
-        if (change.deletion() instanceof Deletion deletion) {
+        Deletion deletion = change.deletion();
+        if (deletion != null) {
             if (store.checkTombstone(change.item()))
                 checkProof(change.item(), deletion.proof(), ProofOfWork.EFFORT_PER_ITEM);
             return;

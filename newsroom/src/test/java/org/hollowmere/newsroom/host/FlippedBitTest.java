@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom.host;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hollowmere.newsroom.format.SampleMail.DAY;
 import static org.hollowmere.newsroom.format.SampleMail.NEWSROOM;
@@ -69,19 +70,20 @@ class FlippedBitTest {
         ITEMS.forEach((name, item) -> RECORDS.put(name, Encoding.bytesOf(item::write)));
         tombstone = SampleMail.tombstoneOfFiles(2);
         RECORDS.put("tombstone", Encoding.bytesOf(tombstone::write));
-        RECORDS.put("directory", Encoding.bytesOf(SampleMail.directory()::write));
+        byte[] directory = Encoding.bytesOf(SampleMail.directory()::write);
+        RECORDS.put("directory", directory);
         lateLetter = SampleMail.letter("late");
         expiring = SampleMail.note();
         lateDeletion = new Deletion(7, SampleMail.tombstoneOfFiles(3));
         try (var store = new HostStore(sound, NEWSROOM)) {
-            store.saveDirectory(RECORDS.get("directory"));
+            store.saveDirectory(directory);
             for (Item item : List.of(SampleMail.files(2), SampleMail.files(3), expiring)) store.add(item, 7, 1, DAY);
             for (Item item : ITEMS.values()) store.add(item, 7, 1, DAY);
-            for (int i = 0; i < 2; i++) store.addChunk(ITEMS.get("files").id(), i, SampleMail.chunk(1, i), DAY);
+            for (int i = 0; i < 2; i++) store.addChunk(SampleMail.files(1).id(), i, SampleMail.chunk(1, i), DAY);
             store.delete(new Deletion(7, tombstone));
             // So that some pages are free.
             store.saveDirectory(new byte[6 * PAGE]);
-            store.saveDirectory(RECORDS.get("directory"));
+            store.saveDirectory(directory);
         }
         image = Files.readAllBytes(sound.resolve("host.db"));
     }
@@ -223,7 +225,7 @@ class FlippedBitTest {
         if (name.isEmpty() || name.equals("directory")) return name;
         ItemId id = name.equals("tombstone")
                 ? tombstone.item(NEWSROOM)
-                : ITEMS.get(name).id();
+                : requireNonNull(ITEMS.get(name)).id();
         int idAt = text(image).indexOf(text(id.reveal()), from);
         return at >= idAt && at < idAt + id.reveal().length ? "" : name;
     }
@@ -231,7 +233,7 @@ class FlippedBitTest {
     private static Optional<String> recordWith(int from, int to) {
         String sought = text(Arrays.copyOfRange(image, from, to));
         return RECORDS.keySet().stream()
-                .filter(name -> text(RECORDS.get(name)).contains(sought))
+                .filter(name -> text(requireNonNull(RECORDS.get(name))).contains(sought))
                 .findFirst();
     }
 

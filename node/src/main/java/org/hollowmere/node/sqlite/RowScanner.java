@@ -5,7 +5,6 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,8 @@ public final class RowScanner {
     private static final int[] NUMBER_SIZES = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0};
 
     /**
+     * A row of any table.
+     *
      * @param isListed whether its page points to it. If not, it is stale or the page is damaged.
      * @param columns a blob or a text is a {@code byte[]}, and anything else a {@code Long}
      */
@@ -109,12 +110,12 @@ public final class RowScanner {
         }
         if (sum != length || page.position() != start + headerSize) return null;
 
-        var payload = ByteBuffer.allocate((int) length).put(page.array(), start, local);
+        var payload = ByteBuffer.allocate((int) length).put(page.slice(start, local));
         for (long next = payload.hasRemaining() ? page.getInt(start + local) : 0; payload.hasRemaining(); ) {
             if (!exists(next)) return null;
             ByteBuffer overflow = read(next);
             next = overflow.getInt();
-            payload.put(overflow.array(), Integer.BYTES, Math.min(payload.remaining(), overflow.remaining()));
+            payload.put(overflow.slice(Integer.BYTES, Math.min(payload.remaining(), overflow.remaining())));
         }
         payload.position((int) headerSize);
         return new Cell(
@@ -139,9 +140,8 @@ public final class RowScanner {
     }
 
     private static Object value(int type, ByteBuffer payload) {
-        int from = payload.position();
-        byte[] bytes = Arrays.copyOfRange(payload.array(), from, from + sizeOf(type));
-        payload.position(from + bytes.length);
+        byte[] bytes = new byte[sizeOf(type)];
+        payload.get(bytes);
         if (type >= FIRST_STRING_TYPE) return bytes;
         if (bytes.length == 0) return type == NUMBER_SIZES.length - 1 ? 1L : 0L;
         long number = bytes[0];

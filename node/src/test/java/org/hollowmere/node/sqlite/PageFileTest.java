@@ -18,11 +18,12 @@ class PageFileTest {
 
     @Test
     void zerosWhoseSyncFailedAreWrittenAndSyncedAgain(@TempDir Path folder) throws IOException {
-        var header = ByteBuffer.allocate(2 * PAGE).putChar(16, (char) PAGE).put(18, (byte) 1);
-        var withEmptyLeaf = header.put(PAGE, (byte) 13).putChar(PAGE + 5, (char) PAGE);
-        byte[] clean = withEmptyLeaf.array().clone();
-        Path file = Files.write(
-                folder.resolve("a.db"), withEmptyLeaf.putLong(PAGE + 100, -1).array());
+        byte[] clean = new byte[2 * PAGE];
+        ByteBuffer.wrap(clean).putChar(16, (char) PAGE).put(18, (byte) 1); // The file's header.
+        ByteBuffer.wrap(clean).put(PAGE, (byte) 13).putChar(PAGE + 5, (char) PAGE); // An empty leaf.
+        byte[] withCopy = clean.clone();
+        withCopy[PAGE + 100] = 7;
+        Path file = Files.write(folder.resolve("a.db"), withCopy);
 
         assertThatThrownBy(() -> scrub(file, () -> {
                     throw new SyncFailedException("the disk failed");
