@@ -161,7 +161,7 @@ public final class ByteDestination {
         return !idlestFirst.isEmpty();
     }
 
-    private void receive(Stream stream, long seq, WireReader in) throws Malformed, Refused {
+    private void receive(Stream stream, long seq, long deadline, WireReader in) throws Malformed, Refused {
         ByteStream known = streams.get(stream);
         if (known != null) {
             known.onMessage(seq, in);
@@ -169,7 +169,7 @@ public final class ByteDestination {
         }
         StreamHeader header = StreamHeader.read(in);
         if (header.protocol() != StreamHeader.STREAM) {
-            if (datagrams.onReceived(stream, seq)) listener.onDatagram(stream.peer(), header, in.rest());
+            if (datagrams.onReceived(stream, seq, deadline)) listener.onDatagram(stream.peer(), header, in.rest());
         } else if (seq == 0 && !datagrams.owns(stream)) {
             ByteStream call = admit(stream, header.ports(), false);
             call.onMessage(seq, in);
@@ -191,7 +191,7 @@ public final class ByteDestination {
         @Override
         public void onMessage(Stream stream, long seq, Message message, long deadline) {
             try {
-                receive(stream, seq, new WireReader(message.data()));
+                receive(stream, seq, deadline, new WireReader(message.data()));
             } catch (Malformed _) {
                 ByteStream bytes = streams.get(stream);
                 if (bytes != null) bytes.breakOff(Reason.STREAM_CLOSED);

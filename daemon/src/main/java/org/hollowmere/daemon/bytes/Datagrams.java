@@ -16,6 +16,7 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.node.Reactor;
 import org.hollowmere.node.StreamKind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Datagrams travel as messages, on a stream that either side may have opened. Only a stream keeps them in order, so a
@@ -23,9 +24,12 @@ import org.hollowmere.node.StreamKind;
  */
 final class Datagrams {
     static final int MAX_STREAMS = 256;
+    private static final int MAX_REMEMBERED_PEERS = 4 * MAX_STREAMS;
     static final long IDLE_MILLIS = 120_000;
-    /** A message's deadline, with both clocks at their worst. */
-    private static final long LONGEST_TRIP_MILLIS = 51_000;
+    /** A stream that the peer opened never looks it up, so only silence shows that the peer has restarted. */
+    static final long SILENCE_MILLIS = 20_000;
+    /** Deadlines are whole seconds, and each clock may have been corrected between two of them. */
+    private static final long DEADLINE_ERROR_MILLIS = 5_000;
 
     private final Destination destination;
     private final Reactor reactor;
@@ -38,6 +42,8 @@ final class Datagrams {
     private final Map<Stream, Long> unconfirmedSince = new HashMap<>();
     /** Peers that get no datagrams for now. */
     private final Set<Address> paused = new HashSet<>();
+    /** The deadline of each peer's last datagram, in the order of arrival. It outlives the stream. */
+    private final SequencedMap<Address, Long> lastDeadlines = new LinkedHashMap<>();
 
     Datagrams(Destination destination, Reactor reactor) {
         this.destination = destination;
@@ -45,14 +51,20 @@ final class Datagrams {
     }
 
     void send(Address peer, StreamHeader header, byte[] payload) {
+        leaveIfSilent(sendingOn.get(peer));
         if (paused.contains(peer)) return;
         try {
             Stream stream = sendingOn.getOrDefault(peer, receivingOn.get(peer));
-            if (stream == null) stream = destination.connect(peer);
+            if (stream == null) {
+                stream = destination.connect(peer);
+                use(stream).openedHere = true;
+            }
             if (closing.contains(stream)) return; // On a new one, this could overtake what is still on its way.
             sendingOn.put(peer, stream);
             byte[] message = header.write(new WireWriter()).bytes(payload).toBytes();
             Way way = use(stream);
+            if (way.isFlushed()) way.heardAt = reactor.now();
+            way.bytesAcknowledged = stream.bytesAcknowledged();
             way.lastSent = stream.send(StreamKind.BYTES.message(message));
             if (way.lastSent == 0) unconfirmedSince.put(stream, reactor.now());
         } catch (Refused _) {
@@ -61,12 +73,18 @@ final class Datagrams {
     }
 
     /** False if the datagram must be dropped, since later ones may have been passed on. */
-    boolean onReceived(Stream stream, long seq) {
+    boolean onReceived(Stream stream, long seq, long deadline) {
         stream.ack(seq);
         if (closing.contains(stream)) return false;
+        if (seq == 0 && isOvertaken(stream.peer(), deadline)) {
+            abort(stream);
+            return false;
+        }
         use(stream);
+        lastDeadlines.putLast(stream.peer(), deadline);
+        if (lastDeadlines.size() > MAX_REMEMBERED_PEERS) lastDeadlines.pollFirstEntry();
         Stream earlier = receivingOn.put(stream.peer(), stream);
-        if (earlier != null && !earlier.equals(stream)) close(earlier); // It has ended at the sender.
+        if (earlier != null && !earlier.equals(stream)) abort(earlier); // It has ended at the sender.
         return true;
     }
 
@@ -77,13 +95,13 @@ final class Datagrams {
     }
 
     /**
-     * A receiver that has seen nothing on a stream would take it for the newer one. So if its first datagram may still
-     * arrive, no other stream is used until it no longer can.
+     * A receiver that has seen nothing on a stream knows its age only by the first datagram's deadline. So if that may
+     * still arrive, no other stream is used until its deadlines are clearly later.
      */
     void onFailed(Stream stream, Outcome outcome, Reason reason) {
         Long sentAt = unconfirmedSince.remove(stream);
         if (sentAt == null || outcome == Outcome.NOT_DELIVERED || reason == Reason.PEER_RESTARTED) return;
-        long wait = sentAt + LONGEST_TRIP_MILLIS - reactor.now();
+        long wait = sentAt + 2 * DEADLINE_ERROR_MILLIS - reactor.now();
         if (wait > 0 && paused.add(stream.peer())) reactor.after(wait, () -> paused.remove(stream.peer()));
     }
 
@@ -99,7 +117,19 @@ final class Datagrams {
     }
 
     boolean isFlushed() {
-        return quietestFirst.values().stream().allMatch(way -> way.lastDelivered >= way.lastSent);
+        return quietestFirst.values().stream().allMatch(Way::isFlushed);
+    }
+
+    private boolean isOvertaken(Address peer, long deadline) {
+        Long last = lastDeadlines.get(peer);
+        return last != null && deadline < last - DEADLINE_ERROR_MILLIS;
+    }
+
+    private void leaveIfSilent(@Nullable Stream stream) {
+        Way way = quietestFirst.get(stream);
+        if (stream == null || way == null || way.openedHere || way.isFlushed()) return;
+        if (stream.bytesAcknowledged() > way.bytesAcknowledged) way.heardAt = reactor.now();
+        else if (reactor.now() - way.heardAt >= SILENCE_MILLIS) abort(stream);
     }
 
     private Way use(Stream stream) {
@@ -121,6 +151,13 @@ final class Datagrams {
         stream.close();
     }
 
+    /** Closing would wait for outcomes that only a timeout can bring. */
+    private void abort(Stream stream) {
+        closing.add(stream);
+        forget(stream);
+        stream.abort(Reason.STREAM_CLOSED);
+    }
+
     private void forget(Stream stream) {
         Way way = quietestFirst.remove(stream);
         if (way != null) way.idle.cancel();
@@ -131,9 +168,17 @@ final class Datagrams {
         final Timer idle;
         long lastSent = -1;
         long lastDelivered = -1;
+        boolean openedHere;
+        long bytesAcknowledged;
+        /** When the peer last made progress, or began to owe it. */
+        long heardAt;
 
         Way(Timer idle) {
             this.idle = idle;
+        }
+
+        boolean isFlushed() {
+            return lastDelivered >= lastSent;
         }
     }
 }

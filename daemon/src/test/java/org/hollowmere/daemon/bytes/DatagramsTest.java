@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.Destination;
@@ -16,11 +17,13 @@ import org.junit.jupiter.api.Test;
 class DatagramsTest {
     private static final Address PEER = new Address(new byte[Address.SIZE]);
     private static final StreamHeader HEADER = new StreamHeader(StreamHeader.RAW_DATAGRAM, Ports.NONE);
+    private static final long DEADLINE = 45_000;
 
     @AutoClose
     private final TestReactor reactor = new TestReactor();
 
     private final List<String> sentOn = new ArrayList<>();
+    private long acknowledged;
     private final Stream ours = stream("ours");
     private final Stream theirs = stream("theirs");
     private final Datagrams datagrams = new Datagrams(
@@ -31,7 +34,7 @@ class DatagramsTest {
     @Test
     void aSenderStaysWithItsStreamWhenThePeerOpensAnother() {
         datagrams.send(PEER, HEADER, new byte[1]);
-        datagrams.onReceived(theirs, 0);
+        datagrams.onReceived(theirs, 0, DEADLINE);
         datagrams.send(PEER, HEADER, new byte[1]);
         datagrams.onClosed(ours);
         datagrams.send(PEER, HEADER, new byte[1]);
@@ -41,9 +44,9 @@ class DatagramsTest {
 
     @Test
     void aStragglerOnAStreamThatTheSenderHasLeftIsDropped() {
-        assertThat(datagrams.onReceived(theirs, 0)).isTrue();
-        assertThat(datagrams.onReceived(stream("their next"), 0)).isTrue();
-        assertThat(datagrams.onReceived(theirs, 1)).isFalse();
+        assertThat(datagrams.onReceived(theirs, 0, DEADLINE)).isTrue();
+        assertThat(datagrams.onReceived(stream("their next"), 0, DEADLINE)).isTrue();
+        assertThat(datagrams.onReceived(theirs, 1, DEADLINE)).isFalse();
     }
 
     @Test
@@ -51,13 +54,59 @@ class DatagramsTest {
         datagrams.send(PEER, HEADER, new byte[1]);
         datagrams.onFailed(ours, Outcome.UNKNOWN, Reason.NO_CAPACITY);
         datagrams.onClosed(ours);
-        datagrams.onReceived(theirs, 0);
+        datagrams.onReceived(theirs, 0, DEADLINE);
         datagrams.send(PEER, HEADER, new byte[1]);
         assertThat(sentOn).containsExactly("ours");
 
         reactor.runFor(Stream.OUTCOME_WITHIN_MILLIS);
         datagrams.send(PEER, HEADER, new byte[1]);
         assertThat(sentOn).containsExactly("ours", "theirs");
+    }
+
+    @Test
+    void aFirstDatagramThatWasOvertakenIsDroppedWithItsStream() {
+        Stream next = stream("their next");
+        datagrams.onReceived(next, 0, DEADLINE + 9_000);
+        datagrams.onClosed(next);
+
+        assertThat(datagrams.onReceived(theirs, 0, DEADLINE)).isFalse();
+        assertThat(datagrams.onReceived(theirs, 1, DEADLINE + 9_000)).isFalse();
+    }
+
+    @Test
+    void aPeerThatRestartsAndOnlyListensIsCalled() {
+        datagrams.onReceived(theirs, 0, DEADLINE);
+        sendEachSecondFor(25, () -> {});
+
+        assertThat(sentOn.getLast()).isEqualTo("ours");
+    }
+
+    @Test
+    void aPeerThatRestartsAndCallsAgainIsAnswered() {
+        datagrams.onReceived(theirs, 0, DEADLINE);
+        datagrams.send(PEER, HEADER, new byte[1]);
+        datagrams.onDelivered(theirs, 0);
+        datagrams.onReceived(stream("their next"), 0, DEADLINE + 4_000);
+        reactor.runFor(1);
+        datagrams.send(PEER, HEADER, new byte[1]);
+
+        assertThat(sentOn).containsExactly("theirs", "their next");
+    }
+
+    @Test
+    void aSlowStreamIsKept() {
+        datagrams.onReceived(theirs, 0, DEADLINE);
+        sendEachSecondFor(45, () -> acknowledged++);
+
+        assertThat(sentOn).containsOnly("theirs");
+    }
+
+    private void sendEachSecondFor(int seconds, Runnable meanwhile) {
+        for (int i = 0; i < seconds; i++) {
+            datagrams.send(PEER, HEADER, new byte[1]);
+            reactor.runFor(1_000);
+            meanwhile.run();
+        }
     }
 
     private Stream stream(String name) {
@@ -70,7 +119,15 @@ class DatagramsTest {
                     case "equals" -> arguments[0].hashCode() == self.hashCode();
                     case "send" -> {
                         sentOn.add(name);
-                        yield 0L;
+                        yield Collections.frequency(sentOn, name) - 1L;
+                    }
+                    case "bytesAcknowledged" -> acknowledged;
+                    case "abort" -> {
+                        reactor.after(0, () -> {
+                            datagrams.onFailed((Stream) self, Outcome.UNKNOWN, Reason.STREAM_CLOSED);
+                            datagrams.onClosed((Stream) self);
+                        });
+                        yield null;
                     }
                     default -> null;
                 });
