@@ -24,7 +24,7 @@ A flipped bit now costs at most the record that it is in, with its lengths and o
 
 **Options that lost.** Salvaging through SQL loses every row under a damaged page. Checking the whole file before each write takes time in proportion to the file.
 
-**Cost.** No format changes. The structure is checked three times after a start, and twice a day. A scrub follows each commit of a host or a desk, and not only those that delete. Its time has not been measured.
+**Cost.** No format changes. The structure is checked three times after a start, and twice a day. A scrub follows each commit of a host or a desk, and not only those that delete. Inserting 7 kB took 2.0 ms where it took 1.8 (real, three alternate runs of 1,000 each, on a busy machine).
 A salvage holds up requests while it copies the database, without the files, and needs as much free space as that has. With less, what SQLite can read is served, writes to the damaged page fail, and the host does not catch up.
 An upload that was unfinished at a salvage is kept until it expires. A host whose directory is lost at a start has only the roster in its key, as with an empty disk, until a peer or `publish` gives it the newest.
 

@@ -4,12 +4,14 @@
     Status: fixed
     Test: MailStoreTest
 
-**How it showed.** Found by the developer of [the cure for a host's damaged ids](bug-damaged-id-erases-sound-mail.md), in a unit test that flips each bit of the index's entries.
+**How it showed.** Found by the developer of [the cure for a host's damaged ids](bug-damaged-id-erases-sound-mail.md), in a unit test that flips each bit of the index's entries, and at the same time by a tester of the core, on real processes. The tester also turned a message's id from 1 to 0, and it was never shown.
 
 **Cause.** `ack` deleted whichever rows the index of streams named. The check at the start does not compare an index with its table, and a message's checksum does not cover the index.
 
-**Fix.** `ack` deletes a row only if its own stream and number match. Reading a message looks for its entry, and if that is missing, the next `ack` makes the index anew, and logs it.
+**Fix.** `ack` deletes a row only if its own stream and number match. Reading a message looks for its entry, and if that is missing, the next `ack` makes the index anew, and logs it. An id below 1 takes the mailbox offline, as other damaged mail does.
 
 **An option that lost.** Comparing the whole index at the start would make [a large mailbox start later still](bug-large-mailbox-starts-late.md).
 
-**Cost.** One lookup in the index for each message that is read. Not tried on real processes.
+**Cost.** One lookup in the index for each message that is read.
+
+**Rerun.** The tester's three flips, on real processes.

@@ -13,3 +13,5 @@
 **What remains.** The time still grows with the file. By calculation, a file of that size misses 45 s on a disk slower than about 120 MB/s, or with less free memory than its own size; there the extra pass only costs time. A router's mailboxes load one after another, so small ones wait too. A lower `--mail-quota-mib` bounds it. `aLargeMailboxTakesMailBeforeItsWholeFileHasBeenRead` is expected to fail.
 
 **A cure that has not been built.** Going online before the check would write to a file that may be damaged, and could miss a key in a damaged page. New mail would have to wait in a second file until the check ends.
+By reading, that file would need its own keys, quota, erasure and detection of copies, a merge that is safe against crashes and a full disk, and a place in every backup. Each is a new way to lose confirmed mail, where this bug loses none.
+Checking later is not enough either: the count of the keys, their sweep and the first scrub each read most of the file on the mailboxes' one thread.

@@ -359,6 +359,20 @@ class MailStoreTest {
     }
 
     @Test
+    void aMessageWhoseIdIsBelowEveryCursorIsNotHiddenInSilence() throws Exception {
+        store(stored("a", 0, "one"), stored("b", 0, "two"));
+        try (var disk = MailFile.open(file)) {
+            MailFile.execute(disk, "UPDATE letters SET id = 0 WHERE id = 1");
+        }
+        reopen();
+
+        assertThatThrownBy(this::texts)
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        e -> assertThat(MailFile.isDamage(e)).isTrue());
+    }
+
+    @Test
     void anIndexThatIsDamagedAfterTheReadingErasesNoOtherMessage() throws Exception {
         store(stored("b", 0, "b0"), stored("a", 2, "a2"), stored("b", 2, "b2"));
         store.close();
