@@ -27,7 +27,12 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.journalist.StoredLetter;
+import org.hollowmere.newsroom.journalist.ThreadSummary;
+import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
@@ -193,18 +198,105 @@ class PublicationTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-host-cannot-know-its-successors.md")
-    void untilTheyHaveTheyConfirmNoTipThatIsLost(@TempDir Path root) throws Exception {
+    void whatTheyConfirmedUntilThenIsForwardedWithItsFiles(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = abandonBothHosts(newsroom);
-            newsroom.network.tap = (_, _, request) -> {
-                if (newsroom.parse(request) instanceof Request.PutDirectory) throw new IOException("it is yet to come");
-            };
-            for (int old = 1; old <= 2; old++) newsroom.start(old);
-            if (catchThrowable(() -> newsroom.send(newsroom.newSource(), "tip")) != null) return;
+            startOldHostsUntold(newsroom);
+            SourceKeys source = newsroom.newSource();
+            InMemory file = InMemory.random("a", 600_000);
+            assertThat(newsroom.send(source, "tip", file)).isEqualTo(2);
 
             newsroom.network.tap = (_, _, _) -> {};
+            awaitForwarded(newsroom, 1);
             assertThat(fetch(newsroom, ada)).containsExactly("tip");
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(file.bytes());
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-host-cannot-know-its-successors.md")
+    void untilThenNoTipIsSealedToSomeoneWhoWasRemovedSince(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ben");
+            abandonBothHosts(newsroom);
+            newsroom.admin.removeJournalist("Ben");
+            publish(newsroom, newsroom.admin);
+            startOldHostsUntold(newsroom);
+
+            assertThat(journalists(newsroom)).containsExactly("Ada");
+        }
+    }
+
+    @Test
+    void theyAreToldAgainAfterTheyHaveBeenRestoredFromBackups(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            abandonBothHosts(newsroom);
+            Disks.copy(newsroom.disk(1), root.resolve("backup"));
+            Address first = newsroom.key(1).address();
+            Set<Address> tellers = ConcurrentHashMap.newKeySet();
+            newsroom.start(1);
+            NewsroomHost told = newsroom.host(1);
+            newsroom.network.services.put(first, (caller, request) -> {
+                byte[] answer = told.answer(caller, request);
+                if (newsroom.parse(request) instanceof Request.PutDirectory) tellers.add(caller);
+                return answer;
+            });
+            Polling.await("both new hosts to tell it", () -> tellers.size() == 2);
+            awaitForwarded(newsroom, 1);
+
+            newsroom.stop(1);
+            Disks.wipe(newsroom.disk(1));
+            Disks.copy(root.resolve("backup"), newsroom.disk(1));
+            newsroom.start(1);
+            awaitForwarded(newsroom, 1);
+        }
+    }
+
+    @Test
+    void aHostThatWasOnlyPausedWhenItWasAbandonedForwardsWhatOnlyItHas(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
+            cutOff(newsroom, 2);
+            newsroom.stop(1);
+            Disks.wipe(newsroom.disk(1));
+            newsroom.start(1);
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.admin.removeHost(2);
+            assertThat(abandon(newsroom, newsroom.admin)).hasSize(2);
+            assertThat(fetch(newsroom, ada)).isEmpty();
+
+            newsroom.network.tap = (_, _, _) -> {};
+            awaitForwarded(newsroom, 2);
+            assertThat(fetch(newsroom, ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    void aRemovedHostForwardsDeletionsAndBringsBackNothingThatWasDeletedSince(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            for (String text : List.of("deleted here", "deleted there", "kept"))
+                newsroom.send(newsroom.newSource(), text);
+            newsroom.awaitCaughtUp();
+            fetch(newsroom, ada);
+            cutOff(newsroom, 3);
+            newsroom.admin.removeHost(3);
+            abandon(newsroom, newsroom.admin);
+            for (ThreadSummary thread : ada.inbox().threads()) {
+                StoredLetter tip = ada.inbox().letters(thread.id()).getFirst();
+                byte[] delete = new Request.Delete(new Deletion(0, tip.tombstone())).toBytes();
+                if (tip.letter().text().equals("deleted here"))
+                    newsroom.host(3).answer(newsroom.key(3).address(), delete);
+                if (tip.letter().text().equals("deleted there"))
+                    newsroom.host(1).answer(newsroom.key(3).address(), delete);
+            }
+
+            newsroom.network.tap = (_, _, _) -> {};
+            awaitForwarded(newsroom, 3);
+            newsroom.stop(3);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.itemsAt(2)).hasSize(1);
         }
     }
 
@@ -792,6 +884,19 @@ class PublicationTest {
         ada.follow(newsroom.admin.invite(List.of()));
         fetch(newsroom, ada);
         return ada;
+    }
+
+    private static void startOldHostsUntold(FakeNewsroom newsroom) throws Exception {
+        newsroom.network.tap = (_, _, request) -> {
+            if (newsroom.parse(request) instanceof Request.PutDirectory) throw new IOException("it is yet to come");
+        };
+        for (int old = 1; old <= 2; old++) newsroom.start(old);
+    }
+
+    private static void awaitForwarded(FakeNewsroom newsroom, int removed) throws Exception {
+        Polling.await(
+                "the mail to be forwarded",
+                () -> newsroom.host(removed).warnings().toString().contains("can be switched off"));
     }
 
     private static List<String> fetch(FakeNewsroom newsroom, JournalistStore desk) throws Exception {

@@ -193,7 +193,7 @@ final class NewsroomCommand {
             @Option(
                             names = "--abandon",
                             description =
-                                    "Take silent hosts to be gone for good. If they are removed, mail that only they have is lost.")
+                                    "Take silent hosts to be gone for good. If they are removed, mail that only they have is lost unless they come back.")
                     boolean abandon,
             // Removes a seized host, which could otherwise answer and never let the others catch up. The gain was not
             // measured. Off because a host that answers may have the last copy of confirmed mail. Turn it on only for

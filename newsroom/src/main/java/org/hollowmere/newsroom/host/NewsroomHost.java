@@ -60,6 +60,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private final StoragePolicy storage;
     private final Scrubber scrubber;
     private final RemovalNotices removalNotices;
+    private final Forwarder forwarder;
     private final boolean startedAlone;
     private final boolean startedWithRoster;
     private final Map<Address, Replicator> peers = new ConcurrentHashMap<>();
@@ -90,7 +91,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         newsroom = key.roster().newsroom();
         storage = new StoragePolicy(store, key, quotaBytes, this::runId, this::onChange);
         lineages = new LineageKeeper(key, this::roster);
-        warnings = new OperatorWarnings(address, storage);
+        forwarder = new Forwarder(storage, upkeepDue::raise);
+        warnings = new OperatorWarnings(address, storage, forwarder);
         scrubber = new Scrubber(store, this::onProgress);
         startedAlone = roster().hosts().equals(List.of(address));
         startedWithRoster = storage.isRosterPublished();
@@ -106,7 +108,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         this.network = network;
         tasks = List.of(
                 Platform.current().start(() -> runUpkeep(network)),
-                Platform.current().start(() -> scrubber.run(network.timeouts())));
+                Platform.current().start(() -> scrubber.run(network.timeouts())),
+                Platform.current().start(() -> forwarder.run(network)));
     }
 
     /** What the operator should put right. */
@@ -372,6 +375,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         // Some warnings are about the roster, such as that this host has left it.
         long digest = storage.directoryDigest();
         if (lastDigest.getAndSet(digest) != digest) upkeepDue.raise();
+        forwarder.onChange();
         onProgress();
         peers.values().forEach(Replicator::onOwnChange);
     }

@@ -26,13 +26,15 @@ final class OperatorWarnings {
 
     private final Address address;
     private final StoragePolicy storage;
+    private final Forwarder forwarder;
     private volatile List<String> current = List.of(CATCHING_UP);
     private volatile boolean storageFailed;
     private boolean sweepFailed;
 
-    OperatorWarnings(Address address, StoragePolicy storage) {
+    OperatorWarnings(Address address, StoragePolicy storage, Forwarder forwarder) {
         this.address = address;
         this.storage = storage;
+        this.forwarder = forwarder;
     }
 
     /** The rest may be a little old, but operators replace disks by this one. */
@@ -84,7 +86,12 @@ final class OperatorWarnings {
             now.add(
                     "Two copies of the newsroom's folder have signed different rosters. Whoever either has removed stays removed. Run `hollowmere newsroom publish`, and follow its advice.");
         }
-        if (!roster.hosts().contains(address)) now.add("This host is no longer in its newsroom's roster.");
+        if (!roster.hosts().contains(address)) {
+            now.add("This host is no longer in its newsroom's roster. "
+                    + (forwarder.isDone()
+                            ? "The present hosts have all its mail, so it can be switched off."
+                            : "Keep it running until it has given its mail to the present hosts."));
+        }
         if (peers.stream().anyMatch(peer -> peer.silence().compareTo(PEER_SILENCE) > 0)) {
             now.add("Another of the newsroom's hosts is not answering, so new mail may have only one copy.");
         }

@@ -19,7 +19,7 @@ import org.hollowmere.newsroom.rpc.RpcTransport;
 
 /**
  * Gives the roster to hosts that it has removed. They may know none of the hosts that remain, and would go on confirming
- * tips that no desk will fetch.
+ * tips that no desk will fetch. They are told again and again, since they may be restored from backups.
  */
 final class RemovalNotices implements AutoCloseable {
     /** By then a removed host's own roster is out of date, unless it was made to last unusually long. */
@@ -51,13 +51,12 @@ final class RemovalNotices implements AutoCloseable {
 
     private void tell(Address removed, long removedAt, RpcTransport network) {
         try {
-            while (true) {
+            for (; ; Platform.current().sleep(network.timeouts().response())) {
                 try (var host = new HostClient(network, roster.get().newsroom(), removed)) {
                     if (network.now() - removedAt > TRIED_FOR.toMillis()) return;
                     host.ask(new Request.PutDirectory(new KeyDirectory(roster.get(), List.of())), Response.Done.class);
-                    return;
                 } catch (IOException _) {
-                    Platform.current().sleep(network.timeouts().response());
+                    // Most removed hosts have been switched off.
                 }
             }
         } catch (InterruptedException _) {
