@@ -275,6 +275,7 @@ class DamagedHostTest {
     }
 
     private static void awaitFirstHost(FakeNewsroom newsroom) throws Exception {
+        newsroom.vouch();
         Polling.await(
                 "it has caught up",
                 () -> newsroom.host(1).status().filter(HostStatus::caughtUp).isPresent());

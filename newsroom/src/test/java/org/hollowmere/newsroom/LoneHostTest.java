@@ -2,11 +2,16 @@ package org.hollowmere.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
@@ -14,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host whose disk names no other host. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -34,22 +38,56 @@ class LoneHostTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-host-cannot-know-its-successors.md")
     void norIfThatHostStaysAway(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             restoreDiskFromBeforeHostThreeAndBensRemoval(newsroom, root);
-            awaitNoWarning(newsroom);
+            awaitAnswer(newsroom);
+            assertNotBelieved(newsroom);
+
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
             assertOnlyAdaReads(newsroom);
         }
     }
 
     @Test
-    void theOnlyHostStopsSayingThatItHasNotCaughtUp(@TempDir Path root) throws Exception {
+    void norIfItsDiskNamesAnotherHostAndItIsShownThatOnesRemoval(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            newsroom.stop(2);
+            newsroom.stop(1);
+            newsroom.start(1);
+            newsroom.admin.removeHost(2);
+            Publication.give(newsroom.admin.roster(), newsroom.dial());
+            assertNotBelieved(newsroom);
+        }
+    }
+
+    @Test
+    void publishGivesItTheLaterRosterAndDoesNotVouchForItsOwn(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            restoreDiskFromBeforeHostThreeAndBensRemoval(newsroom, root);
+            newsroom.stop(3);
+            awaitAnswer(newsroom);
+            publish(newsroom);
+            assertNotBelieved(newsroom);
+            assertThat(newsroom.dial().viewDirectory(0).directory().roster().isSameAs(newsroom.admin.roster()))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void theOnlyHostIsBelievedAndStopsWarningOncePublishHasVouchedForIt(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
             removeHostTwo(newsroom);
             newsroom.stop(1);
             newsroom.start(1);
-            awaitNoWarning(newsroom);
+            Polling.await("the advice", () -> newsroom.host(1).warnings().toString().contains("newsroom publish"));
+
+            publish(newsroom);
+            Polling.await("the warnings to go", () -> newsroom.host(1).warnings().isEmpty());
+            assertOnlyAdaReads(newsroom);
         }
     }
 
@@ -80,8 +118,19 @@ class LoneHostTest {
         newsroom.publish();
     }
 
-    private static void awaitNoWarning(FakeNewsroom newsroom) throws Exception {
-        Polling.await("the warning to go", () -> newsroom.host(1).warnings().isEmpty());
+    private static void publish(FakeNewsroom newsroom) throws Exception {
+        new Publication(newsroom.admin.history(), newsroom.network.join(), Waiver.NONE, _ -> "").run();
+    }
+
+    private static void awaitAnswer(FakeNewsroom newsroom) throws Exception {
+        Polling.await("an answer", () -> catchThrowable(() -> newsroom.dial().viewDirectory(0)) == null);
+    }
+
+    private static void assertNotBelieved(FakeNewsroom newsroom) throws Exception {
+        HostGroup hosts = newsroom.dial();
+        var visit = new SourceSession(hosts, hosts.viewDirectory(1), newsroom.newSource());
+        assertThat(visit.canRead()).isFalse();
+        assertThat(visit.needsConsent()).isTrue();
     }
 
     private static void assertOnlyAdaReads(FakeNewsroom newsroom) throws Exception {

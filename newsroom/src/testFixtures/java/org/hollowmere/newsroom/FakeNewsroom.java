@@ -184,6 +184,13 @@ final class FakeNewsroom implements AutoCloseable {
 
     void publish() throws Problem {
         Publication.give(admin.roster(), dial());
+        if (admin.roster().terms().hosts().size() == 1) vouch();
+    }
+
+    /** Tells the only host that its roster is the newest, as {@code publish} does. */
+    void vouch() throws Problem {
+        var request = new Request.CatchUp(admin.history().permits().getFirst());
+        var _ = dial().ask(admin.roster().terms().hosts(), host -> host.ask(request, Response.Done.class));
     }
 
     HostSync connect(JournalistStore desk) throws Problem {

@@ -97,7 +97,7 @@ public final class Administration {
                 addresses,
                 List.of(),
                 Changes.noneSince(1));
-        var administration = new Administration(folder, root, RosterHistory.of(sign(root, terms)), today);
+        var administration = new Administration(folder, root, RosterHistory.of(sign(root, terms)).withPermits(root), today);
         try {
             for (int i = 0; i < seeds.size(); i++)
                 administration.hostFiles.writeKey(i + 1, HostKey.ofFirstHost(seeds.get(i), administration.roster()));

@@ -139,13 +139,20 @@ public final class Publication {
 
     private static Problem noPermit() {
         return new Problem(
-                "This file has no permit to ask the hosts to catch up, which removing one needs. Earlier versions wrote none.",
+                "This file has no permit to ask the hosts to catch up, which removing one needs, and so does an only host. Earlier versions wrote none.",
                 "Run `hollowmere newsroom renew` on the computer that signs, and publish the file `roster` from there.");
     }
 
     private Set<Address> offer(Roster roster) throws Problem {
         offered = roster.terms().number();
-        return give(roster, groupOf(roster, hosts.network()));
+        HostGroup group = groupOf(roster, hosts.network());
+        Set<Address> informed = give(roster, group);
+        // An only host has no other from which to learn that its roster is the newest.
+        if (roster.isSameAs(newest) && roster.terms().hosts().size() == 1) {
+            var request = new Request.CatchUp(history.permitFor(roster).orElseThrow(Publication::noPermit));
+            var _ = group.askAll(host -> host.ask(request, Response.Done.class));
+        }
+        return informed;
     }
 
     /** Without any check of what it replaces. Returns the hosts that show it afterwards. */

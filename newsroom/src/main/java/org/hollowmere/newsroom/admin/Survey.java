@@ -14,12 +14,13 @@ import org.hollowmere.newsroom.protocol.Response;
 /** What the hosts said at one time, and which rosters that makes it safe to give them. Silence counts for nothing. */
 record Survey(Map<Address, Response.Published> answers, long time) implements RemovalRule {
     /**
-     * The newest roster of a host that it names, and that is not stale. A stale host may have an old disk.
+     * The newest roster of a host that it names, and that is not stale. A stale host may have an old disk. But an only host
+     * stays stale until {@code publish} has vouched for its roster.
      */
     @Override
     public Optional<Roster> inUse() {
         return answers.entrySet().stream()
-                .filter(host -> host.getValue().freshness() != Freshness.STALE)
+                .filter(host -> host.getValue().freshness() != Freshness.STALE || hostsOf(host.getValue()).size() == 1)
                 .filter(host -> hostsOf(host.getValue()).contains(host.getKey()))
                 .map(host -> host.getValue().directory().roster())
                 .reduce(Roster::merge);

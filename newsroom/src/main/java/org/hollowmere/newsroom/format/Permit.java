@@ -8,7 +8,8 @@ import org.hollowmere.core.wire.WireWriter;
 
 /**
  * Lets its bearer ask hosts to catch up, until they have a roster of that number. The roster itself cannot serve for
- * this, since a host that was shown it could publish it before the others had caught up.
+ * this, since a host that was shown it could publish it before the others had caught up. To the only host of that very
+ * roster, it says that there is no later one.
  */
 public record Permit(int number, byte[] signature) {
     public static Permit sign(Seed root, int number) {

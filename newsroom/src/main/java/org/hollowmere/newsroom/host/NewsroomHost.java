@@ -62,7 +62,6 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private final RemovalNotices removalNotices;
     private final Forwarder forwarder;
     private final boolean startedAlone;
-    private final boolean startedWithRoster;
     private final Map<Address, Replicator> peers = new ConcurrentHashMap<>();
     private final SequencedMap<Address, JournalistId> desks = new LinkedHashMap<>();
     private final OperatorWarnings warnings;
@@ -94,8 +93,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         forwarder = new Forwarder(storage, upkeepDue::raise);
         warnings = new OperatorWarnings(address, storage, forwarder);
         scrubber = new Scrubber(store, this::onProgress);
-        startedAlone = roster().hosts().equals(List.of(address));
-        startedWithRoster = storage.isRosterPublished();
+        startedAlone = roster().hosts().equals(List.of(address)) && storage.isRosterPublished();
         removalNotices = new RemovalNotices(() -> storage.directory().roster());
     }
 
@@ -230,13 +228,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 peer == null
                         ? refused(Response.Refusal.NOT_ALLOWED)
                         : listing(after, freshness, lineage, store.allChanges(positionOf(after, cursorRun)), true);
-            case Request.CatchUp(Permit permit) -> {
-                if (permit.number() <= roster().number()) yield refused(Response.Refusal.NOT_ALLOWED);
-                scrubber.checkBefore(permit.number());
-                peers.values().forEach(Replicator::catchUpAgain);
-                onProgress();
-                yield new Response.Done();
-            }
+            case Request.CatchUp(Permit permit) -> catchUp(permit);
             case Request.GetCopied() -> new Response.Copied(copiedPeers());
             case Request.Changed() -> {
                 if (peer == null) yield refused(Response.Refusal.NOT_ALLOWED);
@@ -244,6 +236,21 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 yield new Response.Done();
             }
         };
+    }
+
+    private Response catchUp(Permit permit) {
+        Roster.Terms roster = roster();
+        if (permit.number() > roster.number()) {
+            scrubber.checkBefore(permit.number());
+            peers.values().forEach(Replicator::catchUpAgain);
+        } else if (permit.number() == roster.number() && roster.hosts().equals(List.of(address))) {
+            // Only the administrator has this permit, and sends it only if there is no later roster.
+            synchronized (peers) {
+                noLongerStale = true;
+            }
+        } else return refused(Response.Refusal.NOT_ALLOWED);
+        onProgress();
+        return new Response.Done();
     }
 
     private void markFetched(long upTo, boolean withProvisional, List<ItemId> except) {
@@ -278,8 +285,9 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     private Freshness freshness() {
         synchronized (peers) {
-            // With an empty disk it knows no journalist, and must not keep a new newsroom waiting.
-            if (awaitsForgottenPeers()) return startedWithRoster ? Freshness.STALE : Freshness.COPYING;
+            // A disk that names no other host may be older than one. But the first roster names no journalist either, and
+            // must not keep a new newsroom waiting.
+            if (peers.isEmpty() && !noLongerStale) return roster().number() > 1 ? Freshness.STALE : Freshness.COPYING;
             Collection<Replicator> others = peers.values();
             noLongerStale |= others.stream().anyMatch(Replicator::hasCopiedCurrentLog)
                     || others.stream().allMatch(Replicator::hasCopiedLog);
@@ -289,13 +297,12 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         }
     }
 
-    /** A disk that names no other host may be older than one. That host calls once a minute, and is given time to. */
-    private boolean awaitsForgottenPeers() {
-        if (!startedAlone || noLongerStale || !peers.isEmpty()) return false;
-        RpcTransport started = network;
-        return started == null
-                || !Futures.hasPassed(
-                        started.timeouts().response().multipliedBy(3).dividedBy(2), startedAt);
+    /** Such a host calls once a minute, and is given time to, or a spare folder would be published unawares. */
+    private boolean awaitsForgottenPeers(Timeouts timeouts) {
+        return startedAlone
+                && !noLongerStale
+                && peers.isEmpty()
+                && !Futures.hasPassed(timeouts.response().multipliedBy(3).dividedBy(2), startedAt);
     }
 
     private List<Address> copiedPeers() {
@@ -321,7 +328,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     /** Readers are asked to wait for the first try at copying, which usually spares them a warning. */
     private boolean isCatchingUp(RpcTransport network) {
-        if (startedWithRoster && awaitsForgottenPeers()) return true;
+        if (awaitsForgottenPeers(network.timeouts())) return true;
         return !peers.values().stream().allMatch(Replicator::hasTried)
                 && !Futures.hasPassed(network.timeouts().straggler().multipliedBy(2), startedAt);
     }

@@ -61,7 +61,10 @@ final class OperatorWarnings {
         else if (current.contains(CATCHING_UP)) LOG.info("The newsroom host has caught up, files included");
         if (freshness == Freshness.STALE && settled) {
             now.add(
-                    "The newsroom host cannot check its disk against another host, so nobody can write or read through it alone. Start the other hosts, or remove one that is gone for good with `hollowmere newsroom remove-host` and `publish --abandon`.");
+                    "The newsroom host cannot check its disk against another host, so nobody can write or read through it alone. "
+                            + (peers.isEmpty()
+                                    ? "Run `hollowmere newsroom publish` with the newest roster, and add a second host so that a restart does not need that."
+                                    : "Start the other hosts, or remove one that is gone for good with `hollowmere newsroom remove-host` and `publish --abandon`."));
         }
         if (storage.takeRefusedForSpace() || peers.stream().anyMatch(Replicator::lacksRoom)) {
             now.add("The newsroom host has refused mail for lack of space." + MAKE_ROOM);

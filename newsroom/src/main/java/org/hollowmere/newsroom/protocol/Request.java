@@ -59,7 +59,7 @@ public sealed interface Request {
     /** From one host to another: there is something new to copy. */
     record Changed() implements Request {}
 
-    /** Before a host is removed: catch up with the others afresh. */
+    /** Before a host is removed: catch up with the others afresh. To an only host: its roster is the newest. */
     record CatchUp(Permit permit) implements Request {}
 
     /** With which of the other hosts it has caught up. Its freshness cannot say, while one of them is dead. */

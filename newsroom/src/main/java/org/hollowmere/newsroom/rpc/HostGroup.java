@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A newsroom's hosts, as a source or a journalist sees them: any of them may be down, behind, or hostile.
  *
- * <p>Nothing is concluded from stale hosts alone, unless all the hosts have answered. That something does not exist, or
+ * <p>Nothing is concluded from stale hosts alone, unless all of several hosts have answered. That something does not exist, or
  * has been erased, is concluded only from an answer by every host.
  */
 public final class HostGroup {
@@ -248,9 +248,12 @@ public final class HostGroup {
         }
     }
 
-    /** Every host has what was confirmed as deleted or published, and a host that is not stale has not forgotten it. */
+    /**
+     * Every host has what was confirmed as deleted or published, and a host that is not stale has not forgotten it. All of
+     * several cannot have forgotten it through one old disk, but an only host can.
+     */
     static <T> boolean isConclusive(List<Address> hosts, Map<Address, T> answers, Function<T, Freshness> freshness) {
-        return answers.keySet().containsAll(hosts)
+        return (hosts.size() > 1 && answers.keySet().containsAll(hosts))
                 || answers.values().stream().map(freshness).anyMatch(each -> each != Freshness.STALE);
     }
 
