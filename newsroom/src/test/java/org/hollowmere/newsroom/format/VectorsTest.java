@@ -33,6 +33,11 @@ class VectorsTest {
         text("journalist card", Example.ada().card());
         hex("roster", Encoding.bytesOf(roster::write));
         hex("roster 2", Encoding.bytesOf(withAnAddedHost(roster.terms())::write));
+        text("key of host 1", HostKey.ofFirstHost(Example.HOST, roster).revealText());
+        text(
+                "key of host 3",
+                HostKey.ofAddedHost(Example.seed(10), withAnAddedHost(roster.terms()), roster)
+                        .revealText());
         hex("permit", Encoding.bytesOf(Permit.sign(Example.ROOT, roster.terms().number())::write));
         hex("prekey of Ada", Encoding.bytesOf(directory.prekeys().getFirst()::write));
 
