@@ -50,7 +50,7 @@ final class SimAdministrator extends Person {
     private boolean spareWasUsed;
     private boolean spareIsAhead;
 
-    /** The count of disk losses when a host's removal was signed, unless it has been forced since. */
+    /** The count of disk losses when a host's removal was signed. */
     private int diskLossesAtRemoval = -1;
 
     SimAdministrator(World world) {
@@ -165,9 +165,8 @@ final class SimAdministrator extends Person {
             spare = folder.history();
             spareWasUsed = true;
             spareIsAhead = true;
-            if (abandon) diskLossesAtRemoval = -1;
             try {
-                new Publication(spare, dial(process).network(), waiver(abandon), _ -> "").run();
+                publish(spare, dial(process).network(), abandon, _ -> "");
                 world.log.count("spare folders published");
             } catch (Problem e) {
                 told(e.what());
@@ -214,7 +213,7 @@ final class SimAdministrator extends Person {
         told("Roster " + roster().terms().number() + " is on hosts " + numbers + ".");
         for (SimHost host : List.copyOf(world.hosts)) {
             if (!host.removed) continue;
-            if (diskLossesAtRemoval == world.truth.diskLosses()) world.truth.onRemovedSafely(host);
+            if (!host.abandoned && diskLossesAtRemoval == world.truth.diskLosses()) world.truth.onRemovedSafely(host);
             world.log.note(name, "switches off " + host.machine.name());
             host.close();
             world.switchedOffAt = world.scheduler.now();
@@ -224,10 +223,9 @@ final class SimAdministrator extends Person {
 
     private Set<Address> followAdvice(Administration folder, RpcTransport network, boolean abandon)
             throws Problem, IOException {
-        if (abandon) diskLossesAtRemoval = -1;
         foreign = null;
         try {
-            return new Publication(folder.history(), network, waiver(abandon), this::onForeign).run();
+            return publish(folder.history(), network, abandon, this::onForeign);
         } catch (Problem e) {
             if (e.what().contains("is ahead")) {
                 told(e.what());
@@ -242,6 +240,13 @@ final class SimAdministrator extends Person {
             if (theirs != null) adopt(folder, theirs);
             return followAdvice(folder, network, abandon || insists);
         }
+    }
+
+    private Set<Address> publish(
+            RosterHistory history, RpcTransport network, boolean abandon, Publication.Conflict conflict)
+            throws Problem {
+        Waiver waiver = waiver(abandon);
+        return new Publication(history, new AbandonedHosts(world, network, waiver), waiver, conflict).run();
     }
 
     /** A hostile host can keep the others from ever catching up. */

@@ -37,6 +37,9 @@ final class SimHost {
     /** The roster no longer names it, though it may not know. */
     boolean removed;
 
+    /** It was removed by {@code --force}, or by {@code --abandon} while it was silent. */
+    boolean abandoned;
+
     /** The number of the first roster that does not name it. */
     int removedBy = Integer.MAX_VALUE;
 

@@ -204,7 +204,7 @@ final class Truth {
                 && !names(roster.journalists(), name);
     }
 
-    /** {@code publish} has removed the host unforced, and no disk was lost since the removal was signed. */
+    /** {@code publish} has removed the host without abandoning it, and no disk was lost since the removal was signed. */
     void onRemovedSafely(SimHost host) {
         for (Mail mail : all(each -> isOwed(each) && each.goodReceipts >= 2)) {
             if (!host.contents().whole().containsAll(mail.items())) continue;

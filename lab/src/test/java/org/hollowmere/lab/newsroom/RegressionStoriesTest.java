@@ -245,7 +245,7 @@ class RegressionStoriesTest {
                 DONE,
                 new Begin(0, new Fault.OldDisk(0)),
                 new Begin(1, new Fault.OldDisk(1)));
-        for (String person : List.of("Ada", "Ben")) {
+        for (String person : List.of("source 0", "Ada", "Ben")) {
             assertThat(told(log, person)).anyMatch(line -> line.contains("may have lost"));
         }
         assertThat(told(log, "source 0"))
@@ -395,6 +395,23 @@ class RegressionStoriesTest {
                 new End(2),
                 new Step.ChangeHosts(0));
         assertThat(told(log, "admin")).last().asString().contains("is on hosts [3, 4]");
+    }
+
+    @Test
+    void abandonDoesNotDropAHostThatAnswersWithTheLastCopyOfATip() throws Exception {
+        Log log = play(
+                3,
+                new Tip(0, FILE, 1, 0),
+                DONE,
+                new Wait(30_000),
+                new Begin(0, new Fault.Partition(0, true, false, false)),
+                new Begin(1, new Fault.EmptyDisk(1)),
+                new Begin(2, new Fault.EmptyDisk(2)),
+                new Step.ChangeHosts(0),
+                DONE,
+                new Step.Publish(true),
+                DONE);
+        assertThat(told(log, "admin")).anyMatch(line -> line.contains("still answers"));
     }
 
     @Test
