@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -13,6 +15,8 @@ import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterHistory;
 import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Days;
+import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.testing.Disks;
@@ -21,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AdministrationTest {
     private static final int TODAY = 20_000;
+    private static final Journalist ADA = journalist("Ada");
+    private static final Journalist BEN = journalist("Ben");
 
     @Test
     void aRosterSignedByAComputerWhoseClockIsBehindIsNotPublished(@TempDir Path root) throws Exception {
@@ -142,6 +148,86 @@ class AdministrationTest {
     }
 
     @Test
+    void aRemovalOutlastsACopyThatOutnumberedItUnderVersion2(@TempDir Path folder) throws Exception {
+        Administration spare = upgraded(folder, List.of(List.of(BEN), List.of(ADA, BEN), List.of(ADA, BEN)));
+        spare.renew(35, 30);
+        Roster removal = ofVersion2(folder, 3, spare.roster().terms().hosts(), List.of(ADA));
+        Roster merged = spare.roster().merge(removal);
+        assertThat(merged.terms().journalists()).containsExactly(ADA);
+
+        spare.adopt(merged);
+        spare.addJournalist(BEN);
+        assertThat(spare.roster().merge(merged).isSameAs(spare.roster())).isTrue();
+    }
+
+    @Test
+    void butItsOwnAncestorsRemoveNobody(@TempDir Path folder) throws Exception {
+        Administration admin = upgraded(folder, List.of(List.of(ADA, BEN), List.of(ADA), List.of(ADA, BEN)));
+        admin.renew(35, 30);
+        admin.addHost();
+        admin.removeJournalist("Ada");
+        admin.addJournalist(ADA);
+        for (Roster later : admin.history().newestFirst()) {
+            for (Roster earlier : admin.history().newestFirst()) {
+                if (earlier.terms().number() < later.terms().number())
+                    assertThat(later.merge(earlier).isSameAs(later)).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void adoptRemovesALaterHostThatItsOwnFolderRemovedUnderVersion2(@TempDir Path folder) throws Exception {
+        Administration stick = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        Roster first = stick.roster();
+        stick.addHost();
+        List<Address> all = stick.roster().terms().hosts();
+        List<Roster> own = List.of(ofVersion2(folder, 3, first.terms().hosts()), ofVersion2(folder, 2, all), first);
+        new RosterHistory(own, List.of()).write(stick.rosterFile());
+        stick = Administration.open(folder, TODAY);
+        stick.adopt(ofVersion2(folder, 4, all));
+
+        assertThat(stick.hosts()).containsOnlyKeys(1, 2);
+    }
+
+    @Test
+    void andAJournalist(@TempDir Path folder) throws Exception {
+        Administration stick = upgraded(folder, List.of(List.of(ADA, BEN), List.of(ADA)));
+        stick.adopt(ofVersion2(folder, 4, stick.roster().terms().hosts(), List.of(ADA, BEN)));
+
+        assertThat(stick.roster().terms().journalists()).containsExactly(ADA);
+    }
+
+    @Test
+    void adoptAsksForANewHostIfEachCopyRemovedTheOthersLast(@TempDir Path root) throws Exception {
+        Administration stick = Administration.create(root.resolve("stick"), "The Courier", 2, 30, TODAY);
+        Administration spare = copy(root);
+        stick.removeHost(1);
+        spare.removeHost(2);
+        assertThatThrownBy(() -> spare.adopt(stick.roster())).hasMessageContaining("removed every host");
+
+        spare.addHost();
+        spare.adopt(stick.roster());
+        assertThat(spare.hosts()).containsOnlyKeys(3);
+        // Host 3 can copy from host 2 before that leaves.
+        assertThat(spare.history().newestFirst().stream()
+                        .map(roster -> roster.terms().hosts().size())
+                        .distinct())
+                .containsExactly(1, 2);
+    }
+
+    @Test
+    void adoptNamesTheHostsThatItHasNoRoomFor(@TempDir Path root) throws Exception {
+        Administration stick = Administration.create(root.resolve("stick"), "The Courier", 4, 30, TODAY);
+        Administration spare = copy(root);
+        stick.addHost();
+        spare.addHost();
+        spare.adopt(stick.roster());
+
+        assertThat(spare.hosts()).containsOnlyKeys(1, 2, 3, 4, 101);
+        assertThat(spare.hostsLeftOut()).containsExactly(5);
+    }
+
+    @Test
     void ofTwoCommandsAtOnceTheSecondIsRefused(@TempDir Path folder) throws Exception {
         Administration.create(folder, "The Courier", 3, 30, TODAY);
         Administration.edit(folder, TODAY, first -> {
@@ -155,9 +241,29 @@ class AdministrationTest {
     }
 
     private static Roster ofVersion2(Path folder, int number, List<Address> hosts) throws Exception {
+        return ofVersion2(folder, number, hosts, List.of());
+    }
+
+    /** A folder whose rosters from number 2 on are of version 2, and name these journalists. */
+    private static Administration upgraded(Path folder, List<List<Journalist>> journalists) throws Exception {
+        Administration admin = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        var rosters = new ArrayList<>(List.of(admin.roster()));
+        for (List<Journalist> each : journalists)
+            rosters.addFirst(ofVersion2(
+                    folder, rosters.size() + 1, admin.roster().terms().hosts(), each));
+        new RosterHistory(rosters, List.of()).write(admin.rosterFile());
+        return Administration.open(folder, TODAY);
+    }
+
+    private static Journalist journalist(String name) {
+        return new Journalist(JournalistId.of(Seed.generate(new SecureRandom())), name);
+    }
+
+    private static Roster ofVersion2(Path folder, int number, List<Address> hosts, List<Journalist> journalists)
+            throws Exception {
         var root = new Seed(FileFormat.ROOT_KEY.unwrap(Files.readAllBytes(folder.resolve("root.key"))));
         Roster.Terms old = Administration.open(folder, TODAY).roster().terms();
-        return Roster.sign(root, old.with(number, old.expires(), hosts, List.of(), Changes.noneSince(number)));
+        return Roster.sign(root, old.with(number, old.expires(), hosts, journalists, Changes.noneSince(number)));
     }
 
     private static Administration copy(Path root) throws Exception {

@@ -83,10 +83,12 @@ class LoneHostTest {
             removeHostTwo(newsroom);
             newsroom.stop(1);
             newsroom.start(1);
-            Polling.await("the advice", () -> newsroom.host(1).warnings().toString().contains("newsroom publish"));
+            Polling.await(
+                    "the advice", () -> newsroom.host(1).warnings().toString().contains("newsroom publish"));
 
             publish(newsroom);
-            Polling.await("the warnings to go", () -> newsroom.host(1).warnings().isEmpty());
+            Polling.await(
+                    "the warnings to go", () -> newsroom.host(1).warnings().isEmpty());
             assertOnlyAdaReads(newsroom);
         }
     }

@@ -27,7 +27,6 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SourceKeys;
-import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;

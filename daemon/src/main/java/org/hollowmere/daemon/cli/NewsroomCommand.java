@@ -243,6 +243,10 @@ final class NewsroomCommand {
                 System.out.println("Only one copy of the folder had added " + each.name()
                         + ", who is left out. Until they are added again, sources do not see their replies.");
             }
+            for (int host : admin.hostsLeftOut()) {
+                System.out.println("Host " + host + " is left out, since a roster names at most " + Roster.MAX_HOSTS
+                        + ". Publish with --abandon, and keep it running until it says that it can be switched off.");
+            }
             System.out.println("Check that list first, and make again any change that is missing.");
         });
     }

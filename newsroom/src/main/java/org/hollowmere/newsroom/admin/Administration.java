@@ -97,7 +97,8 @@ public final class Administration {
                 addresses,
                 List.of(),
                 Changes.noneSince(1));
-        var administration = new Administration(folder, root, RosterHistory.of(sign(root, terms)).withPermits(root), today);
+        var administration = new Administration(
+                folder, root, RosterHistory.of(sign(root, terms)).withPermits(root), today);
         try {
             for (int i = 0; i < seeds.size(); i++)
                 administration.hostFiles.writeKey(i + 1, HostKey.ofFirstHost(seeds.get(i), administration.roster()));
@@ -198,7 +199,7 @@ public final class Administration {
         int number = hostFiles.nextNumber();
         Seed seed = Seed.generate(Platform.current().random());
         Address host = seed.address(Platform.current().crypto());
-        Roster.Terms old = roster().terms();
+        Roster.Terms old = termsToChange();
         var hosts = new ArrayList<>(old.hosts());
         hosts.add(host);
         var added = new Change(
@@ -240,7 +241,7 @@ public final class Administration {
     }
 
     public void renew(int days, int retentionDays) throws Problem {
-        Roster.Terms old = roster().terms();
+        Roster.Terms old = termsToChange();
         var change = new Change(
                 retentionDays == old.retentionDays() ? Kind.RENEWED : Kind.RETENTION_CHANGED,
                 roster().newsroom(),
@@ -300,24 +301,57 @@ public final class Administration {
             if (terms.follows(step.terms())
                     || isReplacedAndUnlisted(step.terms().changes(), own.terms().changes())) continue;
             Roster.Terms all = terms.withChangesOf(withHostsOf(terms, step.terms()));
-            terms = retained.with(all.number(), all.expires(), all.hosts(), all.journalists(), all.changes());
+            // The last host outlasts its removal. It must not leave with the roster that adds its successor.
+            List<Address> hosts = Stream.concat(removedButNamed(terms).stream(), all.hosts().stream())
+                    .distinct()
+                    .limit(Roster.MAX_HOSTS)
+                    .toList();
+            terms = retained.with(all.number(), all.expires(), hosts, all.journalists(), all.changes());
             adopted = adopted.then(next(terms, number++, terms.hosts(), terms.journalists()));
             terms = adopted.newest().terms();
         }
         var unlisted = new ArrayList<>(without(theirs.terms().hosts(), retained.hosts()));
+        unlisted.addAll(removedByOwnRosters());
         unlisted.addAll(firstHostsRemoved(theirs));
+        unlisted.addAll(removedButNamed(terms));
         for (Address removed : unlisted) {
             List<Address> staying = without(terms.hosts(), List.of(removed));
-            if (staying.isEmpty() || staying.equals(terms.hosts())) continue;
+            if (staying.equals(terms.hosts())) continue;
+            if (staying.isEmpty()) {
+                throw new Problem(
+                        "Between them, the copies of the folder have removed every host.",
+                        "Nothing was changed. Run `hollowmere newsroom add-host`, start that host, and adopt again.");
+            }
             adopted = adopted.then(next(terms, number++, staying, terms.journalists()));
             terms = adopted.newest().terms();
         }
-        Roster last = next(terms, number, terms.hosts(), terms.journalists());
+        Roster last = next(terms, number, terms.hosts(), without(terms.journalists(), dismissedUnlisted(terms)));
         history = adopted;
         save(last);
         return Stream.concat(Stream.of(own), theirs.forks().stream())
                 .flatMap(fork -> hiresLeftOut(fork.terms()))
                 .distinct()
+                .toList();
+    }
+
+    private static List<Address> removedButNamed(Roster.Terms terms) {
+        return terms.changes()
+                .of(Kind.HOST_REMOVED)
+                .map(removal -> (Address) removal.subject())
+                .filter(terms.hosts()::contains)
+                .toList();
+    }
+
+    /** The numbers of the hosts that a copy of the folder added, and none removed, but for which {@link #adopt} had no room. */
+    public List<Integer> hostsLeftOut() throws Problem {
+        Roster.Terms terms = roster().terms();
+        List<Id> leftOut = without(
+                terms.changes().of(Kind.HOST_ADDED).map(Change::subject).toList(),
+                terms.changes().of(Kind.HOST_REMOVED).map(Change::subject).toList());
+        return hostFiles.all().entrySet().stream()
+                .filter(host ->
+                        leftOut.contains(host.getValue()) && !terms.hosts().contains(host.getValue()))
+                .map(Map.Entry::getKey)
                 .toList();
     }
 
@@ -329,11 +363,36 @@ public final class Administration {
         return step.with(step.number(), step.expires(), hosts, step.journalists(), step.changes());
     }
 
+    /** Version 2 does not say so, but the rosters that it replaced show it. */
+    private List<Address> removedByOwnRosters() {
+        List<Address> ever = history.newestFirst().stream()
+                .flatMap(each -> each.terms().hosts().stream())
+                .distinct()
+                .toList();
+        return without(ever, roster().terms().hosts());
+    }
+
+    /** Those whom this folder removed without listing it, and whom the other has not hired since. */
+    private List<Journalist> dismissedUnlisted(Roster.Terms other) {
+        Roster.Terms own = roster().terms();
+        return other.journalists().stream()
+                .filter(each -> !own.names(each.id()))
+                .filter(each -> history.newestFirst().stream()
+                        .map(Roster::terms)
+                        .anyMatch(earlier -> earlier.names(each.id())
+                                && earlier.number() < own.changes().since()
+                                && other.changes()
+                                        .of(Kind.JOURNALIST_ADDED)
+                                        .noneMatch(hiring -> hiring.subject().equals(each.id())
+                                                && (hiring.at() > 0 || hiring.roster() > earlier.number()))))
+                .toList();
+    }
+
     /** Every copy began with the first roster. So one that lacks a host of that has removed it, though version 2 does not say so. */
     private List<Address> firstHostsRemoved(Roster theirs) {
         Roster.Terms oldest = history.newestFirst().getLast().signed();
         if (oldest.number() > 1) return List.of();
-        return Stream.concat(Stream.of(roster(), theirs), theirs.forks().stream())
+        return Stream.concat(Stream.of(theirs), theirs.forks().stream())
                 .flatMap(each -> without(oldest.hosts(), each.signed().hosts()).stream())
                 .toList();
     }
@@ -356,9 +415,19 @@ public final class Administration {
                 .filter(each -> hired.contains(each.id()) && !removed.contains(each.id()) && !now.names(each.id()));
     }
 
+    private Roster.Terms termsToChange() {
+        Roster.Terms old = roster().terms();
+        return old.with(
+                old.number(),
+                old.expires(),
+                old.hosts(),
+                old.journalists(),
+                old.changes().and(history.unlistedHirings()));
+    }
+
     /** Any change also renews the roster, but never shortens it. */
     private Roster next(List<Address> hosts, List<Journalist> journalists) throws Problem {
-        return next(roster().terms(), roster().terms().number() + 1, hosts, journalists);
+        return next(termsToChange(), roster().terms().number() + 1, hosts, journalists);
     }
 
     private Roster next(Roster.Terms old, int number, List<Address> hosts, List<Journalist> journalists)

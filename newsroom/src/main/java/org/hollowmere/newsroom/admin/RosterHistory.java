@@ -11,7 +11,10 @@ import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.newsroom.format.Changes.Change;
+import org.hollowmere.newsroom.format.Changes.Kind;
 import org.hollowmere.newsroom.format.Encoding;
+import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.node.problem.Problem;
@@ -75,6 +78,29 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
                                 .orElseGet(
                                         () -> Permit.sign(root, roster.signed().number())))
                         .toList());
+    }
+
+    /**
+     * The hirings that rosters of version 2 did not list. Once a roster lists them, one of version 2 that lacks such a
+     * journalist can be told from an ancestor that is older than the hiring.
+     */
+    List<Change> unlistedHirings() {
+        Roster.Terms terms = newest().terms();
+        var hirings = new ArrayList<Change>();
+        for (Journalist each : terms.journalists()) {
+            int namedSince = newestFirst.stream()
+                    .map(Roster::terms)
+                    .takeWhile(earlier -> earlier.names(each.id()))
+                    .toList()
+                    .getLast()
+                    .number();
+            boolean listed = terms.changes()
+                    .of(Kind.JOURNALIST_ADDED)
+                    .anyMatch(hiring -> hiring.subject().equals(each.id()));
+            if (!listed && namedSince <= terms.changes().since())
+                hirings.add(new Change(Kind.JOURNALIST_ADDED, each.id(), namedSince, 0));
+        }
+        return hirings;
     }
 
     Optional<Permit> permitFor(Roster roster) {

@@ -20,7 +20,8 @@ record Survey(Map<Address, Response.Published> answers, long time) implements Re
     @Override
     public Optional<Roster> inUse() {
         return answers.entrySet().stream()
-                .filter(host -> host.getValue().freshness() != Freshness.STALE || hostsOf(host.getValue()).size() == 1)
+                .filter(host -> host.getValue().freshness() != Freshness.STALE
+                        || hostsOf(host.getValue()).size() == 1)
                 .filter(host -> hostsOf(host.getValue()).contains(host.getKey()))
                 .map(host -> host.getValue().directory().roster())
                 .reduce(Roster::merge);

@@ -31,7 +31,8 @@ public record Changes(int since, List<Change> oldestFirst) {
     }
 
     /**
-     * The {@code roster} that made it was signed {@code at} these Unix milliseconds, by the signer's clock.
+     * The {@code roster} that made it was signed {@code at} these Unix milliseconds, by the signer's clock. That is 0 for a
+     * change that it did not list itself.
      *
      * @param hostNumber by which people know an added host, or 0 if that was not signed
      */

@@ -45,7 +45,6 @@ final class Forks {
     /** The changes of the other's that the winner does not list, and has not merely forgotten. */
     static List<Change> missed(Roster.Terms winner, Roster.Terms other) {
         List<Change> listed = winner.changes().missedOf(other.changes());
-        if (other.changes().since() <= winner.changes().since()) return listed;
         return Stream.concat(UnlistedChanges.between(winner, other).stream(), listed.stream())
                 .toList();
     }

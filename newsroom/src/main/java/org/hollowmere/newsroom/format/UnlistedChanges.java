@@ -2,7 +2,6 @@ package org.hollowmere.newsroom.format;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.newsroom.format.Changes.Change;
@@ -10,7 +9,8 @@ import org.hollowmere.newsroom.format.Changes.Kind;
 
 /**
  * A roster of version 2 lists no changes, and a full list forgets some. No successor's list begins earlier than theirs. So
- * a winner whose list does has missed something, and what that is must be inferred from how the two differ.
+ * a winner whose list does has missed something, and what that is must be inferred from how the two differ. So
+ * has a winner that says since when it has named a journalist, whom a roster from after that lacks.
  */
 final class UnlistedChanges {
     /** The subject of changes that have none. The signed terms do not name their newsroom. */
@@ -27,9 +27,16 @@ final class UnlistedChanges {
         this.fork = fork;
     }
 
-    /** Never empty. */
+    /** Empty if the winner may follow from the other. */
     static List<Change> between(Roster.Terms winner, Roster.Terms fork) {
         var changes = new UnlistedChanges(winner, fork);
+        for (Journalist each : winner.journalists()) {
+            if (!fork.names(each.id())
+                    && changes.isNamedByEveryAncestorThatLate(each.id())
+                    && !lists(fork, Kind.JOURNALIST_REMOVED, each.id()))
+                changes.add(Kind.JOURNALIST_REMOVED, each.id());
+        }
+        if (fork.changes().since() <= winner.changes().since()) return List.copyOf(changes.inferred);
         for (Journalist each : winner.journalists()) {
             if (!fork.names(each.id())) changes.infer(Kind.JOURNALIST_REMOVED, each.id(), Kind.JOURNALIST_ADDED);
         }
@@ -53,8 +60,21 @@ final class UnlistedChanges {
 
     /** Unless the fork lists it, or the winner's own change explains the difference. */
     private void infer(Kind kind, Id subject, Kind opposite) {
-        if (Stream.concat(fork.changes().of(kind), winner.changes().of(opposite))
-                .noneMatch(listed -> listed.subject().equals(subject))) add(kind, subject);
+        if (!lists(fork, kind, subject) && !lists(winner, opposite, subject)) add(kind, subject);
+    }
+
+    /** Only for a hiring that was listed afterwards. A fork whose list begins later need never have known of any other. */
+    private boolean isNamedByEveryAncestorThatLate(Id journalist) {
+        return winner.changes()
+                        .of(Kind.JOURNALIST_ADDED)
+                        .filter(hiring -> hiring.subject().equals(journalist))
+                        .allMatch(hiring -> hiring.at() == 0
+                                && hiring.roster() <= fork.changes().since())
+                && lists(winner, Kind.JOURNALIST_ADDED, journalist);
+    }
+
+    private static boolean lists(Roster.Terms terms, Kind kind, Id subject) {
+        return terms.changes().of(kind).anyMatch(listed -> listed.subject().equals(subject));
     }
 
     private void add(Kind kind, Id subject) {

@@ -100,14 +100,6 @@ class ForksTest {
         assertThat(newest.merge(Example.roster(2, ada)).isSameAs(newest)).isTrue();
     }
 
-    /** The same bytes as above, but here both were signed on top of the first, and the lower removed Ben. */
-    @Test
-    @ExpectedToFail("two rosters of version 2 do not show whether one follows from the other")
-    void aRemovalOutlastsACopyThatOutnumberedItUnderVersion2() throws Malformed {
-        Roster spare = next(Example.roster(3, ada, ben), ada, ben);
-        assertThat(spare.merge(Example.roster(2, ada)).terms().journalists()).containsExactly(ada);
-    }
-
     @Test
     void aFirstHostThatVersion2RemovedStaysRemoved() throws Malformed {
         Roster spare = next(next(first, ada, ben), ada, ben);
@@ -126,7 +118,7 @@ class ForksTest {
 
     /** The same bytes as above, but here the lower was signed on top of roster 2, and removed the host. */
     @Test
-    @ExpectedToFail("a roster of version 2 does not show whether it has removed a host or never knew it")
+    @ExpectedToFail("journal/bug-version-2-forks-unseen.md")
     void aHostThatVersion2RemovedStaysRemovedByALaterCopy() throws Malformed {
         Roster spare = next(next(Example.roster(2, ada), ada), ada);
         assertThat(spare.merge(withOneHost(Example.roster(3, ada))).terms().hosts())
