@@ -341,3 +341,56 @@ async def abandoned_hosts_come_back(room):
     tip = await room.sent("s")
     inbox = await room.inbox("Ada")
     room.claim("T38", whole(inbox, tip), "the first invitation leads on to the new hosts", tip, inbox)
+
+
+@story("hosts")
+async def abandoned_hosts_confirm_a_tip_before_they_are_told(room):
+    old = list(await room.open())
+    for host in old:
+        host.kill()
+    new = []
+    for number in 3, 4:
+        await room.sign("add-host")
+        new.append(room.host(number))
+    for number in 1, 2:
+        await room.sign("remove-host", number)
+    await room.publish(abandon=True)
+    await room.sign("invite")
+    await room.inbox("Ada", "--invitation", room.stick / "invitation")
+    for host in new:
+        host.pause()
+    for host in old:
+        host.start()
+    await room.settled(*old)
+    tip = await room.sent("s", file_of(700_000))
+    for host in new:
+        host.resume()
+    await until(lambda: "can be switched off" in old[0].log.read_text(), 200)
+    for host in old:
+        host.kill()
+    inbox = await room.inbox("Ada")
+    room.claim("T1", whole(inbox, tip), "they forward it to the new hosts", tip, inbox)
+
+
+@story("hosts")
+async def the_only_host_comes_back_with_a_disk_from_before_another(room):
+    one, two = await room.open(desks=("Ada", "Ben"))
+    await room.sign("remove-host", 2)
+    await room.publish()
+    two.kill()
+    old = one.snapshot()
+    await room.sign("add-host")
+    three = room.host(3)
+    await room.sign("remove-journalist", "Ben")
+    await until(lambda: "host is online" in three.log.read_text(), 60)
+    await room.publish()
+    await room.settled(one, three)
+    three.kill()
+    one.come_back(old)
+    await sleep(110)  # Past its wait for a call.
+    refused = await room.send("s")
+    room.claim("T13", refused.code and refused.says("nothing was sent"), "it is not believed alone", refused)
+    await room.sign("remove-host", 3)
+    await room.publish(abandon=True)
+    tip = await room.send("s")
+    room.claim("T19", not tip.code and tip.rows[-1]["readers"] == ["Ada"], "publish opens the newsroom again", tip)
