@@ -13,6 +13,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterHistory;
+import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Journalist;
@@ -158,6 +159,16 @@ class AdministrationTest {
         spare.adopt(merged);
         spare.addJournalist(BEN);
         assertThat(spare.roster().merge(merged).isSameAs(spare.roster())).isTrue();
+    }
+
+    @Test
+    void suchACopyIsNotForcedOnTheHostsBeforeItHasListedItsHirings(@TempDir Path folder) throws Exception {
+        var network = new FakeTransports();
+        network.daysAhead = TODAY - Days.of(network.now());
+        Administration spare = upgraded(folder, List.of(List.of(ADA, BEN)));
+        var publication = new Publication(spare.history(), network.join(), Waiver.SILENT_HOSTS, _ -> "");
+
+        assertThatThrownBy(publication::run).hasMessageContaining("when its journalists were added");
     }
 
     @Test

@@ -417,12 +417,7 @@ public final class Administration {
 
     private Roster.Terms termsToChange() {
         Roster.Terms old = roster().terms();
-        return old.with(
-                old.number(),
-                old.expires(),
-                old.hosts(),
-                old.journalists(),
-                old.changes().and(history.unlistedHirings()));
+        return old.with(old.number(), old.expires(), old.hosts(), old.journalists(), history.changesWithHirings());
     }
 
     /** Any change also renews the roster, but never shortens it. */

@@ -93,6 +93,12 @@ public final class Publication {
 
     private Set<Address> publish() throws Problem {
         checkInDate(newest, hosts);
+        if (waiver != Waiver.NONE
+                && !history.changesWithHirings().equals(newest.terms().changes())) {
+            throw new Problem(
+                    "This roster does not say when its journalists were added, so it could bring back one whom another copy of the folder has removed. Earlier versions did not record that.",
+                    "Run `hollowmere newsroom renew` on the computer that signs, and publish the file `roster` from there.");
+        }
         Duration patience = hosts.network().timeouts().response();
         long startedAt = Platform.current().nanoTime();
         for (long movedAt = startedAt; ; pause()) {

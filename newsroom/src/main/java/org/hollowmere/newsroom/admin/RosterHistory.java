@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Changes.Change;
 import org.hollowmere.newsroom.format.Changes.Kind;
 import org.hollowmere.newsroom.format.Encoding;
@@ -81,10 +82,10 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
     }
 
     /**
-     * The hirings that rosters of version 2 did not list. Once a roster lists them, one of version 2 that lacks such a
+     * The newest's, with the hirings that rosters of version 2 did not list. Once a roster lists them, one of version 2 that lacks such a
      * journalist can be told from an ancestor that is older than the hiring.
      */
-    List<Change> unlistedHirings() {
+    Changes changesWithHirings() {
         Roster.Terms terms = newest().terms();
         var hirings = new ArrayList<Change>();
         for (Journalist each : terms.journalists()) {
@@ -100,7 +101,7 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
             if (!listed && namedSince <= terms.changes().since())
                 hirings.add(new Change(Kind.JOURNALIST_ADDED, each.id(), namedSince, 0));
         }
-        return hirings;
+        return terms.changes().and(hirings);
     }
 
     Optional<Permit> permitFor(Roster roster) {
