@@ -21,4 +21,4 @@ so what the option used to do is now `--force`.
 Of 1,500 new seeds of the search, 9601059 and 9601432 failed, as they do without this change: the judge wanted two receipts from a newsroom that was left with one host. It now wants one there.
 
 **Attacked.** On real processes, the guide's rows for a dead and a seized host held. The row for moving [lost a tip that came meanwhile](bug-abandon-drops-two-live-hosts.md).
-Only read: a host that is paused or restarting for those 30 s is dropped like a dead one, and `publish` does not say which hosts were silent. The guide now warns of that. The checkers' changes [were read too](changed-tests-moving-hosts.md).
+Only read: a host that is paused or restarting for those 30 s is dropped like a dead one, and `publish` does not say which hosts were silent. Such a host now [forwards its mail](bug-removed-host-keeps-its-mail.md). The checkers' changes [were read too](changed-tests-moving-hosts.md).

@@ -2,18 +2,27 @@
 
     Findings: new
     Status: open
-    Test: LoneHostTest, PublicationTest
+    Test: PublicationTest
 
-If a host is restored from a time when it was the only one, and the newer hosts are down for over 90 s, it is believed alone: sources with an old invitation see no replies, and can seal a tip to a removed journalist. They are warned only that the newsroom has one host.
-And if all hosts were dropped while they were down, and are started again, tips that they confirm before a new host has called them are not fetched. That takes a minute or two. Do not start such hosts.
+If all of a newsroom's hosts were dropped with `--abandon`, or all go back to disks from before they were replaced, and they then run, they answer sources who have the old invitation. Until a new host has called them, which takes a minute or two if both are up,
+such a source can seal a tip to a journalist who was removed since, and misses newer replies. The tip is not lost, but desks get it only after that call.
 
-**How it showed.** It is what the cures for [a lone host](bug-lone-host.md) and for [hosts that were never told](bug-removed-hosts-never-told.md) leave. The first case was found by a tester of the operator's tools, on real processes.
-`norIfThatHostStaysAway` and `untilTheyHaveTheyConfirmNoTipThatIsLost` show them.
+**How it showed.** It is what the cure for [hosts that were never told](bug-removed-hosts-never-told.md) leaves. `untilThenNoTipIsSealedToSomeoneWhoWasRemovedSince` shows it.
+Two parts of it have been mended: [an only host](bug-only-host-believed.md), and [the loss of those tips](bug-removed-host-keeps-its-mail.md).
 
-**Cause.** As for [a held-back tip](bug-provisional-tip-released.md): the source and every host that it can find hold a roster that is signed and in date, and all the hosts of that roster answer.
+**Why its author thinks that no fix is possible.** This awaits a second reader. Roster R names hosts 1 and 2, and Ben. A source has R's invitation.
 
-**To try.** A removed host that has been told could put its letters to the new hosts, as any stranger may. That would mend the second case, unless it is switched off first. For the first, a source could be asked for consent whenever the roster names one host.
+- In world A, R is the newest roster. The administrator and the desks are offline.
+- In world B, hosts 1 and 2 are cut off from the administrator, who signs R' with hosts 3 and 4 and without Ben. No packet of the administrator, a desk or a new host reaches hosts 1 and 2, or the source.
 
-**Second reading.** It stays open, since both ideas above are untried. Only this much is shown: in the first case no host or source can *know*, because all that they see is what they would see if no host had ever been added.
-That does not rule out asking for consent, or saying that there may be more. The second case is not of that kind, since the new hosts know the old ones.
-By reading, each case is a little wider. The first host of a newsroom made with `--hosts 1` is also alone when it comes back with an *empty* disk. And old hosts that were told, and are then all restored from backups, are not told again until a new host restarts.
+The source and both old hosts get the same packets in both worlds, so they do the same until R expires. In A the tip must be sealed under R, or no newsroom works while its root key is offline. So it is in B too.
+
+**What was weighed,** and where each meets that argument:
+
+| idea | why it fails |
+| --- | --- |
+| The old hosts must consent before R' takes effect | A plain `publish` requires that. Requiring it of `--abandon` leaves world B as it is, with Ben still reading, and adds that a newsroom whose hosts are really gone stays closed until R expires. Consent that was given is also forgotten with a restored disk |
+| A forwarding record on the old hosts | It is what they are sent every minute. In B it has not arrived |
+| A forwarding record with the floodfills | In A there is none, so its absence must count as "R is the newest". In B the new hosts may be down, and then nobody renews it. It helps only while they are up, and then their call comes within a minute anyway |
+| `publish` must vouch whenever all hosts have restarted, as for an only host | In B they need not restart. It would close every newsroom after a shared power cut, against T17 |
+| A shorter life for R | It bounds the exposure, and `renew --days` offers it. To end it, R would have to be signed for each tip |

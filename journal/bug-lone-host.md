@@ -10,7 +10,7 @@ and had a tip sealed to a journalist who had been removed. And the only host of 
 **Cause.** Having copied from every other host is true at once if there are none. And the freshness that `status` shows was updated only by copying.
 
 **Fix.** A host that starts alone waits 90 s for a call, and answers no reader meanwhile. With an empty disk it knows no journalist, so it answers, but does not say that it has caught up. The upkeep updates the freshness too.
-[If the other host stays away](bug-host-cannot-know-its-successors.md), the fault remains.
+[If the other host stayed away](bug-only-host-believed.md), the fault remained.
 
 **Cost.** A newsroom with one host is closed for 90 s after each restart.
 

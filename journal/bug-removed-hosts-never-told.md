@@ -17,4 +17,4 @@ and the desks, which have moved, never see the tip. That lasted until the old ro
 
 **Attacked.** On real processes, once each: the new hosts restart, the old ones come back with their own or with empty disks, and restart again once they are told. Both times that took 61 s.
 With their own disks, a tip sent with the first invitation arrived. With empty ones the source was told that no journalist is ready and that nothing was sent, as no desk had yet given any host its prekeys again.
-By reading, a removed host is told once in each run of a new one. If all the old hosts are then restored from backups, [the fault is back](bug-host-cannot-know-its-successors.md) until a new host restarts.
+By reading, a removed host is told once in each run of a new one. If all the old hosts are then restored from backups, [the fault was back](bug-removed-host-keeps-its-mail.md) until a new host restarted.

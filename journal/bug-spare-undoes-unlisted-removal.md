@@ -16,6 +16,6 @@ on a host with an empty disk. The other host returned with the removal, but Ben 
 
 **Rerun.** `aRemovalThatVersion2DidNotListOutlastsAnOlderCopy`, which failed before, and the tester's case on real processes.
 
-**Attacked.** By its author. An ancestor of version 2 removes nobody, and an adoption ends the fork. [Two cases remain](bug-version-2-forks-unseen.md).
+**Attacked.** By its author. An ancestor of version 2 removes nobody, and an adoption ends the fork. [The case of hosts remains](bug-version-2-forks-unseen.md).
 
 **Attacked again,** by a tester, on real processes, with copies made before and after the hirings. The journalist stayed removed. A removed host came back, and still got tips after `adopt`, which is now [partly mended](bug-version-2-forks-unseen.md).

@@ -9,5 +9,6 @@ These were read by someone who wrote none of them, and none of those fixes.
 | `PublicationTest`, `SpareFolderTest` | `true` and `false` became a `Waiver` | As strict |
 | the story `abandoned_hosts_come_back` | It starts only the old hosts again | A mistake in the story, which started the new ones twice |
 
-**What the search does not check.** As before, the judge excuses the loss of a removed host's mail after any `--abandon`. So it does not check the option's new promise, and could not have found
-[that two running hosts were dropped at once](bug-abandon-drops-two-live-hosts.md). Only `PublicationTest` and the stories on real processes do.
+**What the search did not check.** The judge excused the loss of a removed host's mail after any `--abandon`. It now does so only for a host that had not answered that `publish` when a roster without it was sent (`AbandonedHosts`).
+If `--abandon` is made to drop hosts that answer, the story `abandonDoesNotDropAHostThatAnswersWithTheLastCopyOfATip` breaks `REPLACEABLE`. The search still removes one host at a time, so
+[two running hosts that are dropped at once](bug-abandon-drops-two-live-hosts.md) are left to `PublicationTest` and the stories on real processes.

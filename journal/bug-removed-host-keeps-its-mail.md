@@ -1,0 +1,21 @@
+# Mail that only a removed host had was never fetched, though that host was running
+
+    Findings: new
+    Status: fixed
+    Test: PublicationTest
+
+**How it showed.** In two ways. Hosts that were all dropped while they were down confirmed tips until [they were told](bug-removed-hosts-never-told.md); the author of that cure found it. And `publish --abandon` dropped a host that was only paused for 30 s,
+with the last copy of a tip; the second reader of [the cure for `--abandon`](bug-abandon-drops-live-host.md) found that by reading. Old hosts that were told and then restored from backups were also not told again.
+
+**Cause.** Mail moved only between hosts of one roster. Whatever a host had when it heard of its removal stayed there.
+
+**Fix.** A removed host gives its items and tombstones to the present hosts, as any stranger may (`Forwarder`), and its `status` says when it can be switched off. Removed hosts are told every minute, and not just once.
+
+**An option that lost.** The new hosts could copy from a removed one as from a peer. But peers pay only the base price, and the removed host may have been seized.
+
+**Cost.** A removed host finds a new proof of work for each item that it forwards. One that answers is called once a minute for 90 days, as a silent one already was.
+A host that is switched off before it has forwarded its mail is a lost disk, as before.
+
+**Rerun.** Four tests, of which none passes without the cure. On real processes as `abandoned_hosts_confirm_a_tip_before_they_are_told`.
+
+**Attacked.** By its author. A tip that was deleted since the removal does not come back, and a deletion that only the removed host had is forwarded. If every present host has lost a tombstone with its disk, a removed host that restarts can bring that item back, as an old disk can.
