@@ -84,7 +84,9 @@ final class Forwarder {
         long end = Long.MAX_VALUE;
         for (boolean files : List.of(true, false)) {
             long position = forwardedUpTo;
-            for (List<HostStore.Change> page; !(page = store.allChanges(position)).isEmpty(); ) {
+            while (true) {
+                List<HostStore.Change> page = store.allChanges(position);
+                if (page.isEmpty()) break;
                 all &= forward(
                         page.stream().filter(row -> (row.chunks() > 0) == files).toList(), hosts);
                 position = page.getLast().position();
