@@ -308,6 +308,8 @@ final class Vault implements Closeable {
                 fresh.update("INSERT INTO master VALUES (?, ?)", master.salt, master.wrapped);
                 salvage.writeTo(fresh);
             });
+        } catch (Database.Damaged pastMending) {
+            throw pastMending;
         } catch (IOException _) {
             // The disk may be full. What SQLite can read is shown, with a warning, and the next unlock tries again.
         }
