@@ -80,7 +80,9 @@ final class RollbackDetector {
     long countChange() throws SQLException {
         if (witnessed == null) return 0;
         MailFile.execute(database, "UPDATE continuity SET changes = changes + 1");
-        return Long.parseLong(MailFile.ask(database, "SELECT changes FROM continuity"));
+        long count = Long.parseLong(MailFile.ask(database, "SELECT changes FROM continuity"));
+        if (count <= witnessed) throw MailFile.damage("it was replaced by a copy while it was open");
+        return count;
     }
 
     /** The rename may fail: the change is on the disk, and must be confirmed. */

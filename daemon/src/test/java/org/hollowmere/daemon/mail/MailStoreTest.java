@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -138,6 +139,49 @@ class MailStoreTest {
         assertThat(warning.warning().orElseThrow()).contains("no room for more keys");
         assertThat(store.store(List.of(keyed(0, "new")), Duration.ofDays(9).toMillis()))
                 .containsExactly(SAFE);
+    }
+
+    @Test
+    void keysExpireOnADiskWithLittleRoomForAJournal() throws Exception {
+        fillWithKeys();
+        limitEachTransaction("keys", 4_000);
+
+        assertThat(store.store(List.of(keyed(0, "new")), Duration.ofDays(9).toMillis()))
+                .containsExactly(SAFE);
+        assertThat(askFile("SELECT count(*) FROM keys")).isEqualTo("1");
+    }
+
+    @Test
+    void mailIsStoredEvenIfKeysCannotExpire() throws Exception {
+        store(keyed(0, "old"));
+        limitEachTransaction("keys", 0);
+
+        assertThat(store.store(
+                        List.of(stored("a", 0, "new")), Duration.ofDays(9).toMillis()))
+                .containsExactly(SAFE);
+    }
+
+    /** Each may lie on a page of its own, and a full mailbox leaves room for 384. */
+    @Test
+    void manyShortMessagesAreDeletedOnADiskWithLittleRoomForAJournal() throws Exception {
+        for (int seq = 0; seq < 600; seq += 3)
+            store(stored("a", seq, ""), stored("a", seq + 1, ""), stored("a", seq + 2, ""));
+        limitEachTransaction("letters", 128);
+
+        store.remove(List.of(new Ack("a", 599)), store.newestId());
+
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void nothingIsConfirmedInACopyThatWasWrittenOverTheOpenFile() throws Exception {
+        byte[] backup = Files.readAllBytes(file);
+        store(stored("a", 0, "lost"));
+        Files.write(file, backup);
+
+        assertThatThrownBy(() -> store(stored("a", 1, "next"))).hasMessageContaining("replaced");
+        reopen();
+        assertThat(store.continuity().restored()).isTrue();
     }
 
     @Test
@@ -407,6 +451,24 @@ class MailStoreTest {
 
         assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
         assertThat(texts()).containsExactly("sent again");
+    }
+
+    /** Stands in for a full disk: a transaction fails if it deletes more rows. */
+    private void limitEachTransaction(String table, int rows) throws SQLException {
+        try (var other = DriverManager.getConnection("jdbc:sqlite:" + file.toUri())) {
+            MailFile.execute(
+                    other, "CREATE TABLE deleted (change INTEGER PRIMARY KEY, rows)", """
+                    CREATE TRIGGER full AFTER DELETE ON %s BEGIN
+                        INSERT INTO deleted SELECT changes, 1 FROM continuity WHERE true ON CONFLICT DO UPDATE SET rows = rows + 1;
+                        SELECT RAISE(ABORT, 'the disk is full') FROM deleted WHERE rows > %d;
+                    END""".formatted(table, rows));
+        }
+    }
+
+    private String askFile(String query) throws SQLException {
+        try (var other = DriverManager.getConnection("jdbc:sqlite:" + file.toUri())) {
+            return MailFile.ask(other, query);
+        }
     }
 
     private void fillWithKeys() throws SQLException {

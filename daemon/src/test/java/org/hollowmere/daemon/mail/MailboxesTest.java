@@ -22,6 +22,7 @@ import org.hollowmere.daemon.fixture.Wire;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Deadline;
+import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -120,22 +121,60 @@ class MailboxesTest {
 
     @Test
     void aLostMailFileIsReported() throws Exception {
-        openNow();
-        Files.delete(file);
+        daemon.directory().markMailbox("box", true);
 
-        var restarted = new Mailboxes(daemon.loop(), daemon.directory(), QUOTA, new Budget(QUOTA));
-        restarted.restore();
+        restoreNow();
 
-        assertThat(restarted.warnings()).singleElement().asString().contains("lost its mail file");
+        Run.await(
+                "the report",
+                () -> !daemon.loop().submit(mailboxes::warnings).get().isEmpty());
+        assertThat(daemon.loop().submit(mailboxes::warnings).get())
+                .singleElement()
+                .asString()
+                .contains("lost its mail file");
     }
 
     /** A reader opens its mailbox at every connection, so that is no sign that anybody knows of the loss. */
     @Test
+    void aReaderDoesNotStartAnEmptyMailboxWhileItsFileIsBeingRestored() throws Exception {
+        try (var store = new MailStore(file, QUOTA)) {
+            store.store(List.of(arrival(0, "confirmed")), 0);
+        }
+        daemon.directory().markMailbox("box", true);
+        Path aside = Files.move(file, file.resolveSibling("aside"));
+
+        assertThatThrownBy(this::openNow).hasMessageContaining("lost its mail file");
+        Files.move(aside, file);
+        assertThat(openNow().store().read(0)).hasSize(1);
+    }
+
+    @Test
+    void aMailboxComesOnlineByItselfWhenItsFileIsBack() throws Exception {
+        new MailStore(file, QUOTA).close();
+        daemon.directory().markMailbox("box", true);
+        Path aside = Files.move(file, file.resolveSibling("aside"));
+        restoreNow();
+        Run.await(
+                "the report",
+                () -> !daemon.loop().submit(mailboxes::problems).get().isEmpty());
+
+        Files.move(aside, file);
+
+        Run.await(
+                "the mailbox",
+                () -> daemon.loop().submit(mailboxes::names).get().contains("box"));
+    }
+
+    @Test
     void aLostMailFileIsStillReportedOnceTheMailboxHasStartedEmpty() throws Exception {
         daemon.directory().markMailbox("box", true);
+        assertThatThrownBy(this::openNow).hasMessageContaining("box.db-start-empty");
+        Files.createDirectories(file.getParent());
+        Path consent = Files.createFile(file.resolveSibling("box.db-start-empty"));
 
         assertThat(openNow().restoredWarning()).get().asString().contains("in place of a lost file");
         assertThat(daemon.loop().submit(mailboxes::warnings).get()).hasSize(1);
+        assertThat(consent).doesNotExist();
     }
 
     @Test
@@ -228,6 +267,19 @@ class MailboxesTest {
         Run outsider = Run.program("python3", "-c", lock, file);
         outsider.awaitLine("locked");
         return outsider;
+    }
+
+    private void restoreNow() throws Exception {
+        daemon.loop()
+                .submit(() -> {
+                    try {
+                        mailboxes.restore();
+                        return true;
+                    } catch (Problem e) {
+                        throw new AssertionError(e);
+                    }
+                })
+                .get();
     }
 
     private Mailbox openNow() throws Exception {
