@@ -10,3 +10,4 @@ overwritten and removed after each backup and at each unlock, with its journal a
 The review's story was run again on real processes, and passed.
 
 **Attacked.** By reading: the copy, its journal and its draft are all matched, and are erased before the passphrase is tried. Nothing was found.
+A tester later found that it [erased too much](bug-desk-erases-own-backups.md), and the copy now has another name.

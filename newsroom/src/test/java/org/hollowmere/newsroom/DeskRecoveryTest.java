@@ -311,7 +311,7 @@ class DeskRecoveryTest {
     void aBackupThatFailsInTheDesksFolderNamesThatFolder(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            Files.createDirectories(root.resolve("Ada/desk.db.backup/in the way"));
+            Files.createDirectories(root.resolve("Ada/desk.db.scratch-for-backup/in the way"));
             assertThatThrownBy(() -> Backup.write(ada, root.resolve("backup")))
                     .hasMessageStartingWith("Cannot use " + root.resolve("Ada") + ":");
         }
@@ -360,11 +360,36 @@ class DeskRecoveryTest {
     void theCopyThatAKilledBackupLeftIsErasedAtTheNextUnlock(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada").close();
-            Path copy = Files.copy(root.resolve("Ada/desk.db"), root.resolve("Ada/desk.db.backup"));
+            Path copy = Files.copy(root.resolve("Ada/desk.db"), root.resolve("Ada/desk.db.scratch-for-backup"));
             Path sameBlocks = Files.createLink(root.resolve("link"), copy);
             newsroom.unlock(root.resolve("Ada"));
             assertThat(copy).doesNotExist();
             assertThat(Files.readAllBytes(sameBlocks)).containsOnly(0);
+        }
+    }
+
+    @Test
+    void aCopyThatAJournalistMadeInTheDesksFolderIsLeftAlone(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada").close();
+            Path copy = Files.copy(root.resolve("Ada/desk.db"), root.resolve("Ada/desk.db.backup"));
+            byte[] bytes = Files.readAllBytes(copy);
+            Backup.write(newsroom.unlock(root.resolve("Ada")), root.resolve("Ada/monday.backup"));
+            assertThat(copy).hasBinaryContent(bytes);
+            assertThat(root.resolve("Ada/monday.backup")).isNotEmptyFile();
+        }
+    }
+
+    @Test
+    void noBackupIsWrittenUnderANameThatTheDeskMayUse(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            Files.createSymbolicLink(root.resolve("link"), root.resolve("Ada"));
+            for (String name :
+                    List.of("Ada/desk.db.scratch-for-backup", "link/desk.db.draft", "Ada/attachments/backup")) {
+                assertThatThrownBy(() -> Backup.write(ada, root.resolve(name)))
+                        .hasMessageStartingWith(Text.of("problem_name_of_desk", root.resolve(name)));
+            }
         }
     }
 
