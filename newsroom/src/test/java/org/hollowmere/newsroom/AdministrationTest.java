@@ -23,6 +23,8 @@ import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdministrationTest {
     private static final int TODAY = 20_000;
@@ -146,6 +148,87 @@ class AdministrationTest {
         spare.adopt(spare.roster().merge(stick));
 
         assertThat(spare.hosts()).containsOnlyKeys(1, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"roster", "host-2.key"})
+    void noNewsroomIsMadeOverWhatIsLeftOfOne(String left, @TempDir Path root) throws Exception {
+        Administration.create(root.resolve("stick"), "The Courier", 2, 30, TODAY);
+        Path folder = Files.createDirectory(root.resolve("part"));
+        Files.copy(root.resolve("stick").resolve(left), folder.resolve(left));
+
+        assertThatThrownBy(() -> Administration.open(folder, TODAY)).hasMessageContaining("root.key is missing");
+        assertThatThrownBy(() -> Administration.create(folder, "The Courier", 2, 30, TODAY))
+                .hasMessageContaining("root.key is missing");
+        assertThat(folder.resolve(left))
+                .hasSameBinaryContentAs(root.resolve("stick").resolve(left));
+    }
+
+    @Test
+    void aNewsroomThatWasLeftUnfinishedCanBeMadeAgain(@TempDir Path folder) throws Exception {
+        Path obstacle = Files.createDirectories(folder.resolve("invitation.svg.draft/in the way"));
+        assertThatThrownBy(() -> Administration.create(folder, "The Courier", 2, 30, TODAY))
+                .hasMessageStartingWith("Cannot use");
+        assertThat(folder.resolve("roster")).exists();
+        Files.delete(obstacle);
+
+        Administration.create(folder, "The Courier", 2, 30, TODAY);
+        assertThat(Administration.open(folder, TODAY).hosts()).containsOnlyKeys(1, 2);
+    }
+
+    @Test
+    void aHostKeepsItsNumberWhenItsFilesHaveLeftTheFolder(@TempDir Path folder) throws Exception {
+        Administration stick = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        stick.addHost();
+        stick.addHost();
+        stick.removeHost(4);
+        var hosts = stick.hosts();
+        try (var files = Files.newDirectoryStream(folder, "host-*")) {
+            for (Path file : files) Files.delete(file);
+        }
+
+        assertThat(stick.hosts()).isEqualTo(hosts);
+        assertThat(stick.addHost()).isEqualTo(5);
+        stick.removeHost(2);
+        assertThat(stick.roster().terms().hosts()).hasSize(3).doesNotContain(hosts.get(2));
+    }
+
+    @Test
+    void andWhenItsKeyLeavesAfterTheFirstRosterIsForgotten(@TempDir Path root) throws Exception {
+        Administration stick = Administration.create(root.resolve("stick"), "The Courier", 2, 30, TODAY);
+        Administration spare = copy(root);
+        stick.renew(35, 30);
+        spare.adopt(stick.roster());
+        Files.delete(spare.hostFile(2));
+
+        assertThat(spare.hosts()).isEqualTo(stick.hosts());
+        assertThat(spare.addHost()).isEqualTo(3);
+    }
+
+    @Test
+    void aHostOfWhichOnlyTheRosterKnowsCanBeRemoved(@TempDir Path folder) throws Exception {
+        Administration stick = Administration.create(folder, "The Courier", 3, 30, TODAY);
+        List<Address> hosts = stick.roster().terms().hosts();
+        RosterHistory.of(ofVersion2(folder, 2, hosts)).write(stick.rosterFile());
+        Files.delete(stick.hostFile(2));
+        Files.delete(stick.hostFile(3));
+        stick = Administration.open(folder, TODAY);
+
+        assertThat(stick.hosts()).containsOnlyKeys(1, 101, 102);
+        stick.removeHost(101);
+        assertThat(stick.hosts()).containsOnlyKeys(1, 102).containsEntry(102, hosts.getLast());
+        assertThat(stick.addHost()).isEqualTo(201);
+    }
+
+    @Test
+    void aDamagedHostKeyIsReportedAndStopsNothing(@TempDir Path folder) throws Exception {
+        Administration stick = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        Files.writeString(stick.hostFile(2), "junk");
+        stick.renew(35, 30);
+
+        assertThat(stick.hosts()).containsOnlyKeys(1, 2);
+        assertThat(stick.describeHost(2)).contains("damaged");
+        assertThat(stick.addHost()).isEqualTo(3);
     }
 
     @Test

@@ -43,6 +43,9 @@ public final class Administration {
 
     private static final String ROOT_KEY = "root.key";
 
+    /** It is made first and becomes the root key last, so it marks a folder whose files nobody has been given. */
+    private static final String UNFINISHED = ROOT_KEY + ".draft";
+
     @FunctionalInterface
     public interface Edit {
         void apply(Administration administration) throws Problem;
@@ -56,10 +59,10 @@ public final class Administration {
 
     private Administration(Path folder, Seed root, RosterHistory history, int today) {
         this.folder = folder;
-        hostFiles = new HostFiles(folder);
         this.root = root;
         this.history = history;
         this.today = today;
+        hostFiles = new HostFiles(folder, this::history);
     }
 
     /** Makes a root key, and keys for some hosts. */
@@ -80,6 +83,7 @@ public final class Administration {
         if (Files.exists(folder.resolve(ROOT_KEY))) {
             throw new Problem("There is a newsroom in " + folder + " already.", "Choose another --dir.");
         }
+        checkRootKeyNotMissing(folder);
         var random = Platform.current().random();
         Seed root = Seed.generate(random);
         List<Seed> seeds = IntStream.range(0, Math.clamp(hosts, 0, Roster.MAX_HOSTS + 1))
@@ -100,15 +104,29 @@ public final class Administration {
         var administration = new Administration(
                 folder, root, RosterHistory.of(sign(root, terms)).withPermits(root), today);
         try {
+            Path draft = folder.resolve(UNFINISHED);
+            if (Files.notExists(draft)) PrivateFiles.createAnywhere(draft, new byte[0]);
             for (int i = 0; i < seeds.size(); i++)
                 administration.hostFiles.writeKey(i + 1, HostKey.ofFirstHost(seeds.get(i), administration.roster()));
             administration.history.write(administration.rosterFile());
             administration.invite(List.of());
-            PrivateFiles.createAnywhere(folder.resolve(ROOT_KEY), FileFormat.ROOT_KEY.wrap(root.reveal()));
+            Files.write(draft, FileFormat.ROOT_KEY.wrap(root.reveal()));
+            PrivateFiles.publish(draft, folder.resolve(ROOT_KEY));
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
         return administration;
+    }
+
+    /** People keep the root key apart, and the other files can no more be replaced than it can. */
+    private static void checkRootKeyNotMissing(Path folder) throws Problem {
+        if (!Files.isDirectory(folder)
+                || Files.exists(folder.resolve(ROOT_KEY))
+                || Files.exists(folder.resolve(UNFINISHED))) return;
+        if (Files.notExists(folder.resolve("roster")) && !HostFiles.anyIn(folder)) return;
+        throw new Problem(
+                folder + " has a newsroom's files, but " + ROOT_KEY + " is missing.",
+                "Put that file back, or restore it from a backup. For a new newsroom, choose another --dir.");
     }
 
     /** Opens the folder for one command at a time, since each would otherwise sign over what the other has changed. */
@@ -122,6 +140,7 @@ public final class Administration {
     }
 
     public static Administration open(Path folder, int today) throws Problem {
+        checkRootKeyNotMissing(folder);
         try {
             byte[] key = FileFormat.ROOT_KEY.unwrap(Files.readAllBytes(folder.resolve(ROOT_KEY)));
             Seed root = Encoding.whole(key, in -> new Seed(in.bytes(Seed.SIZE)));
@@ -189,8 +208,9 @@ public final class Administration {
 
     /** Where this host's key is, for a person. */
     public String describeHost(int number) {
-        if (Files.exists(hostFile(number))) return hostFile(number).toString();
-        return "its key is in another copy of this folder"
+        if (Files.exists(hostFile(number)))
+            return hostFile(number) + (hostFiles.hasSoundKey(number) ? "" : ", which is damaged");
+        return "its key is kept elsewhere"
                 + (HostFiles.isMadeUp(number) ? ", under a number that is not known here" : "");
     }
 
@@ -460,8 +480,9 @@ public final class Administration {
     }
 
     private void save(Roster next) throws Problem {
-        history = history.then(next).withPermits(root);
         try {
+            hostFiles.remember();
+            history = history.then(next).withPermits(root);
             history.write(rosterFile());
         } catch (IOException e) {
             throw cannotUse(folder, e);
