@@ -41,11 +41,11 @@ final class KeysCommand {
             else PrivateFiles.createAnywhere(file, keys);
             if (System.out.checkError()) throw new IOException("the pipe is broken");
         } catch (IOException e) {
-            throw Problem.cannot("write " + file, e, "Name a file that does not exist yet.");
+            throw Problem.cannot("write " + file, e, "Name a file that does not exist yet, on a disk that has room.");
         }
     }
 
-    @Command(name = "import", description = "Import exported keys. Existing keys are never replaced.")
+    @Command(name = "import", description = "Import exported keys. Sound keys are never replaced.")
     void importKeys(
             @Mixin DataOption data,
             @Mixin Output output,
@@ -64,7 +64,8 @@ final class KeysCommand {
             name = "delete",
             description = {
                 "Delete a destination's keys. Without an exported copy, its address is lost permanently.",
-                "An application that has it open keeps it online until it stops."
+                "An application that has it open keeps it online until it stops.",
+                "A mailbox's can be deleted only if they are damaged or lost. It keeps its mail, and gets a new address."
             })
     void delete(
             @Mixin DataOption data,

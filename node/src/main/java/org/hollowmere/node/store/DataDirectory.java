@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
@@ -57,7 +58,8 @@ public record DataDirectory(Path root) {
         if (Files.notExists(file) && Files.exists(mailFile(name))) {
             throw new Problem(
                     "The mailbox " + name + " has lost its key file, " + file + ".",
-                    "Restore that file from a backup. The mail has been left as it is.");
+                    "Restore that file from a backup. The mail has been left as it is. To read it under a new address,"
+                            + " run `hollowmere keys delete " + name + " --yes`.");
         }
         if (Files.exists(usedMark(name)) && Files.notExists(file)) {
             throw new Problem(
@@ -122,10 +124,15 @@ public record DataDirectory(Path root) {
         return FileFormat.DESTINATION_KEY.wrap(savedKeys(name).reveal());
     }
 
+    /** A damaged key file is set aside, since these may be other keys, and it may yet be mended by hand. */
     public void importKeys(String name, byte[] exported) throws Problem {
         Path file = destinationKeyFile(name);
         try {
-            if (FileFormat.DESTINATION_KEY.unwrap(exported).length != Seed.SIZE) throw new Malformed("wrong length");
+            var _ = parseKey(exported, FileFormat.DESTINATION_KEY);
+            if (Files.exists(file) && !hasSoundKeys(name)) {
+                markUsed(name);
+                Files.move(file, damagedKeyFile(name), StandardCopyOption.ATOMIC_MOVE);
+            }
             if (Files.notExists(file)) PrivateFiles.create(file, exported);
         } catch (Malformed e) {
             throw new Problem("Those are not a destination's keys: " + e.getMessage() + ".", "Export them again.");
@@ -138,20 +145,27 @@ public record DataDirectory(Path root) {
         markUsed(name);
     }
 
-    /** Also frees a name whose key file is lost. False if the file was a link, so that the keys remain elsewhere. */
+    /**
+     * Also frees a name whose key file is lost or damaged. A mailbox then gets new keys, since its mail could otherwise be
+     * neither read nor deleted. False if the file was a link, so that the keys remain elsewhere.
+     */
     public boolean deleteKeys(String name) throws Problem {
         Path file = destinationKeyFile(name);
         boolean used = Files.exists(usedMark(name));
-        if (!used) requireKeys(name);
-        if (Files.exists(mailFile(name))) {
+        boolean isMailbox = Files.exists(mailFile(name));
+        if (!used && !isMailbox) requireKeys(name);
+        if (isMailbox && hasSoundKeys(name)) {
             throw new Problem(
                     name + " is a mailbox, which needs its keys.",
                     "Delete the mailbox first, with the application socket's `delete_mailbox`.");
         }
         try {
-            markMailbox(name, false);
+            if (!isMailbox) markMailbox(name, false);
+            var _ = erase(damagedKeyFile(name));
             if (used) PrivateFiles.delete(usedMark(name));
-            return Files.notExists(file, LinkOption.NOFOLLOW_LINKS) || PrivateFiles.erase(file);
+            boolean erased = erase(file);
+            if (isMailbox) adoptDestinationKeys(name, Seed.generate(new SecureRandom()));
+            return erased;
         } catch (IOException e) {
             throw Problem.cannot("delete the key file " + file, e, CHECK_DISK);
         }
@@ -197,6 +211,27 @@ public record DataDirectory(Path root) {
         }
     }
 
+    private Path damagedKeyFile(String name) throws Problem {
+        return Path.of(destinationKeyFile(name) + ".damaged");
+    }
+
+    /** A file that cannot be read may be sound, so that is a failure. */
+    private boolean hasSoundKeys(String name) throws Problem {
+        Path file = destinationKeyFile(name);
+        try {
+            var _ = parseKey(Files.readAllBytes(file), FileFormat.DESTINATION_KEY);
+            return true;
+        } catch (NoSuchFileException | Malformed _) {
+            return false;
+        } catch (IOException e) {
+            throw Problem.cannot("use the key file " + file, e, CHECK_DISK);
+        }
+    }
+
+    private static boolean erase(Path file) throws IOException {
+        return Files.notExists(file, LinkOption.NOFOLLOW_LINKS) || PrivateFiles.erase(file);
+    }
+
     private void requireKeys(String name) throws Problem {
         if (Files.notExists(destinationKeyFile(name))) {
             throw new Problem("There is no destination named " + name + ".", "`hollowmere keys list` shows the names.");
@@ -222,9 +257,7 @@ public record DataDirectory(Path root) {
         try {
             if (Files.notExists(file)) createKey(file, format, Seed.generate(new SecureRandom()));
             PrivateFiles.settle(file);
-            byte[] seed = format.unwrap(Files.readAllBytes(file));
-            if (seed.length != Seed.SIZE) throw new Malformed("it has the wrong length");
-            return new Seed(seed);
+            return parseKey(Files.readAllBytes(file), format);
         } catch (IOException e) {
             throw Problem.cannot("use the key file " + file, e, CHECK_DISK);
         } catch (Malformed e) {
@@ -233,6 +266,12 @@ public record DataDirectory(Path root) {
                     "The key file " + file + " is damaged: " + e.getMessage() + ".",
                     "It has been left as it is. Restore it from a backup, or " + discard + " to start with a new key.");
         }
+    }
+
+    private static Seed parseKey(byte[] file, FileFormat format) throws Malformed {
+        byte[] seed = format.unwrap(file);
+        if (seed.length != Seed.SIZE) throw new Malformed("it has the wrong length");
+        return new Seed(seed);
     }
 
     private static void createKey(Path file, FileFormat format, Seed seed) throws IOException {

@@ -42,7 +42,13 @@ public final class PrivateFiles {
 
     /** Like {@link #create}, but also on a disk that has no hard links, at the price that a crash may leave a part. */
     public static void createAnywhere(Path file, byte[] content) throws IOException {
-        fill(Files.createFile(file, OWNER_ONLY), content);
+        Files.createFile(file, OWNER_ONLY);
+        try {
+            fill(file, content);
+        } catch (IOException e) {
+            Files.deleteIfExists(file); // It would be in the way of the next try.
+            throw e;
+        }
         sync(parentOf(file));
     }
 

@@ -108,6 +108,36 @@ class DataDirectoryTest {
         assertThat(directory.destinationKeys("site")).isNotEqualTo(keys);
     }
 
+    @Test
+    void damagedKeysCanBeImportedOverAndAreKeptUntilTheNameIsDeleted() throws Exception {
+        Seed keys = directory.destinationKeys("tips");
+        byte[] exported = directory.exportKeys("tips");
+        PrivateFiles.create(directory.mailFile("tips"), new byte[1]);
+        Path file = Files.writeString(directory.destinationKeyFile("tips"), "junk");
+
+        directory.importKeys("tips", exported);
+        assertThat(directory.destinationKeys("tips")).isEqualTo(keys);
+        assertThat(file.resolveSibling("tips.key.damaged")).hasContent("junk");
+
+        Files.delete(directory.mailFile("tips"));
+        directory.deleteKeys("tips");
+        assertThat(file.resolveSibling("tips.key.damaged")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMailboxCanGiveUpUnusableKeysAndKeepItsMail(boolean lost) throws Exception {
+        Seed keys = directory.destinationKeys("tips");
+        PrivateFiles.create(directory.mailFile("tips"), new byte[1]);
+        assertThatThrownBy(() -> directory.deleteKeys("tips")).hasMessageContaining("needs its keys");
+        Path file = Files.writeString(directory.destinationKeyFile("tips"), "junk");
+        if (lost) Files.delete(file);
+
+        directory.deleteKeys("tips");
+        assertThat(directory.destinationKeys("tips")).isNotEqualTo(keys);
+        assertThat(directory.mailFile("tips")).hasSize(1);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void deletingKeysLeavesALinkedCopyWhole(boolean symbolic, @TempDir Path backups) throws Exception {
