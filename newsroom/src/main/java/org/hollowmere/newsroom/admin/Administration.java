@@ -111,7 +111,7 @@ public final class Administration {
             administration.history.write(administration.rosterFile());
             administration.invite(List.of());
             Files.write(draft, FileFormat.ROOT_KEY.wrap(root.reveal()));
-            PrivateFiles.publish(draft, folder.resolve(ROOT_KEY));
+            Platform.current().disk().publish(draft, folder.resolve(ROOT_KEY));
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
