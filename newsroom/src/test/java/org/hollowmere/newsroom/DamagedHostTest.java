@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.host.HostStatus;
+import org.hollowmere.newsroom.host.HostStore;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.rpc.HostClient;
@@ -86,6 +88,63 @@ class DamagedHostTest {
             loseSecondDisk(newsroom);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    void aFileThatWasAwayAtOneStartOfBothHostsIsFoundAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip", FILE);
+            for (int host = 1; host <= 2; host++) {
+                newsroom.stop(host);
+                Path files = newsroom.disk(host).resolve("files");
+                Files.move(files, root.resolve("unmounted"));
+                new HostStore(newsroom.disk(host), newsroom.invitation.newsroom()).close();
+                Files.move(root.resolve("unmounted"), files, StandardCopyOption.REPLACE_EXISTING);
+            }
+            newsroom.start(1);
+            newsroom.start(2);
+
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+        }
+    }
+
+    @Test
+    void aFileThatCannotBeLookedAtIsNotTakenForLost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip", FILE);
+            newsroom.stop(1);
+            List<String> rows = sql(newsroom, ROWS);
+            Path file = Disks.files(newsroom.disk(1).resolve("files")).getFirst();
+            Files.delete(file);
+            Files.createSymbolicLink(file, file); // Each look at it fails.
+
+            new HostStore(newsroom.disk(1), newsroom.invitation.newsroom()).close();
+            assertThat(sql(newsroom, ROWS)).isEqualTo(rows);
+        }
+    }
+
+    @Test
+    void hostsWithDifferentDamagedChunksMendEachOther(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip", FILE);
+            for (int host = 1; host <= 2; host++) {
+                newsroom.stop(host);
+                damageChunk(newsroom, host, host - 1);
+            }
+            newsroom.start(1);
+            newsroom.start(2);
+
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
         }
     }
 
@@ -336,9 +395,13 @@ class DamagedHostTest {
     }
 
     private static void damageFile(FakeNewsroom newsroom) throws Exception {
-        Path file = Disks.files(newsroom.disk(1).resolve("files")).getFirst();
+        damageChunk(newsroom, 1, 1);
+    }
+
+    private static void damageChunk(FakeNewsroom newsroom, int host, int index) throws Exception {
+        Path file = Disks.files(newsroom.disk(host).resolve("files")).getFirst();
         byte[] bytes = Files.readAllBytes(file);
-        bytes[Manifest.SEALED_CHUNK + 5] ^= 1;
+        bytes[index * Manifest.SEALED_CHUNK + 5] ^= 1;
         Files.write(file, bytes);
     }
 }

@@ -42,7 +42,16 @@ record ChunkFiles(Path folder) {
     }
 
     long length(ItemId item) throws IOException {
-        return Files.exists(fileOf(item)) ? Files.size(fileOf(item)) : 0;
+        try {
+            return Files.size(fileOf(item));
+        } catch (NoSuchFileException _) {
+            return 0;
+        }
+    }
+
+    /** For chunks that a killed process may have written. */
+    void settle(ItemId item) throws IOException {
+        Platform.current().disk().settle(fileOf(item));
     }
 
     void delete(ItemId item) throws IOException {

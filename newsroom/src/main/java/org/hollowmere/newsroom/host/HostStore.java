@@ -222,20 +222,27 @@ public final class HostStore implements Closeable {
     synchronized void addChunk(ItemId id, int index, byte[] chunk, int today) throws IOException {
         if (!awaitsChunk(id, index)) return;
         files.write(id, index, chunk);
-        mend(() -> {
-            // A salvage finds the chunk by itself.
-            if (!awaitsChunk(id, index)) return;
-            database.update(
-                    "UPDATE items SET chunks = ?, moved = max(moved, ?), position = ? WHERE id = ?",
-                    index + 1,
-                    today,
-                    ++position,
-                    id);
-            fileBytes += chunk.length;
-        });
+        countChunk(id, index, chunk.length, today);
     }
 
-    /** A chunk that the disk has damaged is forgotten with those after it, so that they are copied again. */
+    /**
+     * Counts the next chunk if the file has it already, and says whether it did. It may have been forgotten with a damaged
+     * one before it, or while the file was away.
+     */
+    synchronized boolean regainChunk(ItemId id) throws IOException {
+        State state = state(id).filter(it -> !it.deleted && !it.isWhole()).orElse(null);
+        if (state == null) return false;
+        int index = state.chunks;
+        Manifest manifest = item(id).map(Item::manifest).orElse(null);
+        if (manifest == null || index >= manifest.chunks()) return false;
+        byte[] chunk = files.read(id, index, manifest.sealedLength(index));
+        if (!manifest.matches(index, chunk)) return false;
+        files.settle(id);
+        countChunk(id, index, chunk.length, 0);
+        return true;
+    }
+
+    /** A chunk that the disk has damaged is forgotten with those after it, until it has been copied again. */
     synchronized Optional<byte[]> chunk(ItemId id, int index) throws IOException {
         Optional<Item> item = item(id);
         if (item.isEmpty() || index >= state(id).map(State::chunks).orElse(0)) return Optional.empty();
@@ -398,6 +405,20 @@ public final class HostStore implements Closeable {
         onDamage.run();
     }
 
+    private void countChunk(ItemId id, int index, int length, int today) throws IOException {
+        mend(() -> {
+            // A salvage finds the chunk by itself.
+            if (!awaitsChunk(id, index)) return;
+            database.update(
+                    "UPDATE items SET chunks = ?, moved = max(moved, ?), position = ? WHERE id = ?",
+                    index + 1,
+                    today,
+                    ++position,
+                    id);
+            fileBytes += length;
+        });
+    }
+
     private boolean awaitsChunk(ItemId id, int index) throws IOException {
         return state(id)
                 .filter(state -> !state.deleted && state.chunks == index)
@@ -458,7 +479,12 @@ public final class HostStore implements Closeable {
                 WHERE (kind = ? OR chunks > 0 OR all_chunks > 0) AND tombstone IS NULL""", row -> new Row(id(row, 1), row.getLong(2)), Manifest.SEALED_CHUNK, FILES);
         files.deleteAllBut(rows.stream().map(Row::id).toList());
         for (Row row : rows) {
-            long length = files.length(row.id);
+            long length;
+            try {
+                length = files.length(row.id);
+            } catch (IOException _) {
+                continue; // That shows no loss. The scrubber reads the file, and reports it if that fails too.
+            }
             if (length < row.length) truncate(row.id, length / Manifest.SEALED_CHUNK);
         }
         countBytes();

@@ -91,7 +91,17 @@ final class Scrubber {
         checkProof(change.item(), found.proof(), ProofOfWork.baseEffort(found.item()));
         for (int index = 0; index < change.chunks(); index++) {
             onRead();
-            if (store.chunk(change.item(), index).isEmpty()) return;
+            if (store.chunk(change.item(), index).isEmpty()) break;
+        }
+        regainChunks(change.item());
+    }
+
+    private void regainChunks(ItemId item) throws InterruptedException {
+        try {
+            while (store.regainChunk(item)) onRead();
+        } catch (IOException e) {
+            // A host that cannot write must still catch up, or nobody could read what it has.
+            LOG.warn("Cannot take back a stored file: {}", e.getMessage());
         }
     }
 

@@ -159,6 +159,8 @@ final class StoragePolicy {
             if (state.paid() < price) return new Response.Price(price);
             store.addChunk(id, index, chunk, today.latest());
         }
+        // It may have taken the place of a damaged one, and the peer may lack those after it.
+        for (boolean more = fromHost; more; ) more = store.regainChunk(id);
         onChange.run();
         return progress(id);
     }
