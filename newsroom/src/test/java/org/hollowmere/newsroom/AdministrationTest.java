@@ -43,6 +43,25 @@ class AdministrationTest {
     }
 
     @Test
+    void oneThatForgetsALongerRetentionTooSoonIsNotPublishedUntilItIsRenewed(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            int today = Days.of(newsroom.network.now());
+            newsroom.admin.renew(35, 7);
+            newsroom.publish();
+            Administration ahead = Administration.open(root.resolve("admin"), today + 365);
+            ahead.renew(35, 7);
+            assertThatThrownBy(new Publication(ahead.history(), newsroom.network.join(), Waiver.NONE, _ -> "")::run)
+                    .hasMessageContaining("The date was ahead");
+
+            Administration mended = Administration.open(root.resolve("admin"), today);
+            mended.renew(35, 7);
+            var _ = new Publication(mended.history(), newsroom.network.join(), Waiver.NONE, _ -> "").run();
+            assertThat(newsroom.dial().directory(0).roster().oldestStoredDay(today))
+                    .isEqualTo(today - 30);
+        }
+    }
+
+    @Test
     void adoptedHostsKeepTheNumbersThatTheOtherCopyGaveThem(@TempDir Path root) throws Exception {
         Administration stick = Administration.create(root.resolve("stick"), "The Courier", 3, 30, TODAY);
         Administration spare = copy(root);

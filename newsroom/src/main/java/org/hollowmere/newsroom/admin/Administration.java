@@ -273,7 +273,7 @@ public final class Administration {
                         old.number() + 1,
                         today + days,
                         retentionDays,
-                        old.formerFor(retentionDays, today + days, today),
+                        old.formerFor(retentionDays, today + days, today).and(history.formerRetention(today)),
                         old.name(),
                         old.hosts(),
                         old.journalists(),

@@ -99,6 +99,7 @@ public final class Publication {
                     "This roster does not say when its journalists were added, so it could bring back one whom another copy of the folder has removed. Earlier versions did not record that.",
                     "Run `hollowmere newsroom renew` on the computer that signs, and publish the file `roster` from there.");
         }
+        checkFormerRetention();
         Duration patience = hosts.network().timeouts().response();
         long startedAt = Platform.current().nanoTime();
         for (long movedAt = startedAt; ; pause()) {
@@ -188,6 +189,17 @@ public final class Publication {
                         + ", so it was not published: nobody could have written.",
                 "By the network's clock it is " + LocalDate.ofEpochDay(today)
                         + ". Check the date on the computer that signs, and run `hollowmere newsroom renew` there.");
+    }
+
+    private void checkFormerRetention() throws Problem {
+        int today = Days.of(hosts.now());
+        Roster.FormerRetention listed = newest.terms().former();
+        if (listed.equals(listed.and(history.formerRetention(today)))) return;
+        throw new Problem(
+                "The date was ahead when this roster was renewed, so it was not published: it would hide mail that is"
+                        + " still stored under an earlier, longer retention.",
+                "By the network's clock it is " + LocalDate.ofEpochDay(today)
+                        + ". Set the date on the computer that signs, and run `hollowmere newsroom renew` there.");
     }
 
     /** Of the hosts of the newest roster and of the one in use, or of all that may know which that is. */

@@ -104,6 +104,14 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
         return terms.changes().and(hirings);
     }
 
+    /** Those that still run. The newest roster may lack one, if the date was ahead when it or one before it was signed. */
+    Roster.FormerRetention formerRetention(int today) {
+        return newestFirst.stream()
+                .map(roster -> roster.terms().former())
+                .filter(former -> former.until() > today)
+                .reduce(Roster.FormerRetention.NONE, Roster.FormerRetention::and);
+    }
+
     Optional<Permit> permitFor(Roster roster) {
         return permits.stream()
                 .filter(permit -> permit.number() == roster.signed().number())

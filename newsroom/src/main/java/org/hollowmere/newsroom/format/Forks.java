@@ -87,7 +87,7 @@ final class Forks {
                 winner.number(),
                 winner.expires(),
                 days,
-                new Roster.FormerRetention(Math.max(one.days(), other.days()), Math.max(one.until(), other.until())),
+                one.and(other),
                 winner.name(),
                 winner.hosts(),
                 winner.journalists(),

@@ -35,6 +35,11 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
     /** A retention that an earlier roster had. Mail of that many {@code days} can be stored {@code until} that day. */
     public record FormerRetention(int days, int until) {
         public static final FormerRetention NONE = new FormerRetention(0, 0);
+
+        /** The least that covers the mail of both. */
+        public FormerRetention and(FormerRetention other) {
+            return new FormerRetention(Math.max(days, other.days), Math.max(until, other.until));
+        }
     }
 
     /** From the day {@code expires}, nothing more may be sealed under the roster. */
@@ -104,8 +109,7 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
             // If this one is out of date, another copy of the folder may be renewing it until the successor is
             // published.
             int sealedBefore = expires > today ? expires : nextExpires;
-            return new FormerRetention(
-                    Math.max(earlier.days, retentionDays), Math.max(earlier.until, sealedBefore + retentionDays));
+            return earlier.and(new FormerRetention(retentionDays, sealedBefore + retentionDays));
         }
 
         byte[] toBytes() {
