@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A desk is warned whenever two hosts may have lost the same mail, and not otherwise. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -47,6 +48,25 @@ class LossWarningTest {
                 loseDisks(newsroom, host);
                 newsroom.awaitCaughtUp();
             }
+            assertThat(newsroom.sync(ada)).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A restarted host cannot show that it still has what it shared with a removed one")
+    void norDoesRestartingAHostAfterAnotherWasReplaced(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.publish();
+            newsroom.awaitCaughtUp();
+            newsroom.admin.removeHost(1);
+            newsroom.publish();
+            newsroom.stop(1);
+            newsroom.awaitCaughtUp();
+            newsroom.stop(2);
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
             assertThat(newsroom.sync(ada)).isEmpty();
         }
     }
