@@ -14,6 +14,7 @@ import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
@@ -210,6 +211,50 @@ class RemovedJournalistTest {
             var thread = new SourceSession(hosts, hosts.viewDirectory(1), source).read();
             assertThat(thread.warnings()).isEmpty();
             assertThat(thread.replies()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aTipThatOnlyTheyCanOpenIsRecoveredWithTheirBackup(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore stolen = newsroom.hire("Ada");
+            Backup.write(stolen, root.resolve("backup"));
+            // Until the tip is sealed to a key that the backup has yet to derive.
+            for (int month = 0; month < 3; month++) {
+                newsroom.network.daysAhead += 28;
+                newsroom.admin.renew(35 + newsroom.network.daysAhead, 30);
+                newsroom.publish();
+                newsroom.sync(stolen);
+            }
+            SourceKeys source = newsroom.newSource();
+            InMemory file = InMemory.random("a", 100);
+            newsroom.send(source, "tip", file);
+            newsroom.admin.removeJournalist("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            assertThat(FakeNewsroom.texts(ben)).isEmpty();
+            Backup.restore(root.resolve("backup"), root.resolve("restored"));
+            JournalistStore restored = newsroom.unlock(root.resolve("restored"));
+
+            assertThatThrownBy(() -> newsroom.connect(stolen).recover(restored))
+                    .hasMessageStartingWith(Text.of("problem_not_in_roster"));
+            for (int times = 0; times < 2; times++)
+                assertThat(newsroom.connect(ben).recover(restored)).isTrue();
+            newsroom.sync(ben);
+            assertThat(FakeNewsroom.texts(ben)).containsExactly("tip");
+            assertThat(FakeNewsroom.attachment(ben, source)).isEqualTo(file.bytes());
+            newsroom.connect(ben).reply(source.thread().id(), "thank you");
+            assertThat(newsroom.replies(source)).containsExactly("Ben: thank you");
+        }
+    }
+
+    @Test
+    void aRecoveryWhileAHostIsDownIsNotCalledComplete(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ben = newsroom.hire("Ben");
+            JournalistStore ada = newsroom.hire("Ada");
+            removeBen(newsroom);
+            newsroom.stop(2);
+            assertThat(newsroom.connect(ada).recover(ben)).isFalse();
         }
     }
 

@@ -102,6 +102,8 @@ final class NewsroomCommand {
             signed(admin);
             System.out.println("Sources will then no longer see replies by " + name
                     + ", even earlier ones. Have a colleague repeat any that matter.");
+            System.out.println("Some tips may open only with that desk's keys. Keep the desk or its backup until one"
+                    + " that stays has fetched them, with `hollowmere desk recover`.");
         });
     }
 

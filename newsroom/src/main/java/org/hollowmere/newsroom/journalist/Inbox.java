@@ -295,6 +295,15 @@ public final class Inbox {
         seen.put(item.id(), mark);
     }
 
+    /** So that they are fetched again, and tried with other keys. */
+    synchronized void forgetUnopened() throws IOException {
+        List<ItemId> ids = unopened().toList();
+        vault.transaction(() -> {
+            for (ItemId id : ids) vault.delete(Vault.Kind.SEEN, id);
+        });
+        ids.forEach(seen::remove);
+    }
+
     void add(Item item, StoredLetter arrived) throws IOException {
         add(item, arrived, () -> {});
     }
@@ -392,12 +401,13 @@ public final class Inbox {
 
     /** What has been dealt with and is not here: items that did not open, and tips that lack files. */
     List<ItemId> lacking(int today) {
-        Stream<ItemId> unopened = seen.entrySet().stream()
-                .filter(item -> item.getValue().unopened)
-                .map(Map.Entry::getKey);
         Stream<ItemId> withoutFiles =
                 lackingFiles(today).stream().filter(entry -> !entry.reply()).map(Entry::id);
-        return Stream.concat(unopened, withoutFiles).toList();
+        return Stream.concat(unopened(), withoutFiles).toList();
+    }
+
+    private Stream<ItemId> unopened() {
+        return seen.entrySet().stream().filter(item -> item.getValue().unopened).map(Map.Entry::getKey);
     }
 
     /**

@@ -146,6 +146,11 @@ final class Keyring {
         return prekeys;
     }
 
+    /** For a desk that publishes no more. If it comes from a backup, the lost copy has published later keys. */
+    synchronized void catchUp(Roster roster, Today today) throws IOException {
+        makeKeysBefore(Days.week(today.network()) + WeeklyPrekey.WEEKS_AHEAD, roster, today);
+    }
+
     /** Whether this copy of the desk published it, or has outranked it already. */
     private boolean isOurs(WeeklyPrekey prekey, int generation) {
         if (prekey.generation() != generation) return prekey.generation() < generation;

@@ -37,14 +37,16 @@ final class LetterReader implements LogFetcher.Reader {
     }
 
     private final JournalistStore desk;
+    private final List<Keyring> keyrings;
     private final Inbox inbox;
     private final Address self;
     private final Roster roster;
     private final Today today;
     private final MissingReplies missingReplies;
 
-    LetterReader(JournalistStore desk, Address self, Roster roster, Today today) {
+    LetterReader(JournalistStore desk, List<Keyring> keyrings, Address self, Roster roster, Today today) {
         this.desk = desk;
+        this.keyrings = keyrings;
         this.self = self;
         this.roster = roster;
         this.today = today;
@@ -57,6 +59,11 @@ final class LetterReader implements LogFetcher.Reader {
         return vault.get(Vault.Kind.CURSOR, host, SavedCursor::read)
                 .map(SavedCursor::cursor)
                 .orElse(Cursor.START);
+    }
+
+    /** The next check reads that host's log from its beginning. */
+    static void rewind(Vault vault, Address host) throws IOException {
+        vault.delete(Vault.Kind.CURSOR, host);
     }
 
     @Override
@@ -146,7 +153,10 @@ final class LetterReader implements LogFetcher.Reader {
     }
 
     private void receive(Item item) throws IOException {
-        SealedLetter.Opened opened = desk.keyring().open(item).orElse(null);
+        SealedLetter.Opened opened = keyrings.stream()
+                .flatMap(keyring -> keyring.open(item).stream())
+                .findFirst()
+                .orElse(null);
         if (opened == null) {
             desk.warnings().raise(StoredWarnings.Topic.UNOPENED);
             inbox.addUnopened(item);
