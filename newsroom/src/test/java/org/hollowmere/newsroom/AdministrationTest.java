@@ -341,6 +341,14 @@ class AdministrationTest {
     }
 
     @Test
+    void theAdviceOnASixthHostMakesRoomForIt(@TempDir Path folder) throws Exception {
+        Administration stick = Administration.create(folder, "The Courier", 5, 30, TODAY);
+        assertThatThrownBy(stick::addHost).hasMessageContaining("remove-host");
+        stick.removeHost(1);
+        assertThat(stick.addHost()).isEqualTo(6);
+    }
+
+    @Test
     void ofTwoCommandsAtOnceTheSecondIsRefused(@TempDir Path folder) throws Exception {
         Administration.create(folder, "The Courier", 3, 30, TODAY);
         Administration.edit(folder, TODAY, first -> {

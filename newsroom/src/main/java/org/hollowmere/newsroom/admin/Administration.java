@@ -216,6 +216,11 @@ public final class Administration {
 
     /** Returns the new host's number. A number is never used twice, so an old key is never mistaken for a new. */
     public int addHost() throws Problem {
+        if (roster().terms().hosts().size() == Roster.MAX_HOSTS) {
+            throw new Problem(
+                    "A roster has at most " + Roster.MAX_HOSTS + " hosts.",
+                    "Run `hollowmere newsroom remove-host` for an old one first. Keep it running until `publish` succeeds.");
+        }
         int number = hostFiles.nextNumber();
         Seed seed = Seed.generate(Platform.current().random());
         Address host = seed.address(Platform.current().crypto());
