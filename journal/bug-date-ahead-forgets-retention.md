@@ -14,3 +14,5 @@ Found by a tester of the operator's tools, on real processes.
 **An option that lost.** Never dropping it needs no clock. But each later shortening would then keep the desks' keys for the longest retention that the newsroom ever had.
 
 **Cost.** After such a renewal nothing can be published, not even a removal, until `renew` has run with the right date.
+
+**Rerun.** The story, on real processes.

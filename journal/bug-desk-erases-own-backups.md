@@ -14,3 +14,5 @@ Found by a tester of the operator's tools, on real processes.
 **A sibling.** A backup written into `attachments` was erased at the next unlock, as a file that no letter links to. That is refused too.
 
 **Cost.** If an earlier program's backup was killed, and this one is the next to unlock the desk, that `desk.db.backup` stays. It has the same name and passphrase as a journalist's own copy, so only they can say which it is.
+
+**Rerun.** Both stories, on real processes.

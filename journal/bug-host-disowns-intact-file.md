@@ -14,3 +14,5 @@ Found by a tester of the operator's tools, on real processes.
 **A sibling.** All chunks after a damaged one were forgotten too, so two hosts with different damaged chunks could not mend each other. A host now looks for the following chunks whenever a peer has given it one.
 
 **Cost.** One more read for each chunk that is copied between hosts. A volume that is mounted under a running host is noticed at its next start or daily pass.
+
+**Rerun.** All three stories, on real processes.

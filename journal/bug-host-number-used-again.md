@@ -15,3 +15,5 @@ Each change writes every host's address as `host-N.pub`, since `adopt` and age b
 **A sibling.** With a damaged host key in the folder, a change was signed and saved, and the command then failed. Such a key is now only marked in the list, and its number is not used again.
 
 **Cost.** One more small file for each host. Earlier programs do not see the hosts that this one adopts.
+
+**Rerun.** The story, on real processes.

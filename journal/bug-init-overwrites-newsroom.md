@@ -13,3 +13,5 @@ Found by a tester of the operator's tools, on real processes.
 The renaming also means that a crash leaves no partial root key.
 
 **Cost.** An `init` of an earlier program that was killed must be repeated in an empty folder.
+
+**Rerun.** The story, on real processes.

@@ -16,3 +16,5 @@ The tips come into its own inbox, so it can answer them. It fails unless every h
 Having `publish` wait until nothing is unfetched would delay an urgent removal, which any stranger's junk could then hold up, and a tip could still arrive between the check and the removal.
 
 **Cost.** One more command, which someone must run before the tips expire, with both passphrases on one computer. No format or message changes.
+
+**Rerun.** Both stories, on real processes, with `desk recover` added.
