@@ -220,8 +220,8 @@ class RemovedJournalistTest {
             JournalistStore stolen = newsroom.hire("Ada");
             Backup.write(stolen, root.resolve("backup"));
             // Until the tip is sealed to a key that the backup has yet to derive.
-            for (int month = 0; month < 3; month++) {
-                newsroom.network.daysAhead += 28;
+            for (int month = 1; month <= 3; month++) {
+                newsroom.network.daysAhead = 28 * month;
                 newsroom.admin.renew(35 + newsroom.network.daysAhead, 30);
                 newsroom.publish();
                 newsroom.sync(stolen);
