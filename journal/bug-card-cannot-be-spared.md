@@ -1,17 +1,32 @@
-# A source cannot always do without a card that has a second role
+# A source used a card that had a second role, if it could not do without
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: SecondRoleTest
 
-If a source's contact cards are floodfills, or nearly all are far ends, one of them may see the source start and then its call to the newsroom. Or five lying floodfills can keep it from a host. Give sources a long list, of routers that are no floodfills.
+**How it showed.** Found by the tester who wrote the cure for [short lists](bug-short-card-list.md), as what was left of it, in virtual time. One machine could see a source start and then its call:
 
-**How it showed.** The tester who wrote the cure found it, as what is left of [short lists](bug-short-card-list.md) and of [the false denial](bug-unasked-cards-false-denial.md), in virtual time.
+- With under two cards in low positions, the source dialled one that might be the host's endpoint.
+- A card or guard that was a floodfill got the lookup after 3 s, or at once if there was no other replica. One that was the host's gateway got the tip when the other leases had failed.
 
-- **Under two cards are in low positions.** A source begins through two subnets, so it dials one that may be the host's endpoint. A host that has the same cards avoids them as far ends.
-- **Half of the replicas are its cards or guards.** They get the lookup of a host that is down, after 3 s. If all are, they get every lookup.
-- **The only honest replicas are its cards or guards.** It believes five denials, or a majority of a smaller table, and that host seems to be down. Asking the cards would show them the lookup whenever a host really is. The next visit may draw other cards.
+**Cause.** Each rule gave way to keep the source connected. Promise 2 ranks higher.
 
-A router that is neither a source's nor a desk's asks its cards for any address that is down.
+**Fix.** One rule, `Tunnels.couldUnmask`, which never gives way. A source's or a desk's *witnesses* are those whom it has really dialled in the last ten minutes. None gets a lookup or a message.
+If one may be anybody's far end, nobody does, since the source has no say in the host's tunnels. That is judged by the midpoint between the roles, because the host may list other relays. The program then says that there is no safe way.
+So that this is rare, cards are drawn from the lower half of the list, and no likely far end is tried as a stand-in.
 
-**To try next.** Begin through one card, and take the second opinion through it from cards that are not dialled. For lookups, have a source wait for a random time before it asks a card; that helps only as far as [visits overlap](bug-second-machine-matches-times.md).
+A testnet whose cards are all at one IP address refuses nothing. That machine sees every call anyway, and its random ports would make every few testnets unusable.
+
+**Rejected.** Beginning through one card would save most short lists, but a lone proxy chooses who seems alive and whose clocks count. Telling the host which endpoints to avoid would tell it the source's cards.
+
+**Cost.**
+
+- A list of every relay leaves a safe route, in the test at each size from 6 to 13. By arithmetic, a list of three random relays is refused in half of all networks of under 18, and in a sixth of large ones; a list of four in a third and a twentieth.
+- Five lying floodfills can still keep a source from a host if the other replicas are its witnesses, and so can the death of all the others. The source is told that no server can be reached, and that a longer list may help. The test that expected it to get through asked for the very lookup that promise 2 forbids, and now checks that the cards get none.
+- When relays die or join, a card can move above the midpoint. The program must then be started again.
+- An attacker who chooses a low position is drawn from a long list twice as often as by chance, where it was 1.5 times.
+
+**What went wrong.** At first a source could call nobody for ten minutes after its line had failed. Its guards seemed dead, which moved the midpoint up, so it tried a relay that was above it again a second later. Stand-ins must now also be in the lower half of all that it knows.
+And on real processes the refusal was silent at first: the node's wrapper of a destination did not pass the question on, so the program blamed the newsroom's servers after 53 s. The method now has no default.
+
+**Elsewhere.** [A program that is started again forgets its witnesses](bug-earlier-visit-dates-a-call.md).

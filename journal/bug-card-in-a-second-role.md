@@ -24,4 +24,4 @@ An attacker with two machines can choose a low position, and is then drawn from 
 **Attacked.** On real processes, by a second reader. With all twenty relays on its list, `tip send` sent to six or seven, none of them a possible far end. But five lying floodfills made `router --client` [say "not found" of a live address](bug-unasked-cards-false-denial.md).
 The rules for gateways were only read.
 
-**Elsewhere.** [A second machine](bug-second-machine-matches-times.md) still allows the match, and so do [some lists of cards](bug-card-cannot-be-spared.md).
+**Elsewhere.** [A second machine](bug-second-machine-matches-times.md) still allows the match, and so did [some lists of cards](bug-card-cannot-be-spared.md).

@@ -1,13 +1,15 @@
-# Among a dozen relays, a holder of backups is also a far end
+# Among a dozen relays, a holder of backups was also a far end
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: HiddenServerTest
 
-In a network of under about twenty relays, an unlisted router's tunnels may end at a relay that holds its peer backup, and so knows its IP address. At a restart or an outage that relay can tell whose tunnel it carried. `--client`, sources and desks have no holders.
+**How it showed.** The tester who wrote the cure found it, as what was left of [holders as far ends](bug-holder-as-far-end.md), in virtual time. At a restart or an outage such a relay could tell whose tunnel it carried.
 
-**How it showed.** The tester who wrote the cure found it, as what is left of [holders as far ends](bug-holder-as-far-end.md), in virtual time.
+**Cause.** A router wanted ten holders that are not its cards, and a third of the relays are far ends.
 
-**Cause.** A router wants ten holders that are not its cards, and a third of the relays are far ends. The holders are avoided only while that leaves three far ends, and half of all.
+**Fix.** An unlisted router takes no holder that may be a far end, or lately was one, and lets go of one that becomes one. Its first three, which it picks before it knows the roles, come from the lower half of a peer list.
 
-**To try next.** Take no holder that may be a far end once the cards and holders are over half of all relays: promise 4 then needs no more. That rests on a count of relays which is too low while a network forms, so it needs the fault search.
+**Cost.** Among fewer than about twenty relays it has under ten holders. With its cards they are the two thirds that are no far ends, so one survives the death of half of the relays.
+If the dead half of all *routers* holds more than that, a router that has also lost its disk may find nobody. With each relay dead by the toss of a coin, and three far ends left to make a tunnel, that is about one such case in 500 among nine relays, and one in 800 among twelve. Ten holders miss one in 1,000 of the cases in which the cards are dead.
+A holder that has been let go has seen the router's IP address, but sees no more restarts.

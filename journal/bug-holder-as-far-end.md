@@ -21,7 +21,7 @@ The `unlisted` plan kept its promises on seed 9302, apart from the stated limit 
 
 **Cost.** Relays in low positions hold all backups of unlisted routers. A holder that was chosen earlier stays one, and is only avoided as a far end.
 
-**Elsewhere.** [Among a dozen relays there are too few others](bug-holder-as-far-end-among-few.md).
+**Elsewhere.** [Among a dozen relays there were too few others](bug-holder-as-far-end-among-few.md).
 
 **Attacked.** By a third reader, on real processes, with twenty relays, fourteen of them floodfills. An unlisted router lost all but its destination's key, and its four cards and five or six of the other relays to which it had been sending died with it.
 It was reached again after 9 to 12 s, six times of six. In two of those runs its packets were recorded for longer than a keepalive takes, and went to ten relays beside its cards. Not tried: NAT, and networks in which the cards and all holders are under half.

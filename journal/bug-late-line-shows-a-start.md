@@ -1,16 +1,18 @@
-# A line that comes up just after a start shows the router to many relays
+# A line that came up just after a start showed the router to many relays
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: StandInTest
 
-If an unlisted router's line comes up between 4 and 25 s after its start, as it may after a power cut, up to 32 relays see that, besides its cards, guards and holders. Any of them that knows its address can match the two. Start the router after the network is up.
+**How it showed.** Stated by the author of [the cure for outages](bug-cards-and-new-guards-see-restarts.md), and shown by its second reader on real processes. Two hosts among twenty relays got their line 6 s after they started. They sent to 20 and 19 relays, where a plain restart showed them to ten.
 
-**How it showed.** Stated by the author of [the cure for outages](bug-cards-and-new-guards-see-restarts.md), and shown by its second reader on real processes. Two hosts among twenty relays got their line 6 s after they started. They sent to 20 and 19 relays, and in a second run to 16, where a plain restart shows them to ten.
+**Cause.** A router that heard nobody at its start dialled all of its cards, and then swept through its saved peers, 8, 16 and then 32 at a time, for promise 4. Each dial was repeated for 2 s, so all of a round saw the line come up.
 
-**Cause.** A router that hears nobody at its start sweeps through its saved peers, 8, 16 and then 32 at a time, for promise 4. Each dial is repeated for 2 s, so all of a round see the line come up.
+**Fix.** `PeerSweep` tries one peer every 100 ms, with a single packet (`Links.dialOnce`), while the guards are pinged. The first packet from anybody stops it for 1 s, in which the guards answer if they are up.
+Holders come first, since they see a start anyway. The cards are swept like other peers, and are no longer all dialled at once.
 
-**Why it is not inherent.** Promise 4 needs some 255 peers tried in about 25 s, which is ten a second, and not 32 at once. If each got a single packet, and the guards were pinged all the while, only those tried within a round trip of the line's return would see it.
-A small network need not be swept past half of its relays either, and the holders could come first.
+In the same run on real processes, the two hosts sent to ten relays each, as at a plain restart. With all ten that it had been sending to dead, a restarted router was reached in 10 s.
 
-**Why no cure was built.** Links have no dial of a single packet, and one lost packet would hide a lone survivor. No attempt was made.
+**Cost.** The sweep begins 2 s sooner, and 255 peers take 25 s where they took 20. A list of under 128 is gone through two or three times, since a packet may be lost. In a longer one, a lone survivor whose packet is lost is found only by the slow search that follows.
+
+**Elsewhere.** Those that are tried within a round trip of the line's return [still see it](bug-few-see-every-restart.md). So do the cards of a router that has no guards yet, as at any first start.

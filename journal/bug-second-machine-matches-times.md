@@ -21,4 +21,4 @@ Waiting longer, or sending cover traffic, helps only by making visits overlap. T
 Steps 1 and 3 hold for any choice of first hop, since a source knows nothing of owners. Cover traffic from the source has its own IP address, and so adds no suspect. Fewer cards make such a pair rarer, and no design makes it impossible. This is end-to-end confirmation, which no network with low delay prevents.
 A floodfill or a far end in the host's place is the same case: someone must be asked for the lease, and carry the tip, within that minute.
 
-**Elsewhere.** What one machine could do with [a short list of cards](bug-short-card-list.md) is mended, and [its remainder is open](bug-card-cannot-be-spared.md). A card may also be a guard of the host, which helps it only if it has [found that host](bug-few-see-every-restart.md).
+**Elsewhere.** What one machine could do with [a short list of cards](bug-short-card-list.md) is mended, and [so is its remainder](bug-card-cannot-be-spared.md). A card may also be a guard of the host, which helps it only if it has [found that host](bug-few-see-every-restart.md).

@@ -14,7 +14,7 @@ On real processes, `tip send` with three cards left out the one that was a far e
 
 **Cost.** With a list of three or four, a visit begins through two cards. If one is dead, it rests on the other until it has guards, as it did when two of three were dead. If the only other replica is dead or lies, a lookup takes 3 s longer.
 
-**Elsewhere.** [Some cards cannot be spared](bug-card-cannot-be-spared.md).
+**Elsewhere.** [Some cards could not be spared](bug-card-cannot-be-spared.md).
 
 **Attacked.** By a third reader, on real processes, with fourteen relays and three cards that were three of the four floodfills. With each card dead in turn, `tip send` took 4 s, as with none dead, and a desk listed every tip in 5 s. With only the spare alive the tip took 9 s.
 With the fourth floodfill dead, or just restarted, four tips of four arrived, in 4 to 7 s. Where half of six floodfills lied, a tip took 7 s, and 4 s before the cure. A source refuses three cards of one subnet, so the draw cannot leave it only one.

@@ -18,5 +18,5 @@ Answering `timeout` where a card was not asked was rejected: a router whose card
 **Elsewhere.** [Five liars can still keep a source from a host](bug-card-cannot-be-spared.md).
 
 **Attacked.** By a third reader, on real processes, before and after the cure. Three of six floodfills denied every record, and the other three were the cards. `router --client` found a live address six times of six, three of them with a card dead. Before the cure it said `not_found` in two of those three.
-A source and a desk got through while all cards were up. Soon after one had died, the liars were three of five, and both said that no server could be reached, before the cure and after it. That is [the open bug](bug-card-cannot-be-spared.md).
+A source and a desk got through while all cards were up. Soon after one had died, the liars were three of five, and both said that no server could be reached, before the cure and after it. That is [the price of never asking a card](bug-card-cannot-be-spared.md).
 Only read: no code of the newsroom shows `not_found` to anyone. `newsroom publish` has an errand's router too, so it passes over its cards as a source does.

@@ -23,6 +23,7 @@ import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.Lease;
+import org.hollowmere.core.tunnel.client.CircuitManager;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.client.Tunnel;
 import org.hollowmere.core.tunnel.client.Tunnels;
@@ -55,6 +56,11 @@ public final class HostilePeer {
         var cards = BootstrapOptions.cardsFrom(Path.of(arguments[0]));
         ClientRouter router = ClientRouter.start(new BootstrapOptions(cards, false, RouterConfig.NO_LIMIT), new byte[0]);
         loop = (RouterLoop) field(router, "loop");
+        // An attacker has no address to hide, and so refuses no route.
+        onLoop(() -> {
+            ((CircuitManager) field(loop.router(), "circuits")).hideCallsFrom(List::of);
+            return null;
+        });
         var deaf = (Destination.Listener) Proxy.newProxyInstance(
                 Destination.class.getClassLoader(), new Class<?>[] {Destination.Listener.class}, (_, _, _) -> null);
         destination = onLoop(() -> loop.router().open(keys, false, deaf));

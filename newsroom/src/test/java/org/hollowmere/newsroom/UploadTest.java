@@ -186,6 +186,18 @@ class UploadTest {
     }
 
     @Test
+    void soIsOneThatHasNoSafeRouteLeft(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            newsroom.network.services.clear();
+            newsroom.network.lacksSafeRoute = true;
+
+            assertThatThrownBy(visit::read).hasMessageContaining("There is no safe way");
+        }
+    }
+
+    @Test
     void aReceiptFromOneHostBecomesTwoOnceTheOtherHasCopiedIt(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");

@@ -37,6 +37,7 @@ final class FakeTransports {
     volatile Timeouts timeouts = TIMEOUTS;
     volatile int daysAhead;
     volatile boolean offline;
+    volatile boolean lacksSafeRoute;
 
     /** How far the network's clock is ahead of the machines' own. */
     volatile int networkErrorDays;
@@ -70,6 +71,11 @@ final class FakeTransports {
             @Override
             public boolean isOffline() {
                 return offline;
+            }
+
+            @Override
+            public boolean lacksSafeRoute() {
+                return lacksSafeRoute;
             }
 
             @Override

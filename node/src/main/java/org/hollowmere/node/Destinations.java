@@ -139,6 +139,11 @@ public final class Destinations implements Opener {
         }
 
         @Override
+        public boolean lacksSafeRoute() {
+            return destination.lacksSafeRoute();
+        }
+
+        @Override
         public Aliases aliases() {
             return destination.aliases();
         }

@@ -93,7 +93,8 @@ final class BackupDepositor {
         if (!list.signer().equals(from) || list.signedAt() > latestDate() || !lists.add(list)) return;
         fetchAt = env.now() + RENEW_MILLIS;
         if (!first) return;
-        if (!established) addExtraHolders(FIRST_HOLDERS, list.peers());
+        if (!established)
+            addExtraHolders(FIRST_HOLDERS, source.isUnlisted() ? source.unlikelyFarEnds(list.peers()) : list.peers());
         deposit();
     }
 
@@ -119,10 +120,11 @@ final class BackupDepositor {
         // A small network has so few relays that one can be the only survivor, so its list is kept current.
         if (env.now() >= fetchAt || lists.isEmpty() || source.isNetworkSmall()) fetch();
         established |= source.isRelay() || !source.guardLinks().isEmpty();
-        boolean wantsExtra = !established || source.isNetworkSmall();
+        boolean wantsExtra = !established || (source.isNetworkSmall() && holdersWanted() > 0);
         for (Link extra : List.copyOf(extraHolders.keySet())) {
-            if (wantsExtra && extra.isAlive()) continue;
-            Holder holder = requireNonNull(extraHolders.remove(extra));
+            Holder holder = requireNonNull(extraHolders.get(extra));
+            if (wantsExtra && extra.isAlive() && mayHold(holder.contact)) continue;
+            extraHolders.remove(extra);
             extra.release();
             // Or each failure of our own line would show this router to ten more relays.
             boolean isGone = holder.dialledAt <= connectedAt && !extra.isProven();
@@ -132,8 +134,9 @@ final class BackupDepositor {
         }
         if (!lists.isEmpty()) {
             if (established && wantsExtra) {
-                while (!formerHolders.isEmpty()) addExtraHolder(formerHolders.removeFirst());
-                addExtraHolders(HOLDERS_IF_SMALL, source.relays());
+                formerHolders.stream().filter(this::mayHold).forEach(this::addExtraHolder);
+                formerHolders.clear();
+                addExtraHolders(holdersWanted(), source.relays());
             }
             deposit();
         }
@@ -191,11 +194,29 @@ final class BackupDepositor {
         }
     }
 
+    /**
+     * Each holder sees an unlisted router restart. So it takes no more once they and its listed bootstrap peers are two
+     * thirds of all relays: one of those then survives the death of half, with a margin for a count that is off.
+     */
+    private int holdersWanted() {
+        if (!source.isUnlisted()) return HOLDERS_IF_SMALL;
+        List<RouterId> relays =
+                source.relays().stream().map(Contact::id).distinct().toList();
+        long listedBootstrapPeers =
+                relays.stream().filter(this::isBootstrapPeer).count();
+        return Math.clamp(Math.ceilDiv(2 * relays.size(), 3) - listedBootstrapPeers, 0, HOLDERS_IF_SMALL);
+    }
+
     /** A far end that was also a holder would see a tunnel and this router's link fall silent together. */
+    private boolean mayHold(Contact relay) {
+        return !source.isUnlisted() || source.exposureTo(relay) != BackupSource.Exposure.ADDRESS_AND_TUNNELS;
+    }
+
     private List<Contact> bestFirst(List<Contact> candidates) {
         List<Contact> shuffled = env.sample(candidates, candidates.size());
         if (!source.isUnlisted()) return shuffled;
         return shuffled.stream()
+                .filter(this::mayHold)
                 .sorted(Comparator.comparing((Contact relay) -> gone.has(relay.id()))
                         .thenComparing(source::exposureTo))
                 .toList();

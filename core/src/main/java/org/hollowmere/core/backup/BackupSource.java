@@ -12,9 +12,7 @@ public interface BackupSource {
         /** It is a guard. */
         NONE,
         ADDRESS,
-        /** It may become a far end. */
-        ADDRESS_AND_PERHAPS_TUNNELS,
-        /** It is one, or lately was. */
+        /** It may be a far end, or lately was one. */
         ADDRESS_AND_TUNNELS
     }
 
@@ -42,6 +40,9 @@ public interface BackupSource {
     boolean mayDial(Contact peer);
 
     Exposure exposureTo(Contact relay);
+
+    /** Of a sample of the relays, for a router that does not know their roles yet. */
+    List<Contact> unlikelyFarEnds(List<Contact> sample);
 
     /** Fetches the {@linkplain PeerBackups#answerThroughProxy lists} of a signer that may not. */
     void askThroughProxy(Contact signer, Consumer<byte[]> onAnswer);

@@ -27,6 +27,9 @@ final class HandshakeState {
     /** Set only during a dial that a remote peer requested. */
     private @Nullable AmplificationBudget budget;
 
+    /** How many more initiations a dialler may send. */
+    private int initiationsLeft = Integer.MAX_VALUE;
+
     private @Nullable ResponderHandshake answering;
     private @Nullable PacketKeys keys;
 
@@ -56,7 +59,12 @@ final class HandshakeState {
         budget = null;
     }
 
+    void initiateOnlyOnce() {
+        initiationsLeft = 1;
+    }
+
     boolean maySend() {
+        if (dialling != null && initiationsLeft == 0) return false;
         if (budget != null)
             return budget.covers(Packets.INITIATION_SIZE + Packets.MIN_TRANSPORT_SIZE + Packets.CLOCK_SIZE);
         return answering == null || answering.mayAfford(BARE_RESPONSE_SIZE);
@@ -74,7 +82,9 @@ final class HandshakeState {
     }
 
     boolean takeCookie(byte[] packet) {
-        return dialling != null && dialling.takeCookie(packet);
+        if (dialling == null || !dialling.takeCookie(packet)) return false;
+        initiationsLeft = Integer.MAX_VALUE; // The neighbour has seen us already.
+        return true;
     }
 
     boolean recogniseInitiation(byte[] packet, int length) {
@@ -96,6 +106,7 @@ final class HandshakeState {
     int writeHandshake(byte[] packet) {
         byte[] message = dialling != null ? dialling.initiation() : answering != null ? answering.response() : null;
         if (message == null) return 0;
+        if (dialling != null) initiationsLeft--;
         System.arraycopy(message, 0, packet, 0, message.length);
         return message.length;
     }

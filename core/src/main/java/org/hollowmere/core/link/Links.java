@@ -147,6 +147,16 @@ public final class Links {
         return link;
     }
 
+    /**
+     * Opens a new link whose first packet is not repeated. If our own line is down just now, the router learns nothing
+     * of its return.
+     */
+    public @Nullable Link dialOnce(Contact to) {
+        LinkEnd link = open(to, null);
+        if (link != null) link.handshake().initiateOnlyOnce();
+        return link;
+    }
+
     /** Classifies a packet for the lab's traffic accounting. */
     public static boolean isHandshake(byte[] packet) {
         return !Packets.isTransport(packet[0]);

@@ -24,6 +24,9 @@ public interface Destination extends Resolver {
         return false;
     }
 
+    /** Whether it is a source's or a desk's, and makes no call, since one that saw its router start could see that too. */
+    boolean lacksSafeRoute();
+
     Aliases aliases();
 
     RouterStatus.OfDestination status();

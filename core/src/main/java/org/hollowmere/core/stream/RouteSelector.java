@@ -35,9 +35,6 @@ final class RouteSelector {
      */
     private static final int FAILING_TUNNEL_PENALTY = 4;
 
-    /** Less than any strike, so a gateway that is a visitor's own card is used once the others have failed. */
-    private static final int CARD_PENALTY = 1;
-
     private static final int SILENT_GATEWAY_PENALTY = 1000;
     private static final int STALLED_TUNNEL_PENALTY = 2000;
 
@@ -309,6 +306,7 @@ final class RouteSelector {
      * Only datagrams with fragments, which are those that need a window, can conflict with a message's earlier routes.
      */
     private boolean isAllowed(Tunnel.Outbound tunnel, Contact gateway, Need need) {
+        if (env.tunnels().couldUnmask(gateway)) return false;
         return need == Need.WINDOW_AND_ROOM ? conflicts.permits(tunnel, gateway) : !tunnel.hasInnerHop(gateway);
     }
 
@@ -332,7 +330,6 @@ final class RouteSelector {
      */
     private int penalty(Tunnel.Outbound tunnel, Lease lease) {
         int penalty = tunnel.isStalled() ? STALLED_TUNNEL_PENALTY : tunnel.isImpaired() ? FAILING_TUNNEL_PENALTY : 0;
-        if (env.tunnels().sawVisitBegin(lease.gateway())) penalty += CARD_PENALTY;
         for (Route route : used) {
             int strikes = route.strikes(env.now());
             boolean sameGateway = route.gateway().id().equals(lease.gateway().id());

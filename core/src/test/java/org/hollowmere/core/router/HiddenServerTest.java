@@ -80,6 +80,18 @@ class HiddenServerTest {
         assertThat(whoSeesARestart(network, server, keys)).hasSizeLessThanOrEqualTo(4);
     }
 
+    /** One of its cards then survives the death of half, so it needs no other holder. */
+    @Test
+    void soTheyDoIfItsListNamesMostRelays() {
+        var network = new VirtualNetwork(8, 24);
+        Machine server = hiddenServer(network, network.relays);
+        Seed keys = Seed.generate(network.random);
+        server.host(keys);
+        network.run(60_000);
+
+        assertThat(whoSeesARestart(network, server, keys)).hasSizeLessThanOrEqualTo(4);
+    }
+
     /** There it also has holders for its peer backups. If they changed, every relay would soon have been one. */
     @Test
     void inASmallNetworkTheSameFewSeeEveryRestart() {
@@ -149,7 +161,6 @@ class HiddenServerTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-holder-as-far-end-among-few.md")
     void norAmongTwelveRelays() {
         var network = new VirtualNetwork(4, 8);
         Machine server = hiddenServer(network, network.floodfills.subList(0, 3));

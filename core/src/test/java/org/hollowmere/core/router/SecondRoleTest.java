@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.garlic.LeaseSet;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Resolver;
@@ -31,11 +33,13 @@ class SecondRoleTest {
         network.run(5_000);
         Contact gateway = host.leaseSet().leases().getFirst().gateway();
         for (int visit = 0; visit < VISITS; visit++) {
-            Machine laptop = visit(List.of(machineOf(gateway), network.floodfills.get(0), network.floodfills.get(1)));
+            Machine laptop = visit(List.of(machineOf(gateway), lowestRelays().getFirst()));
             App source = laptop.hostUnpublished();
-            source.tell(host, new byte[20_000]);
+            source.connect(host).send(new Message(new byte[20_000]));
+            network.run(10_000);
 
-            assertThat(source.gateways).isNotEmpty().doesNotContain(gateway.endpoint());
+            assertThat(source.gateways).doesNotContain(gateway.endpoint());
+            assertThat(host.received).isEmpty();
             network.evict(laptop.endpoint);
         }
     }
@@ -69,42 +73,91 @@ class SecondRoleTest {
     }
 
     @Test
-    void unlessTheOtherCardsAreDead() throws Refused {
+    void norWhenAnotherCardIsDead() throws Refused {
         App host = network.relays.getLast().host();
         Machine endpoint = machineOf(host.paths.getFirst().getLast());
         List<Machine> low = lowestRelays();
-        low.subList(0, 2).forEach(card -> network.evict(card.endpoint));
+        network.evict(low.get(0).endpoint);
 
         assertThat(dialledForATip(List.of(endpoint, low.get(0), low.get(1)), host))
-                .contains(endpoint.endpoint);
+                .doesNotContain(endpoint.endpoint);
     }
 
+    /** It begins through two subnets, and learns only from them who may be a far end. */
     @Test
-    @ExpectedToFail("journal/bug-card-cannot-be-spared.md")
-    void norWhenOnlyOneCardIsNoFarEnd() throws Refused {
+    void aSourceThatHadToDialAFarEndDoesNotCall() throws Refused {
         App host = network.relays.getLast().host();
         List<Machine> farEnds = host.paths.stream()
                 .map(path -> machineOf(path.getLast()))
                 .distinct()
                 .toList();
+        App source = visit(
+                        List.of(farEnds.get(0), farEnds.get(1), lowestRelays().getFirst()))
+                .hostUnpublished();
+        long lookupsBefore = allLookups();
+        source.connect(host).send(new Message(new byte[100]));
+        network.run(60_000);
 
-        assertThat(dialledForATip(
-                        List.of(farEnds.get(0), farEnds.get(1), lowestRelays().getFirst()), host))
-                .doesNotContain(farEnds.get(0).endpoint, farEnds.get(1).endpoint);
+        assertThat(host.received).isEmpty();
+        assertThat(allLookups()).isEqualTo(lookupsBefore);
+        assertThat(source.failures).containsExactly(Outcome.NOT_DELIVERED);
+        assertThat(source.destination().lacksSafeRoute()).isTrue();
+    }
+
+    /** A source keeps nothing, so its next start does not know whom the last one dialled. */
+    @Test
+    @ExpectedToFail("journal/bug-earlier-visit-dates-a-call.md")
+    void norJustAfterwardsWithOtherCards() throws Refused {
+        App host = network.relays.getLast().host();
+        Machine endpoint = machineOf(host.paths.getFirst().getLast());
+        Machine laptop = visit(List.of(endpoint, lowestRelays().getFirst()));
+        laptop.hostUnpublished();
+        Machine again =
+                network.join(lowestRelays().stream().map(Machine::introduction).toList(), laptop.endpoint);
+        again.becomeClient();
+        again.hostUnpublished().connect(host).send(new Message(new byte[100]));
+        network.run(10_000);
+
+        assertThat(host.received).isEmpty();
+    }
+
+    /** Also after an outage, during which the source tries other peers. */
+    @Test
+    void aListOfEveryRelayLeavesASafeRouteInASmallNetwork() throws Refused {
+        for (int relays = 6; relays <= 13; relays++) {
+            var small = new VirtualNetwork(4, relays - 4);
+            Machine server = small.join(small.bootstrap());
+            server.becomeHiddenServer();
+            App host = server.host();
+            for (int visit = 0; visit < 3; visit++) {
+                Machine laptop = small.join(Stream.concat(small.floodfills.stream(), small.relays.stream())
+                        .map(Machine::introduction)
+                        .toList());
+                laptop.becomeClient();
+                App source = laptop.hostUnpublished();
+
+                assertThat(source.destination().lacksSafeRoute()).isFalse();
+                source.tell(host, new byte[100]);
+                small.cutOff.add(laptop.endpoint);
+                small.run(10_000 + visit * 25_000L);
+                small.cutOff.clear();
+                assertThat(source.tell(host, new byte[100])).isLessThan(30_000);
+            }
+        }
     }
 
     @Test
     void cardsThatAreMostOfTheFloodfillsAreNotAskedForAHostThatIsUp() {
-        var small = new VirtualNetwork(4, 24);
-        App host = small.relays.getLast().host();
-        small.run(5_000);
-        List<Machine> cards = small.floodfills.subList(0, 3);
-        for (int visit = 0; visit < VISITS; visit++) {
-            Machine laptop =
-                    small.join(cards.stream().map(Machine::introduction).toList());
-            laptop.becomeClient();
-            laptop.hostUnpublished().resolve(host);
-        }
+        List<Machine> cards = lowest(network.floodfills, 2);
+        network.floodfills.stream()
+                .filter(floodfill -> !cards.contains(floodfill))
+                .skip(1)
+                .forEach(floodfill -> network.evict(floodfill.endpoint));
+        network.run(90_000);
+        App host = network.relays.getLast().host();
+        network.run(5_000);
+        for (int visit = 0; visit < VISITS; visit++)
+            visit(cards).hostUnpublished().resolve(host);
 
         assertThat(cards).allMatch(card -> lookups(card) == 0);
     }
@@ -115,20 +168,22 @@ class SecondRoleTest {
         Machine laptop = visit(network.floodfills.subList(0, 3));
         laptop.becomePersonalRouter();
 
-        assertThat(failuresAmongFiveLiars(laptop)).isEmpty();
+        assertThat(failuresAmongLiars(laptop, network.floodfills.subList(0, 3))).isEmpty();
     }
 
+    /** Or any five floodfills could show its call to a card, as could a host by being down. */
     @Test
-    @ExpectedToFail("journal/bug-card-cannot-be-spared.md")
-    void soDoesASource() {
-        assertThat(failuresAmongFiveLiars(visit(network.floodfills.subList(0, 3))))
-                .isEmpty();
+    void aSourceDoesNot() {
+        List<Machine> cards = lowest(network.floodfills, 2);
+
+        assertThat(failuresAmongLiars(visit(cards), cards)).isNotEmpty();
+        assertThat(cards).allMatch(card -> lookups(card) == 0);
     }
 
     @Test
     void aCardThatIsAFloodfillIsNotAskedForAHostThatIsDown() {
         network.run(90_000);
-        List<Machine> cards = network.floodfills.subList(0, 3);
+        List<Machine> cards = lowest(network.floodfills, 2);
         for (int visit = 0; visit < VISITS; visit++) {
             assertThat(lookUpNobody(visit(cards).hostUnpublished())).isEqualTo(Reason.NOT_FOUND);
         }
@@ -137,14 +192,17 @@ class SecondRoleTest {
     }
 
     @Test
-    void butIsIfTheOtherFloodfillsAreDead() {
-        App host = network.relays.getLast().host();
-        App source = visit(network.floodfills.subList(0, 3)).hostUnpublished();
-        network.floodfills.subList(3, 8).forEach(floodfill -> network.evict(floodfill.endpoint));
-        long start = network.now();
-        source.resolve(host);
+    void norIfTheOtherFloodfillsAreDead() {
+        List<Machine> cards = lowest(network.floodfills, 2);
+        App source = visit(cards).hostUnpublished();
+        network.floodfills.stream()
+                .filter(floodfill -> !cards.contains(floodfill))
+                .forEach(floodfill -> network.evict(floodfill.endpoint));
+        lookUpNobody(source);
+        network.runUntil(source.destination()::lacksSafeRoute);
+        lookUpNobody(source);
 
-        assertThat(network.now() - start).isLessThan(20_000);
+        assertThat(cards).allMatch(card -> lookups(card) == 0);
     }
 
     @Test
@@ -211,20 +269,22 @@ class SecondRoleTest {
 
     /** Without the last relay, which is the host. */
     private List<Machine> lowestRelays() {
-        List<Contact> others = network.relays.stream()
-                .limit(network.relays.size() - 1)
-                .map(Machine::contact)
-                .toList();
-        return RelayRoles.unlikelyFarEnds(others, 2, Internet.PUBLIC).stream()
+        return lowest(network.relays.subList(0, network.relays.size() - 1), 2);
+    }
+
+    private List<Machine> lowest(List<Machine> routers, int count) {
+        return RelayRoles.unlikelyFarEnds(routers.stream().map(Machine::contact).toList(), count, Internet.PUBLIC)
+                .stream()
+                .limit(count)
                 .map(this::machineOf)
                 .toList();
     }
 
-    private List<Reason> failuresAmongFiveLiars(Machine laptop) {
+    private List<Reason> failuresAmongLiars(Machine laptop, List<Machine> honest) {
         App host = network.relays.getLast().host();
         App reader = laptop.hostUnpublished();
         network.run(90_000);
-        network.floodfills.subList(3, 8).forEach(liar -> liar.deniesRecords = true);
+        network.floodfills.forEach(floodfill -> floodfill.deniesRecords = !honest.contains(floodfill));
         var failures = new ArrayList<Reason>();
         reader.destination().resolve(host.destination().address(), -1, new Resolver.Answer() {
             @Override
@@ -278,6 +338,10 @@ class SecondRoleTest {
 
     private Stream<Machine> routers() {
         return Stream.concat(network.floodfills.stream(), network.relays.stream());
+    }
+
+    private long allLookups() {
+        return network.floodfills.stream().mapToLong(SecondRoleTest::lookups).sum();
     }
 
     private static long lookups(Machine floodfill) {

@@ -16,7 +16,6 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A saved peer that is dialled learns where an unlisted router is, so none may be while its cards and guards are up. */
 @Tag("slow")
@@ -106,7 +105,6 @@ class StandInTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-late-line-shows-a-start.md")
     void orOnlyAFewSecondsLate() {
         Machine desk = desk();
         network.cutOff.add(desk.endpoint);
@@ -117,6 +115,33 @@ class StandInTest {
         desk.hostUnpublished();
 
         assertThat(strangersDialled(desk, packets)).hasSizeLessThanOrEqualTo(2);
+    }
+
+    /** Its list names every relay, and it goes through all of its peers, for promise 4. */
+    @Test
+    void norAServerWheneverItsLineComes() {
+        Machine server =
+                network.join(network.relays.stream().map(Machine::introduction).toList());
+        server.becomeHiddenServer();
+        server.host();
+        network.run(60_000);
+        for (long late = 1_000; late < 16_000; late += 730) {
+            network.cutOff.add(server.endpoint);
+            server.restart();
+            network.run(late);
+            network.cutOff.clear();
+            List<VirtualNetwork.Packet> packets = network.capture();
+            server.host();
+
+            assertThat(packets.stream()
+                            .filter(packet -> packet.from().equals(server.endpoint))
+                            .map(VirtualNetwork.Packet::to)
+                            .filter(to -> server.guards().stream()
+                                    .noneMatch(guard -> guard.endpoint().equals(to)))
+                            .distinct())
+                    .as("%d ms late", late)
+                    .hasSizeLessThanOrEqualTo(2);
+        }
     }
 
     /** It would have seen where a tunnel led, and then whose it was. */

@@ -128,6 +128,11 @@ public final class FakeRouter implements Opener {
         }
 
         @Override
+        public boolean lacksSafeRoute() {
+            return false;
+        }
+
+        @Override
         public Aliases aliases() {
             return this;
         }

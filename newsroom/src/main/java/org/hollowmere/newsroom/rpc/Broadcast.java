@@ -115,6 +115,7 @@ final class Broadcast<T> {
         if (refusals.contains(Response.Refusal.NOT_ALLOWED)) return Text.problem("not_admitted");
         if (refusals.contains(Response.Refusal.CATCHING_UP)) return Text.problem("catching_up");
         if (!refusals.isEmpty()) return Text.problem("hosts_failing");
-        return Text.problem(hosts.network().isOffline() ? "no_network" : "no_hosts");
+        if (hosts.network().isOffline()) return Text.problem("no_network");
+        return Text.problem(hosts.network().lacksSafeRoute() ? "no_safe_route" : "no_hosts");
     }
 }

@@ -16,6 +16,7 @@ import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.router.RouterSetup;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Invitation;
@@ -69,7 +70,10 @@ public final class ClientRouter implements AutoCloseable {
         try {
             var anywhere = new InetSocketAddress(InetAddress.ofLiteral(ipv4 ? "0.0.0.0" : "::"), 0);
             UdpSocket socket = UdpSocket.bind(anywhere);
-            var config = RouterConfig.errand(UdpSocket.endpointOf(anywhere), internet, joining.upKbit());
+            Endpoint endpoint = UdpSocket.endpointOf(anywhere);
+            RouterConfig config = joining.testnet() && areOnOneMachine(cards)
+                    ? RouterConfig.client(endpoint, internet, joining.upKbit(), RouterConfig.DEFAULT_MAX_TUNNELS)
+                    : RouterConfig.errand(endpoint, internet, joining.upKbit());
             var random = new KeystreamRandom(crypto);
             var loop = new RouterLoop(
                     socket,
@@ -98,11 +102,15 @@ public final class ClientRouter implements AutoCloseable {
         StreamNetwork network = onLoop(this::openDestination).orElseThrow(() -> Text.problem("router_stopped"));
         try {
             Futures.await(network.ready(), StreamNetwork.JOIN_TIMEOUT);
-            return new HostGroup(network, invitation);
         } catch (IOException _) {
             network.close();
             throw Text.problem("no_network");
         }
+        if (network.lacksSafeRoute()) {
+            network.close();
+            throw Text.problem("no_safe_route");
+        }
+        return new HostGroup(network, invitation);
     }
 
     public boolean isRunning() {
@@ -133,6 +141,16 @@ public final class ClientRouter implements AutoCloseable {
         } catch (IOException _) {
             loop.stop();
         }
+    }
+
+    /** A testnet on one machine hides no call from that machine by any route, so there none is refused. */
+    private static boolean areOnOneMachine(List<RouterInfo> cards) {
+        return cards.stream()
+                        .map(card -> card.contact().endpoint())
+                        .map(endpoint -> List.of(endpoint.high(), endpoint.low()))
+                        .distinct()
+                        .count()
+                == 1;
     }
 
     private static long subnetsOf(List<RouterInfo> cards, Internet internet) {

@@ -18,6 +18,11 @@ public interface RpcTransport {
         return new Today(Days.of(now()), Days.of(Platform.current().wallClock()));
     }
 
+    /** Whether it makes no call, because a router that has seen this machine's address could see that too. */
+    default boolean lacksSafeRoute() {
+        return false;
+    }
+
     /** Whether it is known that no router at all is being heard, in which case a peer's silence says nothing of that peer. */
     default boolean isOffline() {
         return false;

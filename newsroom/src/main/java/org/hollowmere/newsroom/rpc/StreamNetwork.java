@@ -77,6 +77,15 @@ public final class StreamNetwork implements RpcTransport {
     }
 
     @Override
+    public boolean lacksSafeRoute() {
+        try {
+            return Futures.await(loop.submit(destination::lacksSafeRoute));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    @Override
     public Channel connect(Address peer) {
         return new StreamChannel(peer);
     }

@@ -96,12 +96,6 @@ final class Lookup {
     private int misses;
     private boolean over;
 
-    /**
-     * Whether those that saw a visit begin are treated as unreachable. Or they would be asked whenever a host is down.
-     * It ends if the others have not settled the lookup in their time.
-     */
-    private boolean sparesCards;
-
     Lookup(Environment env, FloodfillTable table, TunnelRpcClient tunnelRpc, BlindedKey key, Listener listener) {
         this.env = env;
         this.table = table;
@@ -114,8 +108,6 @@ final class Lookup {
                 tunnelRpc.nearestForLookup(table, key.revealPrefix(), Replication.FARTHEST),
                 env.random(),
                 tunnelRpc::isLastResort);
-        sparesCards = candidates.holdsForAnyOfNearest(
-                replica -> !tunnelRpc.sawVisitBegin(replica) && !tunnelRpc.mayBeGuard(replica.contact()));
     }
 
     void round() {
@@ -139,7 +131,6 @@ final class Lookup {
     }
 
     private void askAgain() {
-        if (env.now() - startedAt >= WAIT_FOR_THE_SILENT_MILLIS) sparesCards = false;
         for (Ask ask : unanswered) {
             if (rounds > 1) ask.pair.suspect();
             tunnelRpc.onSilent(ask.floodfill.id().revealPrefix());
@@ -273,8 +264,7 @@ final class Lookup {
     }
 
     private boolean isReachable(RouterInfo floodfill) {
-        if (sparesCards && tunnelRpc.sawVisitBegin(floodfill)) return false;
-        return !tunnelRpc.mayBeGuard(floodfill.contact()) && tunnelRpc.choosePair(conflicts, 0, floodfill) != null;
+        return tunnelRpc.mayShowLookupTo(floodfill) && tunnelRpc.choosePair(conflicts, 0, floodfill) != null;
     }
 
     private boolean hasCacheNodes() {

@@ -162,11 +162,21 @@ public final class TunnelRpcClient {
 
     /** A card has seen this router start, and could match that with a lookup. */
     boolean isCard(RouterInfo floodfill) {
-        return cardsToAvoid.contains(floodfill.contact().withoutZeroRttKey()) || sawVisitBegin(floodfill);
+        return cardsToAvoid.contains(floodfill.contact().withoutZeroRttKey())
+                || tunnels.couldUnmask(floodfill.contact());
     }
 
-    boolean sawVisitBegin(RouterInfo floodfill) {
-        return tunnels.sawVisitBegin(floodfill.contact());
+    boolean mayShowLookupTo(RouterInfo floodfill) {
+        return !tunnels.couldUnmask(floodfill.contact()) && !mayBeGuard(floodfill.contact());
+    }
+
+    /** Whether there are floodfills that hold records, and all of them {@linkplain Tunnels#couldUnmask could unmask} us. */
+    public boolean mustAvoidEveryReplica(FloodfillTable table) {
+        List<Contact> replicas = table.closest(0, table.subnetCount()).stream()
+                .map(RouterInfo::contact)
+                .filter(floodfill -> !tunnels.mayBeGuard(floodfill))
+                .toList();
+        return !replicas.isEmpty() && replicas.stream().allMatch(tunnels::couldUnmask);
     }
 
     void onSilent(long floodfill) {

@@ -53,7 +53,7 @@ public sealed class PeerRpc permits ProxiedRpc {
         call(links.dialApart(to), type, question, caller);
     }
 
-    private void call(@Nullable Link link, int type, byte[] question, Caller caller) {
+    final void call(@Nullable Link link, int type, byte[] question, Caller caller) {
         long id = env.random().nextLong();
         caller.onCalling(id);
         call(link, type, id, question, caller);

@@ -38,7 +38,8 @@ public final class ProxiedRpc extends PeerRpc {
         this.env = env;
         this.links = links;
         this.proxies = proxies;
-        search = new StandInSearch(env, proxies, knownPeers, this::pingDirectly);
+        var sweep = new PeerSweep(env, proxies, links::heardAt, this::pingOnce);
+        search = new StandInSearch(env, proxies, sweep, knownPeers, this::pingDirectly);
     }
 
     /** Adds peers from a backup to those that may stand in. */
@@ -105,6 +106,10 @@ public final class ProxiedRpc extends PeerRpc {
         Caller caller = noting(peer, Pong.caller(_ -> {}));
         if (proxies.wasAsked(peer)) super.callAfresh(peer, NetDbFrame.PING, new byte[0], caller);
         else super.call(peer, NetDbFrame.PING, new byte[0], caller);
+    }
+
+    private void pingOnce(Contact peer) {
+        call(links.dialOnce(peer), NetDbFrame.PING, new byte[0], noting(peer, Pong.caller(_ -> {})));
     }
 
     /** One call. It fails only when proxies in two subnets have had no answer, or no other can be asked. */

@@ -2,17 +2,20 @@ package org.hollowmere.core.netdb.membership;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
+import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +36,24 @@ public final class Proxies {
 
     private static final int MAX_EXPOSED = 1_024;
 
+    /** One that has seen nothing of the router for so long has little to match a call with. */
+    private static final long WITNESS_MILLIS = 600_000;
+
     /** What the router's own tunnels mean for the choice of proxies. */
     public interface Paths {
         List<Contact> guardsInUse();
 
+        /** Those beside its guards that hold its peer backups. */
+        List<Contact> holders();
+
         /** Whether new tunnels may end at this relay. */
         boolean mayBeFarEnd(Contact relay);
+
+        /** Whether they may, or those of a router that has another view of the network. */
+        boolean mayBeAnyonesFarEnd(Contact relay);
+
+        /** Whether this router is a source's or a desk's, which calls nobody once such a relay has seen its address. */
+        boolean isErrand();
 
         /** Whether a tunnel ends in this relay's subnet, or lately did. */
         boolean wasFarEnd(Contact relay);
@@ -55,6 +70,7 @@ public final class Proxies {
 
     private final SequencedSet<Contact> standIns = new LinkedHashSet<>();
     private final SequencedSet<Contact> exposedTo;
+    private final ExpiringMap<Contact, Boolean> recentWitnesses;
     private boolean usesCards;
     private boolean keepsCards;
 
@@ -72,6 +88,7 @@ public final class Proxies {
         otherPeers = new LinkedHashSet<>(savedPeers);
         otherPeers.addAll(cards);
         exposedTo = new LinkedHashSet<>(cards);
+        recentWitnesses = new ExpiringMap<>(env.timers(), WITNESS_MILLIS, MAX_EXPOSED);
         usesCards = savedGuards < WANTED;
     }
 
@@ -99,6 +116,11 @@ public final class Proxies {
     /** A live view of the cards that were drawn, and of the other peers that have been dialled in their place. */
     public Set<Contact> exposedTo() {
         return Collections.unmodifiableSet(exposedTo);
+    }
+
+    /** Those that see the router's address now, or lately did. A card that has not been dialled is not one. */
+    public List<Contact> witnesses() {
+        return Stream.concat(all(), recentWitnesses.keys().stream()).distinct().toList();
     }
 
     /** Whether a call to this router goes directly. */
@@ -129,6 +151,7 @@ public final class Proxies {
     }
 
     void onOutcome(Contact router, boolean answered) {
+        all().forEach(proxy -> recentWitnesses.put(proxy, true));
         answers.put(router.withoutZeroRttKey(), answered);
         if (needsNoOthers()) {
             standIns.clear();
@@ -150,6 +173,7 @@ public final class Proxies {
     }
 
     void onExposedTo(Contact peer) {
+        recentWitnesses.put(peer, true);
         exposedTo.add(peer);
         if (exposedTo.size() > MAX_EXPOSED) exposedTo.removeFirst();
     }
@@ -166,8 +190,41 @@ public final class Proxies {
                 .toList();
     }
 
+    /**
+     * Holders come first, since they see a start anyway, and possible far ends last. Cards take turns with saved peers,
+     * because either list may be out of date. A visit tries only those that are unlikely to prevent its calls.
+     */
+    List<Contact> inOrderOfSweep() {
+        List<Contact> holders = paths.holders();
+        List<Contact> candidates = possibleStandIns(holders);
+        Set<Contact> low = lowerHalf(List.copyOf(otherPeers));
+        var turns = new HashMap<Contact, Integer>();
+        for (List<Contact> kind : env.sample(candidates, candidates.size()).stream()
+                .collect(Collectors.partitioningBy(cards::contains))
+                .values()) {
+            for (int i = 0; i < kind.size(); i++) turns.put(kind.get(i), i);
+        }
+        return candidates.stream()
+                .filter(peer -> !paths.isErrand() || low.contains(peer))
+                .sorted(Comparator.comparing((Contact peer) -> !holders.contains(peer))
+                        .thenComparing(peer -> !low.contains(peer))
+                        .thenComparing(paths::mayBeFarEnd)
+                        .thenComparing(peer -> turns.getOrDefault(peer, 0)))
+                .toList();
+    }
+
     boolean mayBeFarEnd(Contact peer) {
         return paths.mayBeFarEnd(peer);
+    }
+
+    /**
+     * Who may be tried without preventing an errand's calls. The roles shift while guards seem dead, as they do when our
+     * own line is down, so a router that has joined goes by the positions of the {@code known} relays too.
+     */
+    Predicate<Contact> sparesCalls(List<Contact> known) {
+        if (!paths.isErrand()) return _ -> true;
+        Set<Contact> low = lowerHalf(known);
+        return peer -> !paths.mayBeAnyonesFarEnd(peer) && (known.isEmpty() || low.contains(peer));
     }
 
     /** Those that are not known to answer, and would be of use if they did. The guards come first. */
@@ -201,6 +258,10 @@ public final class Proxies {
 
     long subnet(Contact router) {
         return internet.subnet(router.endpoint());
+    }
+
+    private Set<Contact> lowerHalf(List<Contact> peers) {
+        return Set.copyOf(RelayRoles.unlikelyFarEnds(peers, WANTED, internet));
     }
 
     private Stream<Contact> lasting() {

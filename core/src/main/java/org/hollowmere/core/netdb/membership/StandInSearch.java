@@ -14,15 +14,13 @@ import org.hollowmere.core.time.Timer;
 /**
  * Finds peers to stand in while too few {@link Proxies} answer. Most likely our own line is down, and whoever is being
  * dialled when it comes back sees that. So each round first pings the proxies, and then tries two others, at growing
- * intervals. Only a start must be quicker, for promise 4: it first <i>sweeps</i> through all of its peers, once.
+ * intervals. Only a start must be quicker, for promise 4: it begins with a {@link PeerSweep}.
  */
 final class StandInSearch {
     /** With the wait for the proxies, this outlasts a dial, so that only one round's peers are being dialled. */
     private static final long MIN_PAUSE_MILLIS = 500;
 
     private static final long MAX_PAUSE_MILLIS = 30_000;
-    private static final int FIRST_SWEEP = 8;
-    private static final int WIDEST_SWEEP = 32;
     private static final int MAX_PINGS = 12;
 
     /** After so long the network itself may have changed, so the cards are used, and peers of any role are tried. */
@@ -30,6 +28,7 @@ final class StandInSearch {
 
     private final Environment env;
     private final Proxies proxies;
+    private final PeerSweep sweep;
     private final Supplier<List<Contact>> knownPeers;
     private final Consumer<Contact> ping;
     private final Timer round;
@@ -42,13 +41,18 @@ final class StandInSearch {
     private boolean wasShort = true;
     private boolean heardAny;
     private boolean hasHadEnough;
-    /** How many the sweep tries next, or 0 if it is over. */
-    private int sweep = FIRST_SWEEP;
+    private boolean hasSwept;
 
     /** @param ping must dial directly, and pass the outcome on to {@link #onOutcome} */
-    StandInSearch(Environment env, Proxies proxies, Supplier<List<Contact>> knownPeers, Consumer<Contact> ping) {
+    StandInSearch(
+            Environment env,
+            Proxies proxies,
+            PeerSweep sweep,
+            Supplier<List<Contact>> knownPeers,
+            Consumer<Contact> ping) {
         this.env = env;
         this.proxies = proxies;
+        this.sweep = sweep;
         this.knownPeers = knownPeers;
         this.ping = ping;
         shortSince = env.now();
@@ -59,13 +63,14 @@ final class StandInSearch {
     /** A backup has named more peers. */
     void onRestored() {
         if (hasHadEnough) return;
-        sweep = FIRST_SWEEP;
+        hasSwept = false;
         round.cancel();
         trial.after(0);
     }
 
     void onOutcome(Contact peer, boolean answered) {
-        if (answered && onTrial.contains(peer) && proxies.isShort()) proxies.addStandIn(peer);
+        boolean wasOnTrial = onTrial.contains(peer) || (!hasHadEnough && sweep.hasTried(peer));
+        if (answered && wasOnTrial && proxies.isShort()) proxies.addStandIn(peer);
         proxies.onOutcome(peer, answered);
         if (answered) onTrial.forEach(proxies::onExposedTo);
         boolean isShort = proxies.isShort();
@@ -77,7 +82,7 @@ final class StandInSearch {
         }
         if (!isShort) {
             hasHadEnough = true;
-            sweep = 0;
+            sweep.stop();
             tried.clear();
         }
         wasShort = isShort;
@@ -99,14 +104,17 @@ final class StandInSearch {
         }
         long shortFor = env.now() - shortSince;
         boolean isLastResort = shortFor >= LAST_RESORT_MILLIS;
-        if ((!hasHadEnough || isLastResort) && proxies.useCards()) {
+        if (!hasHadEnough && !hasSwept) sweep.start();
+        hasSwept = true;
+        // The proxies are pinged without a pause during a sweep, so that they are the first to see the line come up.
+        if (sweep.isRunning() || (isLastResort && proxies.useCards())) {
             round();
             return;
         }
         onTrial = draw(isLastResort);
         if (heardAny) onTrial.forEach(proxies::onExposedTo);
         onTrial.forEach(ping);
-        round.after(sweep > 0 ? MIN_PAUSE_MILLIS : Math.clamp(shortFor / 10, MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS));
+        round.after(Math.clamp(shortFor / 10, MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS));
     }
 
     /** Possible far ends come last, since each that is dialled leaves fewer to end tunnels at. */
@@ -114,19 +122,16 @@ final class StandInSearch {
         // While anyone answers, new guards can be drawn, and no peer is needed that the router has only heard of.
         List<Contact> candidates = proxies.possibleStandIns(heardAny ? List.of() : knownPeers.get()).stream()
                 .filter(peer -> ofAnyRole || !hasHadEnough || !proxies.mayBeFarEnd(peer))
+                .filter(ofAnyRole ? _ -> true : proxies.sparesCalls(hasHadEnough ? knownPeers.get() : List.of()))
                 .toList();
         tried.retainAll(new HashSet<>(candidates));
-        if (tried.size() == candidates.size()) {
-            tried.clear();
-            sweep = 0;
-        }
+        if (tried.size() == candidates.size()) tried.clear();
         List<Contact> drawn = env.sample(candidates, candidates.size()).stream()
                 .filter(peer -> !tried.contains(peer))
                 .sorted(Comparator.comparing(proxies::mayBeFarEnd))
-                .limit(Math.max(sweep, Proxies.WANTED))
+                .limit(Proxies.WANTED)
                 .toList();
         tried.addAll(drawn);
-        sweep = Math.min(2 * sweep, WIDEST_SWEEP);
         return drawn;
     }
 }

@@ -8,7 +8,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.link.Contact;
@@ -60,7 +59,7 @@ public final class CircuitManager {
     private final Map<TunnelObserver.BuildResult, Long> results = new EnumMap<>(TunnelObserver.BuildResult.class);
 
     /** Null unless this router is a source's or a desk's. */
-    private @Nullable Set<Contact> cardsOfVisit;
+    private @Nullable Supplier<List<Contact>> witnesses;
 
     public CircuitManager(Environment env, Internet internet, Links links, RelayList relays) {
         this.env = env;
@@ -125,6 +124,11 @@ public final class CircuitManager {
         return roles().allow(relay, RelayRoles.Role.FAR_END);
     }
 
+    /** See {@link RelayRoles#mayBeAnyonesFarEnd}. */
+    public boolean mayBeAnyonesFarEnd(Contact relay) {
+        return roles().mayBeAnyonesFarEnd(relay);
+    }
+
     /** Whether a circuit ends in this relay's subnet, or one that was built lately did. */
     public boolean wasFarEnd(Contact relay) {
         long subnet = internet.subnet(relay.endpoint());
@@ -156,9 +160,9 @@ public final class CircuitManager {
         selector.avoidHoldersAsFarEnds(holders);
     }
 
-    /** See {@link Tunnels#sawVisitBegin}. The set may grow. */
-    public void beginVisitThrough(Set<Contact> cards) {
-        cardsOfVisit = cards;
+    /** See {@link Tunnels#couldUnmask}. The witnesses are those that see this router's address, or lately did. */
+    public void hideCallsFrom(Supplier<List<Contact>> witnesses) {
+        this.witnesses = witnesses;
     }
 
     /** See {@link GuardSet#allowUnderLoad}. */
@@ -194,10 +198,14 @@ public final class CircuitManager {
         return links.queueDelayMillis(Link.Priority.EXPEDITED) >= CoDel.TARGET_MILLIS;
     }
 
-    boolean sawVisitBegin(Contact router) {
-        return cardsOfVisit != null
-                && Stream.concat(cardsOfVisit.stream(), guards.first().stream())
-                        .anyMatch(witness -> roles().countsAs(witness, router));
+    /** While a witness may be a far end of the peer, and so see it answer, no call is safe through anyone. */
+    boolean couldUnmask(Contact router) {
+        if (witnesses == null) return false;
+        List<Contact> firstGuards =
+                guards.first().stream().map(Contact::withoutZeroRttKey).toList();
+        return witnesses.get().stream()
+                .anyMatch(witness -> roles().countsAs(witness, router)
+                        || (mayBeAnyonesFarEnd(witness) && !firstGuards.contains(witness)));
     }
 
     boolean isUplinkFull() {

@@ -17,10 +17,10 @@ public interface Tunnels {
     boolean mayBeGuard(Contact floodfill);
 
     /**
-     * Whether this router counts as one that has seen a source or a desk start, as its card or guard. Those call their
-     * newsroom seconds later, so that router should see nothing of the call.
+     * Whether a source or a desk must show this router nothing of a call, even if there is no other way. They call
+     * seconds after they start, so whoever has seen the start could match the two.
      */
-    default boolean sawVisitBegin(Contact router) {
+    default boolean couldUnmask(Contact router) {
         return false;
     }
 

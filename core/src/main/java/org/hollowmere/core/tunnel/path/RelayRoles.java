@@ -82,7 +82,7 @@ public final class RelayRoles {
                 .count();
         return oneOfEachSubnet.stream()
                 .sorted(Comparator.comparingLong(relay -> position(relay, internet)))
-                .limit(Math.max(fewest, Math.min(belowUsualBound, oneOfEachSubnet.size() * 2L / 3)))
+                .limit(Math.max(fewest, Math.min(belowUsualBound, oneOfEachSubnet.size() / 2)))
                 .toList();
     }
 
@@ -135,6 +135,11 @@ public final class RelayRoles {
             case MIDDLE -> position(relay) < farEndsFrom || farEndsAreMiddles;
             case FAR_END -> position(relay) >= farEndsFrom;
         };
+    }
+
+    /** Also true of the upper half of the margin, since another router may list other relays, or keep an older path. */
+    public boolean mayBeAnyonesFarEnd(Contact relay) {
+        return position(relay) >= midpoint;
     }
 
     /** Whether a path that was drawn under earlier bounds may stay in use. */

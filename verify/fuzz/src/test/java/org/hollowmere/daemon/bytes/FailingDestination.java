@@ -47,6 +47,11 @@ final class FailingDestination implements Destination, Aliases {
     }
 
     @Override
+    public boolean lacksSafeRoute() {
+        return false;
+    }
+
+    @Override
     public Aliases aliases() {
         return this;
     }
