@@ -16,6 +16,7 @@ import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -223,8 +224,10 @@ final class BackupDepositor {
     }
 
     private boolean addExtraHolder(Contact relay) {
+        // A dial that is under way may have begun while our line was down, so its failure proves nothing.
+        long dialledAt = links.dialled(relay) == null ? env.now() : Timers.NEVER;
         Link link = links.dial(relay);
-        if (link != null && extraHolders.putIfAbsent(link, new Holder(relay, env.now())) == null) link.hold();
+        if (link != null && extraHolders.putIfAbsent(link, new Holder(relay, dialledAt)) == null) link.hold();
         return link != null;
     }
 
