@@ -17,6 +17,8 @@ So that this is rare, cards are drawn from the lower half of the list, and no li
 
 A testnet whose cards are all at one IP address refuses nothing. That machine sees every call anyway, and its random ports would make every few testnets unusable.
 
+On real processes, among twenty relays, `tip send` took under 3 s with a list of all, and 4 to 7 s with half of them dead. Of six lists of three cards, one was refused, after 1 s.
+
 **Rejected.** Beginning through one card would save most short lists, but a lone proxy chooses who seems alive and whose clocks count. Telling the host which endpoints to avoid would tell it the source's cards.
 
 **Cost.**

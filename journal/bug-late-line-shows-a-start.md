@@ -15,4 +15,6 @@ In the same run on real processes, the two hosts sent to ten relays each, as at 
 
 **Cost.** The sweep begins 2 s sooner, and 255 peers take 25 s where they took 20. A list of under 128 is gone through two or three times, since a packet may be lost. In a longer one, a lone survivor whose packet is lost is found only by the slow search that follows.
 
+**Simulated,** with the cures for holders. `sim --explore --seed 101000000` failed none of 120 seeds with `--unlisted`, and none of 100 without. No restart took over 25 s.
+
 **Elsewhere.** Those that are tried within a round trip of the line's return [still see it](bug-few-see-every-restart.md). So do the cards of a router that has no guards yet, as at any first start.
