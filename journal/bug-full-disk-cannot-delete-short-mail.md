@@ -10,4 +10,6 @@
 
 **Fix.** A row counts as a page more than its data. `manyShortMessagesAreDeletedOnADiskWithLittleRoomForAJournal` failed before.
 
+**Rerun.** The tester's script now passes on a real full disk.
+
 **Cost.** On a full disk there is a sync for every 64 messages.

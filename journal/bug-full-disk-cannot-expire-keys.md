@@ -10,4 +10,6 @@
 
 **Fix.** If that transaction fails, keys are deleted by ranges of 2,048. If that fails too, mail is stored all the same. `keysExpireOnADiskWithLittleRoomForAJournal` and `mailIsStoredEvenIfKeysCannotExpire` failed before; a trigger stands in for the full disk.
 
+**Rerun.** The tester's script now passes on a real full disk.
+
 **Cost.** On such a disk the hourly sweep has one sync for each range with an old key.

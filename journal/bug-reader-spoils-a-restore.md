@@ -14,4 +14,6 @@ And a change fails if the file's count of changes has gone back, so a copy that 
 
 `aReaderDoesNotStartAnEmptyMailboxWhileItsFileIsBeingRestored`, `aMailboxComesOnlineByItselfWhenItsFileIsBack` and `nothingIsConfirmedInACopyThatWasWrittenOverTheOpenFile` failed before. The two tests of an empty start now give that consent first, and `aLostMailFileIsReported` waits for its report, which now comes from the disk's thread.
 
+**Rerun.** The tester's script now passes, with `cp` and with `mv`.
+
 **Cost.** A mailbox that has lost its file needs a person.

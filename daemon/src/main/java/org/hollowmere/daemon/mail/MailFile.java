@@ -91,7 +91,8 @@ final class MailFile {
         return new Problem(
                 "The mail in " + file + " is damaged: " + failure.getMessage() + ".",
                 "The mailbox is offline, and the file has been left as it is. Move it away, with any -journal or -wal file"
-                        + " beside it. Then put a backup in its place, or start empty.");
+                        + " beside it. Then put a backup in its place, or start empty. If one message is named, first see"
+                        + " docs/application-socket.md for how to keep the others.");
     }
 
     static void execute(Connection database, String... commands) throws SQLException {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +90,24 @@ class MailboxesTest {
 
         Files.writeString(file, backup, ISO_8859_1);
 
+        assertThat(openNow().store().read(0)).hasSize(1);
+    }
+
+    @Test
+    void aMailboxThatWasFoundDamagedStaysOfflineUntilTheDamagedMessageIsDeleted() throws Exception {
+        try (var store = new MailStore(file, QUOTA)) {
+            store.store(List.of(arrival(0, "meet at nine"), arrival(1, "intact")), 0);
+        }
+        Files.writeString(file, Files.readString(file, ISO_8859_1).replace("nine", "five"), ISO_8859_1);
+        Mailbox damaged = openNow();
+        daemon.loop().execute(() -> damaged.attach(new FakeReader()).proceed());
+        Run.await("its file to be closed", () -> descriptors() == 0);
+
+        assertThatThrownBy(this::openNow).hasMessageContaining("id 1");
+
+        try (var operator = DriverManager.getConnection("jdbc:sqlite:" + file)) {
+            MailFile.execute(operator, "DELETE FROM letters WHERE id = 1");
+        }
         assertThat(openNow().store().read(0)).hasSize(1);
     }
 
