@@ -77,6 +77,19 @@ class Page:
         control = self.find(selector)
         control.send_keys(Keys.SPACE if control.get_attribute("type") == "checkbox" else Keys.ENTER)
 
+    def assert_enter_posts_nothing(self, checkbox):
+        """A browser takes Enter on a checkbox for a press of its form's first button."""
+        self.browser.execute_script("""
+            const real = fetch;
+            window.posted = [];
+            window.fetch = (url, init) => {
+                if (init.method === "POST" && !/^(draft|active)/.test(url)) posted.push(url);
+                return real(url, init);
+            };""")
+        self.find(checkbox).send_keys(Keys.ENTER)
+        posted = self.browser.execute_async_script("setTimeout(() => arguments[0](posted), 1000)")
+        assert posted == [], posted
+
     def attach(self, *files):
         self.find("#files").send_keys("\n".join(map(str, files)))
         self.wait(lambda: self.find("#send").is_enabled() and all(file.name in self.text() for file in files))

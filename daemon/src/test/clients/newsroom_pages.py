@@ -98,6 +98,12 @@ def comments_hold_files_back(page, photo):
         page.wait(lambda: len(page.all("#attached > li")) == left)
 
 
+def enter_on_a_choice_does_nothing(page):
+    page.press("#attached summary")
+    page.assert_enter_posts_nothing("[name=own-name]")
+    page.press("#attached summary")
+
+
 def first_visit(files):
     """The program is killed in mid-upload."""
     with source("--up-kbit", "2000") as page:
@@ -107,6 +113,7 @@ def first_visit(files):
         assert "give away where you were, your name" in page.text(), page.text()
         page.type("#text", TIP)
         page.look("source-write")
+        enter_on_a_choice_does_nothing(page)
         page.attach(*files[1:])
         assert page.text().count(AUTHOR) == 3, page.text()
 
@@ -294,6 +301,7 @@ def answer(files):
         assert page.value("#text") == REPLY
         keeps_a_draft_whose_request_is_slow(page)
         page.attach(QUESTIONS)
+        enter_on_a_choice_does_nothing(page)
         page.press("#send")
         page.expect("Two hosts have confirmed it")
         assert page.value("#text") == ""
@@ -341,6 +349,8 @@ def read_reply(phrase):
         page.press("#send")
         page.expect("It had no files")
         page.type("#text", UNSENT)
+        page.attach(QUESTIONS)
+        enter_on_a_choice_does_nothing(page)
         page.press("article button")
         page.expect("No reply is waiting")
         assert page.value("#text") == UNSENT

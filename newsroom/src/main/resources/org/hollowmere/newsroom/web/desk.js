@@ -46,8 +46,6 @@ byId("threads")?.addEventListener("click", ({ target, shiftKey }) => {
 byId("threads")?.addEventListener("keydown", (event) => {
   const { target, key } = event;
   const row = target.closest(".threads > li");
-  // Enter would press the form's first button, whatever that does.
-  if (key === "Enter" && target.type === "checkbox") event.preventDefault();
   if (key === "Delete") byId("delete")?.click();
   const next = { ArrowDown: row?.nextElementSibling, ArrowUp: row?.previousElementSibling }[key];
   if (!next) return;

@@ -150,6 +150,7 @@ document.addEventListener("submit", async (event) => {
   if (event.defaultPrevented || checked) return;
   event.preventDefault();
   const { target: form, submitter } = event;
+  if (submitter?.getAttribute("formmethod") === "dialog") return; // See default-button.mustache.
   if (busy && form.id !== "leave") return;
   busy = true;
   const notice = byId("busy");
