@@ -647,6 +647,172 @@ class SendingAgainTest {
     }
 
     @Test
+    void aTipThatWasStoredBeforeTheProgramWasKilledBecomesTheLastWordAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            sendAndDie(newsroom, source, "stop");
+            newsroom.send(source, "publish");
+            newsroom.sync(ada);
+            transcript(ada, source, root.resolve("before"));
+            newsroom.send(source, "stop", FILE);
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("publish", "stop");
+            assertThat(ada.inbox().threads().getFirst().unread()).isOne();
+            assertThat(transcript(ada, source, root.resolve("after"))).contains("sent this message 2 times");
+            assertThat(root.resolve("after").resolve(FILE.name())).hasBinaryContent(FILE.bytes());
+            assertThat(newsroom.visit(source).unfinished()).isEmpty();
+        }
+    }
+
+    @Test
+    void alsoIfTheOtherTipWasWrittenInTheSameVisit(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            sendAndDie(newsroom, source, "stop");
+            SourceSession visit = newsroom.visit(source);
+            visit.send("publish", List.of(), QUIET);
+            visit.send("stop", List.of(FILE), QUIET);
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("publish", "stop");
+        }
+    }
+
+    @Test
+    void alsoIfTheOtherTipIsOnASilentHost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            sendAndDie(newsroom, source, "stop");
+            cutOff(newsroom, 2);
+            newsroom.send(source, "publish");
+            newsroom.sync(ada);
+            cutOff(newsroom, 1);
+            newsroom.send(source, "stop", FILE);
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("publish", "stop");
+        }
+    }
+
+    @Test
+    void alsoIfItHasBeenAnswered(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            sendAndDie(newsroom, source, "Yes");
+            reply(newsroom, ada, source, "May we print it?");
+            newsroom.send(source, "Yes", FILE);
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("May we print it?", "Yes");
+        }
+    }
+
+    @Test
+    void aRepeatThatWasKilledTooIsNotSealedAThirdTime(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            sendAndDie(newsroom, source, "stop");
+            newsroom.send(source, "publish");
+            sendAndDie(newsroom, source, "stop");
+
+            assertThat(newsroom.visit(source).send("stop", List.of(FILE), QUIET).describe())
+                    .contains("had already arrived");
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("publish", "stop");
+        }
+    }
+
+    @Test
+    void anEqualTipIsNewOnceTheFirstHasItsSecondReceipt(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceSession visit = newsroom.visit(source);
+            SourceSession.Sent first = sendWhileAHostIsAway(newsroom, visit, "Yes");
+            assertThat(visit.recount(first).copies()).isEqualTo(2);
+            visit.send("Yes", List.of(), QUIET);
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("Yes", "Yes");
+        }
+    }
+
+    @Test
+    void orOnceTheSourceHasSeenAnotherReply(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            SourceSession visit = newsroom.visit(source);
+            sendWhileAHostIsAway(newsroom, visit, "Yes");
+            newsroom.connect(ada).reply(source.thread().id(), "May we print it?");
+            visit.read();
+            visit.send("Yes", List.of(), QUIET);
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada))
+                    .containsOnlyOnce("May we print it?")
+                    .hasSize(4)
+                    .endsWith("Yes");
+        }
+    }
+
+    @Test
+    void untilThenTheSourceIsToldThatItHadAlreadyArrived(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceSession visit = newsroom.visit(source);
+            sendWhileAHostIsAway(newsroom, visit, "Yes");
+            visit.read();
+
+            assertThat(visit.send("Yes", List.of(), QUIET).describe()).contains("had already arrived");
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("Yes");
+        }
+    }
+
+    @Test
+    void anEqualTipIsNewOnceATipThatSeemedToFailHasBeenAnswered(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceSession visit = newsroom.visit(source);
+            sendWithoutReceipts(newsroom, visit, "Yes");
+            reply(newsroom, ada, source, "May we print it?");
+            visit.read();
+            visit.send("Yes", List.of(), QUIET);
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("Yes", "May we print it?", "Yes");
+        }
+    }
+
+    @Test
+    void butAReplyToAnEarlierTipDoesNotDoubleIt(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            SourceSession visit = newsroom.visit(source);
+            reply(newsroom, ada, source, "Thank you");
+            sendWithoutReceipts(newsroom, visit, "more");
+            visit.read();
+            visit.send("more", List.of(), QUIET);
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "Thank you", "more");
+        }
+    }
+
+    @Test
     void aFileThatChangesBeforeItIsEncryptedIsNotSentAsWhatItWas(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
@@ -707,6 +873,32 @@ class SendingAgainTest {
         newsroom.awaitCaughtUp();
         newsroom.sync(desk);
         return source;
+    }
+
+    private static SourceSession.Sent sendWhileAHostIsAway(FakeNewsroom newsroom, SourceSession visit, String text)
+            throws Exception {
+        newsroom.stop(2);
+        visit.allowProvisional(true);
+        SourceSession.Sent sent = visit.send(text, List.of(), QUIET);
+        assertThat(sent.copies()).isOne();
+        newsroom.start(2);
+        newsroom.awaitCaughtUp();
+        return sent;
+    }
+
+    /** Both hosts store the tip, and say that they could not. */
+    private static void sendWithoutReceipts(FakeNewsroom newsroom, SourceSession visit, String text) throws Exception {
+        var failed = new Response.Refused(Response.Refusal.STORAGE_FAILED);
+        for (int host = 1; host <= 2; host++)
+            newsroom.tamper(host, (request, honest) -> request instanceof Request.Put ? failed : honest);
+        assertThatThrownBy(() -> visit.send(text, List.of(), QUIET)).hasMessageContaining("may have arrived");
+        for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
+    }
+
+    private static void reply(FakeNewsroom newsroom, JournalistStore desk, SourceKeys source, String text)
+            throws Exception {
+        newsroom.sync(desk);
+        assertThat(newsroom.connect(desk).reply(source.thread().id(), text)).isEqualTo(2);
     }
 
     private static void cutOff(FakeNewsroom newsroom, int host) throws Exception {

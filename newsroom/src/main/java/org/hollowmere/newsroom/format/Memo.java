@@ -22,6 +22,11 @@ public record Memo(int number, long textTag, @Nullable ItemId files) {
                 : new Memo(tip.number(), files.key().tagOf(tip.text(), tip.attachments()), files.item(newsroom));
     }
 
+    /** Whether both have the same text and files. It cannot be told of tips without files. */
+    public boolean saysTheSameAs(Memo other) {
+        return files != null && files.equals(other.files) && textTag == other.textTag;
+    }
+
     static Memo read(WireReader in) throws Malformed {
         int number = Encoding.number(in);
         long textTag = in.i64();

@@ -43,7 +43,8 @@ import org.hollowmere.node.problem.Problem;
  * @param tipsStored how many of those a host has, with all of their files
  * @param nextNumber for the source's next tip; less than {@code tips} if some have the same number
  * @param resumable the stored tips whose files still have a note, because their sending was not seen to end
- * @param tipsWithFiles the day of each
+ * @param lastTips the stored tips that have the highest number, unless a tip or a reply is known to follow them
+ * @param finishedWithFiles the day of each stored tip with files that is not resumable
  * @param complete false if a host did not answer or had not caught up, so that there may be more
  * @param warnings what the source must be shown beside the replies
  */
@@ -54,19 +55,34 @@ public record SourceThread(
         int nextNumber,
         List<ResumeNote> notes,
         Map<Memo, Item> resumable,
-        Map<ItemId, Integer> tipsWithFiles,
+        List<Memo> lastTips,
+        Map<ItemId, Integer> finishedWithFiles,
         boolean complete,
         List<String> warnings) {
     static final SourceThread NONE =
-            new SourceThread(List.of(), 0, 0, 0, List.of(), Map.of(), Map.of(), true, List.of());
+            new SourceThread(List.of(), 0, 0, 0, List.of(), Map.of(), List.of(), Map.of(), true, List.of());
 
     /** With {@code afterGap}, the reply before this one has expired, been deleted or been withheld. */
-    public record Reply(ItemId id, String from, Letter letter, Tombstone tombstone, boolean afterGap) {}
+    public record Reply(ItemId id, String from, Letter letter, Tombstone tombstone, boolean afterGap) {
+        /** Whether its author had the tip of that number. */
+        boolean follows(int tip) {
+            return letter.answers() > tip;
+        }
+    }
 
     /** While only stale hosts answer. */
     static SourceThread unread() {
         return new SourceThread(
-                List.of(), 0, 0, 0, List.of(), Map.of(), Map.of(), false, List.of(Text.of("source_incomplete")));
+                List.of(),
+                0,
+                0,
+                0,
+                List.of(),
+                Map.of(),
+                List.of(),
+                Map.of(),
+                false,
+                List.of(Text.of("source_incomplete")));
     }
 
     static SourceThread fetch(HostGroup hosts, DirectoryView view, SourceKeys keys) throws Problem {
@@ -95,13 +111,13 @@ public record SourceThread(
                 Text.of("source_tips", tips) + (complete ? " " + Text.of("source_tips_stored", tipsStored) : ""));
     }
 
-    /** A stored tip with the same text and files, whatever its number. */
-    Optional<Item> storedCopyOf(Memo tip) {
-        return resumable.entrySet().stream()
-                .filter(stored -> stored.getKey().textTag() == tip.textTag()
-                        && Objects.equals(stored.getKey().files(), tip.files()))
-                .map(Map.Entry::getValue)
-                .findFirst();
+    /**
+     * A resumable tip with the same text and files, if nothing can have been written after it. Otherwise the source may
+     * mean to have the last word, which takes another letter. A desk shows the two as one.
+     */
+    Optional<Item> lastWordEqualTo(Memo tip) {
+        if (!complete || !lastTips.stream().allMatch(tip::saysTheSameAs)) return Optional.empty();
+        return lastTips.stream().map(resumable::get).filter(Objects::nonNull).findFirst();
     }
 
     boolean linksAnotherText(ItemId files, long textTag) {
@@ -203,6 +219,10 @@ public record SourceThread(
             nextNumber = Math.max(nextNumber, letter.answers());
         }
 
+        private boolean isLast(int tip) {
+            return Letter.after(tip) == nextNumber && replies.stream().noneMatch(reply -> reply.follows(tip));
+        }
+
         List<ItemId> filesOfTips() {
             return tips.stream().map(Memo::files).filter(Objects::nonNull).toList();
         }
@@ -242,6 +262,7 @@ public record SourceThread(
                     .map(note -> note.files().item(keys.newsroom()))
                     .collect(Collectors.toSet());
             withFiles.keySet().removeIf(tip -> !noted.contains(tip.files()));
+            withFiles.values().forEach(resumable -> daysWithFiles.remove(resumable.id()));
             return new SourceThread(
                     ordered,
                     nextNumber + repeatedNumbers,
@@ -249,6 +270,7 @@ public record SourceThread(
                     nextNumber,
                     List.copyOf(notes),
                     withFiles,
+                    tips.stream().filter(tip -> isLast(tip.number())).toList(),
                     daysWithFiles,
                     complete && today.clocksAgree(),
                     warnings);
