@@ -90,6 +90,7 @@ public final class WebRequest {
     }
 
     public void page(String template, Map<String, Object> values, @Nullable Problem problem) throws IOException {
+        if (failIfDownload()) return;
         values.putIfAbsent("title", Text.of("title_" + template.replace('/', '_')));
         values.put("instance", instance);
         values.put("problem", problem == null ? false : describe(problem));
@@ -112,6 +113,7 @@ public final class WebRequest {
 
     /** After a change, so that reloading the page does not make it again. */
     public void redirect(String relative) throws IOException {
+        if (failIfDownload()) return;
         exchange.getResponseHeaders().set("Location", "./" + relative);
         exchange.sendResponseHeaders(303, -1);
     }
@@ -135,6 +137,13 @@ public final class WebRequest {
 
     public static Map<String, Object> describe(Problem problem) {
         return Json.object("what", problem.what(), "hint", problem.hint());
+    }
+
+    /** A browser saves whatever a link to a file leads to, and a page has the phrase or the letters in it. */
+    private boolean failIfDownload() throws IOException {
+        if (!route().equals("GET file")) return false;
+        exchange.sendResponseHeaders(404, -1);
+        return true;
     }
 
     private static Map<String, List<String>> parse(String form) throws IOException {

@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,8 +22,10 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.newsroom.Polling;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.journalist.DeskPages;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.source.SourcePages;
+import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.UdpSocket;
 import org.junit.jupiter.api.Test;
 
@@ -87,6 +90,22 @@ class LocalSiteTest {
         try (var site = new LocalSite(0, new SourcePages(NOWHERE, ""))) {
             assertThat(curl(site.revealUrl() + "invitation", "-d", "invitation=" + INVITATION.link()))
                     .contains("knows no routers", INVITATION.link());
+        }
+    }
+
+    @Test
+    void aLinkToAFileThatIsNotThereLeadsToNoPageThatABrowserWouldSave() throws Exception {
+        var locked = new DeskPages(
+                _ -> {
+                    throw Text.problem("stopped");
+                },
+                Duration.ofMinutes(1));
+        for (LocalSite.Pages pages : List.of(new SourcePages(NOWHERE, ""), locked)) {
+            try (var site = new LocalSite(0, pages)) {
+                assertThat(curl(site.revealUrl() + "file?letter=00&number=0", "-L"))
+                        .startsWith("HTTP/1.1 404")
+                        .doesNotContain("<html");
+            }
         }
     }
 
