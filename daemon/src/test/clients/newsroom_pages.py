@@ -267,6 +267,24 @@ def keeps_a_draft_whose_request_is_slow(page):
     page.wait(lambda: page.value("#text") == REPLY or page.browser.refresh())
 
 
+def keeps_a_draft_that_is_typed_without_a_pause(page):
+    page.browser.execute_script("""
+        const box = document.getElementById("text");
+        const typing = setInterval(() => {
+            box.value += "x";
+            box.dispatchEvent(new Event("input"));
+        }, 20);
+        const real = fetch;
+        window.fetch = (url, init) => {
+            if (url.startsWith("draft")) {
+                clearInterval(typing);
+                window.savedWhileTyping = true;
+            }
+            return real(url, init);
+        };""")
+    page.wait(lambda: page.browser.execute_script("return window.savedWhileTyping"))
+
+
 def updates_itself_after_a_failed_request(page):
     page.browser.execute_script("""
         const real = fetch;
@@ -299,6 +317,7 @@ def answer(files):
         page.press(".threads a")
         page.expect(TIP)
         assert page.value("#text") == REPLY
+        keeps_a_draft_that_is_typed_without_a_pause(page)
         keeps_a_draft_whose_request_is_slow(page)
         page.attach(QUESTIONS)
         enter_on_a_choice_does_nothing(page)
