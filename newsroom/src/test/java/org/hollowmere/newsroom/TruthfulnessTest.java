@@ -13,8 +13,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.FilesLink;
@@ -27,6 +30,7 @@ import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;
+import org.hollowmere.newsroom.rpc.Timeouts;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.ConversationSite;
 import org.hollowmere.newsroom.source.ReplyExport;
@@ -34,6 +38,7 @@ import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.LocalSite;
+import org.hollowmere.node.problem.Problem;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -429,6 +434,67 @@ class TruthfulnessTest {
                 assertThat(get(site, file)).isEqualTo(FILE.bytes());
                 assertThat(get(site, "")).asString(UTF_8).isEqualTo("[]");
             }
+        }
+    }
+
+    @Test
+    void aCountOfTipsThatWasBegunBeforeATipWasSentIsNotShownAfterIt(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "first");
+            try (var site = new LocalSite(0, new ConversationSite(newsroom.visit(source)))) {
+                assertThat(get(site, "tips")).asString(UTF_8).contains(Text.of("source_tips", 1));
+                var looking = new CompletableFuture<Void>();
+                var pressed = new CompletableFuture<Void>();
+                newsroom.network.tap = (_, _, request) -> {
+                    if (!(newsroom.parse(request) instanceof Request.ListBoxes)) return;
+                    looking.complete(null);
+                    pressed.join();
+                };
+                var look = new FutureTask<>(() -> post(site, "check"));
+                Thread.startVirtualThread(look);
+                looking.get();
+                post(site, "send?scripted=yes&attempt=1&text=second");
+                pressed.complete(null);
+                look.get();
+                Polling.await(
+                        "the tip",
+                        () -> post(site, "step?scripted=yes&attempt=1").contains("\"done\""));
+
+                assertThat(get(site, "tips")).asString(UTF_8).doesNotContain(Text.of("source_tips", 1));
+            }
+        }
+    }
+
+    @Test
+    void aTipWhoseSendingWasCancelledIsNotLaterCalledUnsent(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            newsroom.stop(2);
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            var cancelled = new FutureTask<>(() -> visit.send("tip", List.of(), (stage, _, _) -> {
+                if (stage == Upload.Stage.COPYING) Thread.currentThread().interrupt();
+            }));
+            Thread.startVirtualThread(cancelled);
+            assertThatThrownBy(cancelled::get).hasCauseInstanceOf(Problem.class);
+            Timeouts usual = newsroom.network.timeouts;
+            newsroom.network.timeouts =
+                    new Timeouts(usual.retry(), usual.retry(), Duration.ofSeconds(2), usual.outage());
+            newsroom.network.services.clear();
+            newsroom.network.offline = true;
+
+            assertThatThrownBy(() -> visit.send("tip", List.of(), Upload.ProgressListener.NONE))
+                    .hasMessageStartingWith(Text.of("problem_not_sent_again"));
+        }
+    }
+
+    private static String post(LocalSite site, String path) throws Exception {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(URI.create(site.revealUrl() + path))
+                    .POST(HttpRequest.BodyPublishers.noBody())
+                    .build();
+            return client.send(request, HttpResponse.BodyHandlers.ofString()).body();
         }
     }
 

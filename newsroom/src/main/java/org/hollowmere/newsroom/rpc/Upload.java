@@ -116,9 +116,13 @@ public final class Upload {
 
     /** Returns how many hosts gave a receipt: at least one. Calling it again goes on where it stopped. */
     public static int store(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener) throws Problem {
-        int receipts = offer(hosts, item, chunks, listener);
-        if (receipts == 0) throw interruption(hosts);
-        return receipts;
+        try {
+            int receipts = offer(hosts, item, chunks, listener);
+            if (receipts == 0) throw interruption(hosts);
+            return receipts;
+        } catch (InterruptedIOException _) {
+            throw Text.problem("stopped");
+        }
     }
 
     /** What to say of an item that has no receipt. */
@@ -126,12 +130,17 @@ public final class Upload {
         return Text.problem(hosts.network().isOffline() ? "interrupted_here" : "interrupted");
     }
 
-    /** Like {@link #store}, but returns 0 if the item may have arrived without a receipt. */
+    /** Like {@link #store}, but returns 0 if the item may have arrived without a receipt, as it may after an interrupt. */
     public static int offer(HostGroup hosts, Item item, ProgressListener listener) throws Problem {
-        return offer(hosts, item, _ -> new byte[0], listener);
+        try {
+            return offer(hosts, item, _ -> new byte[0], listener);
+        } catch (InterruptedIOException _) {
+            return 0;
+        }
     }
 
-    private static int offer(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener) throws Problem {
+    private static int offer(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener)
+            throws Problem, InterruptedIOException {
         var receipts = new Receipts(hosts, List.of(item.id()));
         Upload first = run(hosts, item, chunks, listener);
         Map<Address, Long> signed = first.signers();
@@ -147,7 +156,8 @@ public final class Upload {
         return othersMayCount ? Math.max(copies, receipts.count()) : copies;
     }
 
-    private static Upload run(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener) throws Problem {
+    private static Upload run(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener)
+            throws Problem, InterruptedIOException {
         var upload = new Upload(hosts, item, chunks);
         var tasks = new ArrayList<Task>();
         try (var proof = new ProofSearch(item.id(), ProofOfWork.baseEffort(item))) {
@@ -155,8 +165,6 @@ public final class Upload {
                     tasks.add(Platform.current().start(() -> upload.storeAt(address, replica, proof))));
             while (!upload.isOver(listener)) Futures.sleep(POLL);
             return upload;
-        } catch (InterruptedIOException _) {
-            throw Text.problem("stopped");
         } finally {
             upload.over = true;
             tasks.forEach(Task::interrupt);

@@ -92,7 +92,9 @@ final class ConversationPage implements AutoCloseable {
         composer.close();
     }
 
-    private void send(String text, List<Attachment> files, Upload.ProgressListener listener) throws Problem {
+    /** Never during a {@link #look}, whose count of tips would lack this one. */
+    private synchronized void send(String text, List<Attachment> files, Upload.ProgressListener listener)
+            throws Problem {
         lastSent = null;
         readSinceSending = false;
         lastSent = session.send(text, files, listener);
@@ -118,21 +120,27 @@ final class ConversationPage implements AutoCloseable {
                 throw new IOException(e);
             }
         }
-        throw Text.problem("file_not_fetched");
+        Problem gone = Text.problem("file_not_fetched");
+        lostFile = gone.what() + " " + gone.hint();
+        throw gone;
     }
 
     private void check(WebRequest request) throws IOException, Problem {
         if (composer.isSending()) throw Text.problem("already_sending");
+        look(request.field("delete"), request.field("abandon"));
+        request.redirect("");
+    }
+
+    private synchronized void look(String replyToDelete, String uploadToAbandon) throws Problem {
         for (SourceThread.Reply reply : replies()) {
-            if (Encoding.hex(reply.id()).equals(request.field("delete"))) session.delete(reply);
+            if (Encoding.hex(reply.id()).equals(replyToDelete)) session.delete(reply);
         }
         for (UnfinishedUpload upload : session.unfinished()) {
-            if (upload.id().equals(request.field("abandon"))) session.abandon(upload);
+            if (upload.id().equals(uploadToAbandon)) session.abandon(upload);
         }
         read();
         SourceSession.Sent sent = lastSent;
         lastSent = sent != null && sent.copies() < 2 ? session.recount(sent) : null;
-        request.redirect("");
     }
 
     private static Map<String, Object> describe(SourceThread.Reply reply) {

@@ -1,11 +1,12 @@
 package org.hollowmere.newsroom.source;
 
 import java.io.IOException;
+import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.newsroom.web.WebRequest;
 import org.hollowmere.node.problem.Problem;
 
-/** A {@link ConversationPage} without the router that {@link SourcePages} would start. It shows only its warnings. */
+/** A {@link ConversationPage} without the router that {@link SourcePages} would start. It shows only its warnings, and its count of tips. */
 public final class ConversationSite implements LocalSite.Pages {
     private final ConversationPage page;
 
@@ -22,6 +23,8 @@ public final class ConversationSite implements LocalSite.Pages {
                         200,
                         "text/plain; charset=utf-8",
                         String.valueOf(page.describe().get("warnings")));
+            else if (request.route().equals("GET tips"))
+                request.json(Json.object("tips", String.valueOf(page.describe().get("tips"))));
             else page.serve(request);
         } catch (Problem e) {
             throw new IOException(e);
