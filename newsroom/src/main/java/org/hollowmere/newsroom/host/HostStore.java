@@ -44,6 +44,7 @@ public final class HostStore implements Closeable {
     private static final int FILES = Item.Kind.FILES.ordinal();
     private static final String UNFETCHED = "fetched = 0 AND tombstone IS NULL";
     private static final int CACHED_ITEMS = 8;
+    private static final int SAMPLED_BODIES = 16;
 
     /** Chunks take space as they come, so that filling a host takes an upload as well as a proof. */
     private static final String BYTES_STORED = "size - max(0, chunk_bytes - chunks * " + Manifest.SEALED_CHUNK + ")";
@@ -61,6 +62,15 @@ public final class HostStore implements Closeable {
             ItemId item,
             int chunks,
             @Nullable Deletion deletion) {}
+
+    /** Nothing in the file verifies, so the key that it is checked with may be what is wrong. It is left as it is. */
+    static final class NotOurs extends IOException {
+        private static final long serialVersionUID = 1;
+
+        NotOurs() {
+            super("nothing in it belongs to the newsroom of this host key");
+        }
+    }
 
     private record Body(long proof, byte[] bytes) {}
 
@@ -83,6 +93,12 @@ public final class HostStore implements Closeable {
 
     private Runnable onDamage = () -> {};
     private boolean hasFoundDamage;
+
+    /** A salvage has failed. Until one succeeds nothing is written, since that can spread the damage. */
+    private boolean needsSalvage;
+
+    private boolean needsReopening;
+
     private long position;
     private long fileBytes;
     private long letterBytes;
@@ -94,12 +110,9 @@ public final class HostStore implements Closeable {
         PrivateFiles.createDirectories(files.folder());
         try {
             database = open();
-        } catch (Database.Damaged e) {
+        } catch (Database.Damaged _) {
             hasFoundDamage = true;
-            replaceFile(fresh -> {
-                // It may not be a host's file at all, and is then left as it is.
-                if (!new Salvage(file, newsroom, files, fresh, 0).run()) throw e;
-            });
+            replaceFile();
             database = open();
         }
         try {
@@ -130,8 +143,8 @@ public final class HostStore implements Closeable {
     }
 
     synchronized void saveDirectory(byte[] bytes) throws IOException {
-        mend(() -> HostTables.saveDirectory(database, bytes));
         directory = bytes;
+        mend(() -> HostTables.saveDirectory(database, bytes));
     }
 
     synchronized Optional<State> state(ItemId id) throws IOException {
@@ -179,15 +192,10 @@ public final class HostStore implements Closeable {
                             row -> new Body(row.getLong(1), bytes(row, 2)),
                             id)
                     .orElseThrow(() -> new Database.Damaged("a body is missing"));
-            try {
-                Item item = Item.read(new WireReader(body.bytes), newsroom);
-                if (!item.id().equals(id)) throw new Malformed("its hash is wrong");
-                HostTables.checkRow(database, item);
-                return Optional.of(new Response.Found(body.proof, item));
-            } catch (Malformed _) {
-                forgetDamaged(id);
-                return Optional.empty();
-            }
+            Optional<Item> item = parse(id, body.bytes);
+            if (item.isPresent()) HostTables.checkRow(database, item.get());
+            else forgetDamaged(id);
+            return item.map(intact -> new Response.Found(body.proof, intact));
         });
     }
 
@@ -327,6 +335,7 @@ public final class HostStore implements Closeable {
 
     @Override
     public synchronized void close() throws IOException {
+        needsSalvage = needsReopening = false; // Or a late request would open it again.
         database.close();
     }
 
@@ -334,25 +343,48 @@ public final class HostStore implements Closeable {
         return Database.open(file, HostTables.VERSION, HostTables.SCHEMA);
     }
 
-    private void replaceFile(Database.Contents contents) throws IOException {
-        Database.replace(file, HostTables.VERSION, HostTables.SCHEMA, contents);
+    /** If it fails, the next request tries again. */
+    private void reopen() throws IOException {
+        needsReopening = true;
+        database.close();
+        database = open();
+        needsReopening = false;
+    }
+
+    private void replaceFile() throws IOException {
+        Database.replace(file, HostTables.VERSION, HostTables.SCHEMA, fresh -> {
+            boolean isOurs = new Salvage(file, newsroom, files, fresh, position).run();
+            if (directory != null) HostTables.saveDirectory(fresh, directory);
+            else if (!isOurs) throw new NotOurs();
+        });
     }
 
     /** Before anything is written, since writing to a damaged file can spread the damage. */
     private void checkAtStart() throws IOException {
         try {
             checkStructure();
+            if (directory == null && hasOnlyForeignBodies()) throw new NotOurs();
         } catch (IOException e) {
             // With no room for a salvage, what is intact can still be read. The scrubber tries again.
-            if (!hasFoundDamage) throw e;
+            if (!needsSalvage || e instanceof NotOurs) throw e;
             countBytes();
         }
         position = database.number("SELECT max(position) FROM items");
     }
 
+    /** With no directory to show whose file it is, another newsroom's items would be erased one by one as damaged. */
+    private boolean hasOnlyForeignBodies() throws IOException {
+        List<Boolean> verified = database.query(
+                "SELECT id, item FROM bodies LIMIT ?",
+                row -> parse(id(row, 1), bytes(row, 2)).isPresent(),
+                SAMPLED_BODIES);
+        return !verified.isEmpty() && !verified.contains(true);
+    }
+
     /** If the step meets damage, it is run again on a new database. */
     private <T> T mending(Step<T> step) throws IOException {
         try {
+            if (needsReopening) reopen();
             return step.run();
         } catch (Database.Damaged _) {
             salvage();
@@ -361,6 +393,7 @@ public final class HostStore implements Closeable {
     }
 
     private void mend(Database.Changes step) throws IOException {
+        if (needsSalvage) salvage();
         var _ = mending(() -> {
             step.make();
             return true;
@@ -368,32 +401,32 @@ public final class HostStore implements Closeable {
     }
 
     private void salvage() throws IOException {
+        boolean isRetry = needsSalvage;
+        needsSalvage = true;
         try {
             if (files.freeSpace() < Files.size(file)) throw new IOException("there is no room to mend its database");
             database.close();
             try {
-                replaceFile(fresh -> {
-                    var _ = new Salvage(file, newsroom, files, fresh, position).run();
-                    if (directory != null) HostTables.saveDirectory(fresh, directory);
-                });
+                replaceFile();
             } finally {
-                database = open();
+                reopen();
             }
             cache.clear();
             position = Math.max(position, database.number("SELECT max(position) FROM items"));
+            needsSalvage = false;
             reconcile();
         } finally {
-            reportDamage();
+            // Each report starts the copying again, which would at once lead back here.
+            if (!isRetry || !needsSalvage) reportDamage();
         }
     }
 
     /** If nothing else is damaged, this needs no room for a second database. */
     private void forgetDamaged(ItemId id) throws IOException {
+        if (needsSalvage) throw new Database.Damaged("an item is damaged");
         HostTables.checkStructure(database);
         try {
-            // It would otherwise refuse to change the damaged page.
-            database.close();
-            database = open();
+            reopen(); // It would otherwise refuse to change the damaged page.
             erase(List.of(id));
         } finally {
             reportDamage();
@@ -499,6 +532,15 @@ public final class HostStore implements Closeable {
     private void truncate(ItemId id, long chunks) throws IOException {
         database.update("UPDATE items SET chunks = ?, moved = expires WHERE id = ?", chunks, id);
         reportDamage();
+    }
+
+    private Optional<Item> parse(ItemId id, byte[] body) {
+        try {
+            return Optional.of(Item.read(new WireReader(body), newsroom))
+                    .filter(item -> item.id().equals(id));
+        } catch (Malformed _) {
+            return Optional.empty();
+        }
     }
 
     private Tombstone tombstoneOf(ItemId id, byte[] bytes) throws Malformed {

@@ -38,6 +38,12 @@ public final class HostedNewsroom {
                     "use the newsroom's mail in " + folder,
                     e,
                     "It is not damaged, and has been left as it is. Run that version until every desk has fetched it.");
+        } catch (HostStore.NotOurs e) {
+            throw Problem.cannot(
+                    "use the newsroom's mail in " + folder,
+                    e,
+                    "It has been left as it is. Check that " + keyFile + " is the right key. If it is, the folder is"
+                            + " damaged or another newsroom's: move it away, and the host copies from the others.");
         } catch (IOException e) {
             throw Problem.cannot(
                     "use the newsroom's mail in " + folder,

@@ -312,6 +312,9 @@ final class Vault implements Closeable {
             throw pastMending;
         } catch (IOException _) {
             // The disk may be full. What SQLite can read is shown, with a warning, and the next unlock tries again.
+            Database unmended = Database.open(file, VERSION, SCHEMA);
+            unmended.refuseChanges();
+            return unmended;
         }
         return Database.open(file, VERSION, SCHEMA);
     }

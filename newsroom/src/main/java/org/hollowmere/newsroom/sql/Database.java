@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
@@ -89,6 +90,7 @@ public final class Database implements Closeable {
     private final Scrubber scrubber;
     private boolean inTransaction;
     private boolean erasureFailed;
+    private boolean refusesChanges;
 
     /** At first the files may hold what a killed process, or an earlier version, deleted. */
     private boolean hasDeletedRows = true;
@@ -111,6 +113,7 @@ public final class Database implements Closeable {
             Files.deleteIfExists(journal);
             Platform.current().disk().publish(draft(file, version, schema, _ -> {}), file);
         }
+        eraseDraft(file.toRealPath());
         // What a killed process committed can be read at once, and will be vouched for, so it must be durable.
         if (Files.exists(journal)) Platform.current().disk().settle(journal);
         var database = new Database(file);
@@ -137,7 +140,7 @@ public final class Database implements Closeable {
         if (RollbackJournal.isHot(journal)) throw new IOException("a change to it is half done");
         Path draft = draft(file, version, schema, contents);
         try (var old = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            boolean hasOtherName = (int) Files.getAttribute(file, "unix:nlink") > 1; // It may be a backup's.
+            boolean hasOtherName = hasOtherName(file);
             if (Files.exists(journal)) {
                 try (var copies = FileChannel.open(journal, StandardOpenOption.WRITE)) {
                     overwrite(copies, journal);
@@ -146,7 +149,7 @@ public final class Database implements Closeable {
             Platform.current().disk().publish(draft, file);
             if (!hasOtherName) overwrite(old, file);
         } finally {
-            Files.deleteIfExists(draft);
+            eraseDraft(file);
         }
     }
 
@@ -195,7 +198,13 @@ public final class Database implements Closeable {
         return erasureFailed;
     }
 
+    /** For a file that is damaged and cannot be replaced yet. A change to it could erase rows that are intact. */
+    public void refuseChanges() {
+        refusesChanges = true;
+    }
+
     public void transaction(Changes changes) throws IOException {
+        if (refusesChanges) throw new Damaged("it is damaged, and cannot be changed until there is room to mend it");
         inTransaction = true;
         try {
             execute("BEGIN IMMEDIATE");
@@ -227,6 +236,7 @@ public final class Database implements Closeable {
     }
 
     private static Path draft(Path file, int version, List<String> schema, Contents contents) throws IOException {
+        eraseDraft(file);
         Path draft = PrivateFiles.newDraft(file);
         try (var database = new Database(draft)) {
             database.execute("PRAGMA journal_mode = OFF");
@@ -237,10 +247,27 @@ public final class Database implements Closeable {
             contents.writeTo(database);
             database.execute("COMMIT");
         } catch (IOException e) {
-            Files.deleteIfExists(draft);
+            eraseDraft(file);
             throw e;
         }
         return draft;
+    }
+
+    /** One that a failure or a crash left has copies of rows, which must not outlast their deletion. */
+    private static void eraseDraft(Path file) throws IOException {
+        Path draft = PrivateFiles.draftOf(file);
+        if (Files.notExists(draft)) return;
+        try (var channel = FileChannel.open(draft, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
+            if (!hasOtherName(draft)) overwrite(channel, draft);
+        } catch (IOException _) {
+            // A full disk may refuse even that. It is removed all the same.
+        }
+        Files.delete(draft);
+    }
+
+    /** Such as a backup's. */
+    private static boolean hasOtherName(Path file) throws IOException {
+        return (int) Files.getAttribute(file, "unix:nlink") > 1;
     }
 
     private void checkChangedPages() throws IOException {

@@ -2,6 +2,7 @@ package org.hollowmere.newsroom.journalist;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -16,10 +17,12 @@ import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.newsroom.FaultyDisk;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.platform.Platform;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -96,6 +99,23 @@ class DamagedVaultTest {
             }
         }
         assertThat(problems).as("page " + (page + 1)).isEmpty();
+    }
+
+    @Test
+    void aVaultThatCannotBeMendedYetIsReadButNotChanged(@TempDir Path folder) throws Exception {
+        byte[] damaged = image.clone();
+        int index = 3 * PAGE;
+        damaged[index + PAGE - 2] ^= 1;
+        Path file = Files.write(folder.resolve("desk.db"), damaged);
+
+        try (Vault vault = ScopedValue.where(Platform.SIMULATED, WITHOUT_STRETCHING)
+                .call(() -> FaultyDisk.failing(
+                        "publish", () -> Vault.unlock(file, "").orElseThrow()))) {
+            assertThat(vault.get(Vault.Kind.LETTER, id(0), WireReader::rest)).isPresent();
+            assertThatIOException().isThrownBy(() -> put(vault, LETTERS));
+        }
+        assertThat(file).hasBinaryContent(damaged);
+        assertThat(problem(file, 0)).isEmpty();
     }
 
     private static String problem(Path file, int mayLose) throws IOException {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.hollowmere.newsroom.platform.Disk;
 import org.hollowmere.newsroom.platform.Platform;
@@ -43,6 +45,33 @@ class DatabaseTest {
             assertThat(synced).hasSize(1);
             assertThat(synced.getFirst()).hasSizeGreaterThan(4096).containsOnly(0);
             assertThat(database.number("SELECT count(*) FROM t")).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aDraftThatACrashLeftIsOverwrittenAtTheNextOpening(@TempDir Path folder) throws IOException {
+        Database.open(folder.resolve("a.db"), 1, List.of()).close();
+        Path draft = Files.writeString(folder.resolve("a.db.draft"), "secret");
+        try (var blocks = Files.newInputStream(draft)) {
+            Database.open(folder.resolve("a.db"), 1, List.of()).close();
+            assertThat(draft).doesNotExist();
+            assertThat(blocks.readAllBytes()).containsOnly(0);
+        }
+    }
+
+    @Test
+    void theDraftOfAFailedReplacementIsOverwritten(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("a.db");
+        Database.open(file, 1, List.of()).close();
+        var blocks = new ArrayList<InputStream>();
+        assertThatThrownBy(() -> Database.replace(file, 1, List.of("CREATE TABLE t (value)"), fresh -> {
+                    fresh.update("INSERT INTO t VALUES (randomblob(5000000))"); // More than SQLite's cache holds.
+                    blocks.add(Files.newInputStream(folder.resolve("a.db.draft")));
+                    throw new IOException("the disk is full");
+                }))
+                .hasMessage("the disk is full");
+        try (InputStream left = blocks.getFirst()) {
+            assertThat(BitSet.valueOf(left.readAllBytes()).cardinality()).isZero();
         }
     }
 

@@ -62,9 +62,13 @@ public final class PrivateFiles {
     /** Creates an empty temporary file beside {@code file}, replacing any that a crash left. */
     public static Path newDraft(Path file) throws IOException {
         createDirectories(parentOf(file));
-        Path draft = file.resolveSibling(file.getFileName() + ".draft");
+        Path draft = draftOf(file);
         Files.deleteIfExists(draft);
         return Files.createFile(draft, OWNER_ONLY);
+    }
+
+    public static Path draftOf(Path file) {
+        return file.resolveSibling(file.getFileName() + ".draft");
     }
 
     public static void publish(Path draft, Path file) throws IOException {

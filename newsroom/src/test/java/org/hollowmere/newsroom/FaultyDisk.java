@@ -1,0 +1,38 @@
+package org.hollowmere.newsroom;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import org.hollowmere.newsroom.platform.Disk;
+import org.hollowmere.newsroom.platform.Platform;
+
+/** Runs an action on a {@link Disk} of which one method fails. */
+public final class FaultyDisk {
+    private FaultyDisk() {}
+
+    public static <T> T failing(String name, ScopedValue.CallableOp<T, Exception> action) throws Exception {
+        Platform real = Platform.current();
+        Disk disk = proxy(Disk.class, (_, method, arguments) -> {
+            if (method.getName().equals(name)) throw new IOException("Input/output error");
+            return invoke(method, real.disk(), arguments);
+        });
+        Platform faulty = proxy(
+                Platform.class,
+                (_, method, arguments) -> method.getName().equals("disk") ? disk : invoke(method, real, arguments));
+        return ScopedValue.where(Platform.SIMULATED, faulty).call(action);
+    }
+
+    private static Object invoke(Method method, Object target, Object[] arguments) throws Throwable {
+        try {
+            return method.invoke(target, arguments);
+        } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+        }
+    }
+
+    private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+}
