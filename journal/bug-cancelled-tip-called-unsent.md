@@ -10,6 +10,9 @@
 
 **Fix.** An interrupted offer returns no receipts, as any other does whose outcome is unknown. So it fails only if every host has refused. `aTipWhoseSendingWasCancelledIsNotLaterCalledUnsent` failed before.
 
+**A sibling.** Its author found that the note was also forgotten when another message was tried in between, and failed. It is now kept until another is offered and not refused:
+`SendingAgainTest.aTipThatMayHaveArrivedIsNotCalledUnsentThoughAnotherFailedInBetween` failed before.
+
 **Cost.** None.
 
 **Rerun.** The tester's case, on real processes.

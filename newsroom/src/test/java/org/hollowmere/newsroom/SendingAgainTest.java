@@ -813,6 +813,23 @@ class SendingAgainTest {
     }
 
     @Test
+    void aTipThatMayHaveArrivedIsNotCalledUnsentThoughAnotherFailedInBetween(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            sendWithoutReceipts(newsroom, visit, "tip");
+            var full = new Response.Refused(Response.Refusal.FULL);
+            for (int host = 1; host <= 2; host++)
+                newsroom.tamper(host, (request, honest) -> request instanceof Request.Put ? full : honest);
+
+            assertThatThrownBy(() -> visit.send("tip", List.of(FILE), QUIET))
+                    .hasMessageStartingWith(Text.of("problem_full"));
+            assertThatThrownBy(() -> visit.send("tip", List.of(), QUIET))
+                    .hasMessageStartingWith(Text.of("problem_not_sent_again"));
+        }
+    }
+
+    @Test
     void aFileThatChangesBeforeItIsEncryptedIsNotSentAsWhatItWas(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
