@@ -100,3 +100,8 @@ The simulator still charges all the work: these routers have one core, so their 
 
 So the five passed by chance, and the test now has thirty, which begin with the same five. On real processes at e8f3111a, `one-core` 9501 missed once in eight restarts, with 46.1 s. It had its cores to itself, on a busy machine.
 Seed 7105 missed once too, with 54.0 s, but shared its cores with a build for part of the run.
+
+## A test that cannot pass by chance
+
+Thirty draws could still all pass after some change to the router, which would fail the build. So the test now begins with a draw in which each router has an 80th of a core, and then has the same thirty, with the same limit.
+With an 80th, the slowest address took 40 to 51 s in three draws, where 25 would pass. With a 60th it took 27 to 42 s, which is too near. No cure was tried this time, and real processes were not run again.

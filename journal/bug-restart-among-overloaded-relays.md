@@ -5,8 +5,9 @@
     Test: OverloadedRestartTest
 
 Promise 4 can be missed when the only relays left are narrow and overloaded. A restarted destination was then reached after up to 65 s in simulation, and after 110 s or more with 400 kbit/s lines.
+[The third attempt](#the-third-attempt) brought the usual time down to 35 s, but broke the promise in another plan, and was undone.
 
-**How it shows.** `sim --explore --seed 7001679`, with `warmup_s` from 50 to 58: 3 of 9 runs missed at first. The test uses the same plan with narrower lines and a longer surge, where all nine miss.
+**How it shows.** `sim --explore --seed 7001679`, with `warmup_s` from 50 to 58: 3 of 9 runs missed at first. The test uses the same plan with narrower lines and a longer surge, where nearly all missed.
 The plan as it was drawn is not among the regressions, since it would fail them by chance.
 
 **Cause.** The router joins and builds in 10 s. Every middle hop is narrow, and gives each of its 40 tunnels about a cell a second. Traces show where the rest goes:
@@ -54,5 +55,40 @@ The narrow lines are full throughout, and about half of that is cells.
 No rule helps much alone: once tunnels stay and senders hold back, the queues are short enough for a stream with a turn. None was kept. Each mix still misses, and the strict one gains by starving every message that is not
 retried again and again, as the probes are: it confirmed 93 ordinary messages in [the starved plan](bug-many-destinations-restart.md), where 151 are now. The mild one was not run against the other overload tests.
 
-**What to try next.** All four, mild, with cheaper publications: publishing alone took up to 31 s. In the first attempt's slow draws, the restarted destination's only published tunnel was jammed, or a tunnel still held the cells of its first flight.
-A smaller first credit for narrow relays, named in the build's answer, would remove the second. Even the least that all destinations send then about fills these lines, so cheaper retries are needed too: one that repeats a session init costs two cells.
+## The third attempt
+
+All simulated. Every datagram of one draw (`warmup_s=54`, 101 s) was followed from its owner to the endpoint, the gateway and the receiver. These are the 40 s from 15 s after the restart.
+
+| what was seen | why |
+| --- | --- |
+| The first publication's six cells took 1 to 16 s to reach the endpoint. Its retries queued behind it, for up to 65 s | A relay that sheds load expedites only the reservation, half a cell a second. The rest waits behind thirty full tunnels |
+| 57% of lookup requests and half of all fragments never reached an endpoint | Their tunnels were closed for their queues, 112 times |
+| 485 of 563 lookups timed out | That, and the five dead routers' addresses are asked for without end |
+| Only a third of the fragments that reached an endpoint found their lease | Senders could not look the new ones up |
+
+So it is congestion collapse. What keeps within the reservation crosses in half a second, and nothing else can be hurried, since a relay cannot tell a lookup from data. The queue must therefore stand at the sender.
+With that alone, the prober had the new leases after 23 s, and then sent nothing to them for 30 s, because its lookups and other peers took all the room.
+
+**What was built.** A destination counted as overloaded for 30 s once half of its tunnels had 0.5 s of queue, relays had reported queues both ways, and a lookup or a round of a publication had failed. Meanwhile:
+
+- Each outbound tunnel carried 1.5 times its reservation, requests to floodfills included.
+- Lookups took turns at one request a second.
+- First contacts with peers that have just started had a share of their own in the scheduler. The newest went first: in order, old streams spent that share on a lease that had been replaced.
+
+| | draws | median, s | slowest, s | miss |
+| --- | --- | --- | --- | --- |
+| before | 9 | 90 | never | 8 |
+| as built | 15 | 35 | 52 | 4 |
+| if long queues both ways were enough to count as overload | 18 | 29 | 49 | 1 |
+| and a quiet tunnel could save up four expedited cells | 18 | 28 | 39 | 0 |
+| if only queues of 2 s counted, whether or not requests fail | 12 | 39 | 64 | 4 |
+
+**The third and fourth rows were dropped first.** They take a passing surge for a collapse: the p99 of `narrow-host` (40 routers, 120 s) rose from 2.9 s to 27 s with the third, and a variant of the fourth failed two cases of `OverloadTest`. As built, it stayed at 2.9 s.
+Priority for first receipts gained nothing. Waiting 3 s before believing the queues lost much of the gain, and keeping jammed tunnels lost some.
+
+**Why it was undone.** All of `core`'s tests and 200 seeds of the search passed. But three restarts in the regression `1420` then took 48 to 56 s, of which 14 to 36 s went on looking up. That was not traced.
+The guess is that one lookup a second is far too few where relays are swamped only for a while, or where some tunnels are sound. The state would also let hostile hops in both directions slow short messages, which they cannot now.
+
+**What to try next.** Trace `1420` with those rules, and leave the state as soon as a tunnel is seen to be sound. Looser triggers miss less, so what is left seems to be the time until a destination knows: it fills the queues until a request has failed, and a restarted one begins with no knowledge at all.
+A relay that sheds load already says so in its answer to a build, and a tunnel that is accepted all the same could start at the reservation. That was not tried. Nor was a longer pause between probes to dead leases,
+which are over a quarter of all datagrams here.

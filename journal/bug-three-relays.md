@@ -68,6 +68,31 @@ On real processes, a relay that was let hear two of seven others, and was restar
 **To try.** If routers that are no relays took G and M in either order, F could name nobody while any of those is up. The short tunnel could still be forced. The cure also did nothing while a fourth relay was listed
 that forwarded nothing, or for a relay whose own clock was wrong.
 
+## An argument that no route keeps both promises
+
+This has not been checked by a second reader. It needs one network in which promise 4 applies and cannot be kept.
+
+Take six routers. Three are up: the relays S, X and R. The destination is on R, and the sender is on S. Half of the network is up, so promise 4 demands delivery. The argument uses two rulings that this file has already made:
+
+1. A relay breaks promise 2 if it takes a message directly from the sender's router, and is shown its destination. That is the row A, R, B of the first table.
+2. It also breaks it if it is shown the destination, and can name the sender from its own records and public rules, with no timing and no accomplice. That is why e73beeaf was undone.
+
+R is a relay, and knows the destination, which is its own. Whatever the path, its length or its layers, the message's last link ends at R, and begins at S or at X, since nobody else is up.
+
+- If it ever begins at S, R takes the message from the sender's router. That breaks the first ruling.
+- If it never does, then by symmetry a message from X never comes over X's link either. R knows the rules, and which three are up. So the neighbour that did *not* bring the message sent it. That breaks the second.
+
+Every choice of route is one of the two. So if both rulings stand, no route keeps both promises in this network. A reader should check three ways out:
+
+| way out | what it gives up |
+| --- | --- |
+| Draw the last link at random, as by S, X, R or S, X, S, R | The first ruling. R then learns nothing but that it was one of the two, which it knows anyway. But half of the time its records hold the sender's address beside the destination |
+| Both neighbours always send to R, one with the message and one with cover | The first ruling again, and it is no longer a route: it costs constant traffic |
+| Say that R cannot rule out an unlisted sender | R can, if it is a hop of every path that an unlisted router could build, as it is among three relays: it sees that no other router has a tunnel |
+
+**What this does not show.** If unlisted routers are up and in use, R cannot name a sender by elimination, and "To try" above might keep both rulings. It could still be forced by silence, and no relay can be sure that those routers
+are not the attacker's, or will stay. The argument also leaves the next section as it is.
+
 ## Two relays, and both ends unlisted
 
 The path A, A, B would join them, and keep promise 2 as it is worded. So this too is open, and not impossible. The redrawn plan of seed 95200192 meets it.

@@ -12,13 +12,19 @@ class StarvedRestartTest {
     /** What ten JVMs that start on one busy core were measured to take, and the simulator does not model. */
     private static final long COLD_START_MILLIS = 20_000;
 
-    /** Each warm-up is another draw. Only about one in five misses, so fewer would often hide the bug by chance. */
+    /**
+     * Each warm-up is another draw. With a 25th of a core few draws miss, and any change to the router could let all
+     * thirty pass by chance. With an 80th every draw misses by far, so only a cure can make this pass.
+     */
     @Test
-    @ExpectedToFail("A7: with a 25th of a core, the cold start leaves too little of the 45 s")
-    void aRouterWithA25thOfACoreIsReachedWithin45Seconds() throws Exception {
-        for (int warmup = 50; warmup < 80; warmup++) {
-            Explorer.Result result = new Explorer(true).run(Scenarios.read("open/starved", "warmup_s=" + warmup));
-            assertThat(result.restarts()).allMatch(restart -> COLD_START_MILLIS + restart.tookMillis() <= 45_000);
-        }
+    @ExpectedToFail("A7: with so little of a core, the cold start leaves too little of the 45 s")
+    void aRouterThatIsStarvedOfCpuIsReachedWithin45Seconds() throws Exception {
+        assertReachedInTime("network.lines.0.cpu=0.0125");
+        for (int warmup = 50; warmup < 80; warmup++) assertReachedInTime("warmup_s=" + warmup);
+    }
+
+    private static void assertReachedInTime(String setting) throws Exception {
+        Explorer.Result result = new Explorer(true).run(Scenarios.read("open/starved", setting));
+        assertThat(result.restarts()).allMatch(restart -> COLD_START_MILLIS + restart.tookMillis() <= 45_000);
     }
 }
