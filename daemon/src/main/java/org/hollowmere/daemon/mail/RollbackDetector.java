@@ -38,6 +38,8 @@ final class RollbackDetector {
     /** The count in the witness's name. Null if the disk had no room to begin; the next opening then tries again. */
     private @Nullable Long witnessed;
 
+    private String witnessIdentity = "";
+
     RollbackDetector(Connection database, Path file) throws SQLException, IOException {
         this.database = database;
         this.file = file;
@@ -46,6 +48,7 @@ final class RollbackDetector {
         if (row != null && !counts.isEmpty() && isOriginal(row, counts.last())) {
             continuity = row.continuity;
             witnessed = counts.last();
+            witnessIdentity = row.witness;
             onCommitted(row.changes); // What a crash left unwitnessed can now be confirmed by its key.
             return;
         }
@@ -80,9 +83,11 @@ final class RollbackDetector {
     long countChange() throws SQLException {
         if (witnessed == null) return 0;
         MailFile.execute(database, "UPDATE continuity SET changes = changes + 1");
-        long count = Long.parseLong(MailFile.ask(database, "SELECT changes FROM continuity"));
-        if (count <= witnessed) throw MailFile.damage("it was replaced by a copy while it was open");
-        return count;
+        Row row = readRow();
+        // A copy of a file that was lost may have counted further than the one that took its place.
+        if (row == null || row.changes <= witnessed || !row.witness.equals(witnessIdentity))
+            throw MailFile.damage("it was replaced by a copy while it was open");
+        return row.changes;
     }
 
     /** The rename may fail: the change is on the disk, and must be confirmed. */
@@ -105,13 +110,14 @@ final class RollbackDetector {
     private void begin(long count) throws IOException, SQLException {
         Path witness = witness(file, count);
         PrivateFiles.createAnywhere(witness, new byte[0]);
+        witnessIdentity = identity(witness);
         MailFile.execute(
                 database,
                 """
                 CREATE TABLE IF NOT EXISTS continuity (
                     id INTEGER PRIMARY KEY, changes INTEGER NOT NULL, witness TEXT NOT NULL,
                     since INTEGER NOT NULL, restored INTEGER NOT NULL)""",
-                "REPLACE INTO continuity VALUES (0, " + count + ", '" + identity(witness) + "', " + continuity.since()
+                "REPLACE INTO continuity VALUES (0, " + count + ", '" + witnessIdentity + "', " + continuity.since()
                         + ", " + continuity.restored() + ")");
         witnessed = count;
         for (long older : witnessCounts(file).headSet(count)) Files.delete(witness(file, older));
@@ -120,6 +126,10 @@ final class RollbackDetector {
     private @Nullable Row read() throws SQLException {
         if (MailFile.ask(database, "SELECT count(*) FROM sqlite_schema WHERE name = 'continuity'")
                 .equals("0")) return null;
+        return readRow();
+    }
+
+    private @Nullable Row readRow() throws SQLException {
         try (Statement statement = database.createStatement();
                 ResultSet row = statement.executeQuery("SELECT changes, witness, since, restored FROM continuity")) {
             if (!row.next()) return null;

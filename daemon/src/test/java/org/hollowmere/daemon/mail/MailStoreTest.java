@@ -161,6 +161,18 @@ class MailStoreTest {
                 .containsExactly(SAFE);
     }
 
+    @Test
+    void aKeyThatCouldNotExpireDoesNotSwallowANewMessage() throws Exception {
+        store(keyed(0, "old"));
+        limitEachTransaction("keys", 0);
+
+        for (String text : List.of("new", "repeated")) {
+            assertThat(store.store(List.of(keyed(0, text)), Duration.ofDays(20).toMillis()))
+                    .containsExactly(SAFE);
+        }
+        assertThat(texts()).containsExactly("old", "new");
+    }
+
     /** Each may lie on a page of its own, and a full mailbox leaves room for 384. */
     @Test
     void manyShortMessagesAreDeletedOnADiskWithLittleRoomForAJournal() throws Exception {
@@ -182,6 +194,17 @@ class MailStoreTest {
         assertThatThrownBy(() -> store(stored("a", 1, "next"))).hasMessageContaining("replaced");
         reopen();
         assertThat(store.continuity().restored()).isTrue();
+    }
+
+    @Test
+    void norInOneThatHasCountedMoreChanges(@TempDir Path lostDisk) throws Exception {
+        try (var earlier = new MailStore(lostDisk.resolve("tips.db"), QUOTA)) {
+            for (int seq = 0; seq < 9; seq++) earlier.store(List.of(stored("old", seq, "")), 0);
+        }
+        store(stored("a", 0, "lost"));
+        Files.write(file, Files.readAllBytes(lostDisk.resolve("tips.db")));
+
+        assertThatThrownBy(() -> store(stored("a", 1, "next"))).hasMessageContaining("replaced");
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.DriverManager;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -178,6 +179,23 @@ class MailboxesTest {
                 () -> !daemon.loop().submit(mailboxes::problems).get().isEmpty());
 
         Files.move(aside, file);
+
+        Run.await(
+                "the mailbox",
+                () -> daemon.loop().submit(mailboxes::names).get().contains("box"));
+    }
+
+    @Test
+    void evenIfItWasFirstSeenHalfCopied() throws Exception {
+        new MailStore(file, QUOTA).close();
+        byte[] backup = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(backup, backup.length / 2));
+        restoreNow();
+        Run.await(
+                "the report",
+                () -> !daemon.loop().submit(mailboxes::problems).get().isEmpty());
+
+        Files.write(file, backup);
 
         Run.await(
                 "the mailbox",
