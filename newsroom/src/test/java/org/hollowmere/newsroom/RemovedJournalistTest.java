@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,6 +16,7 @@ import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
+import org.hollowmere.newsroom.journalist.EarlierDesk;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
@@ -30,6 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once a removal has been published, no tip is sealed or offered to that journalist. */
@@ -244,6 +248,41 @@ class RemovedJournalistTest {
             assertThat(FakeNewsroom.attachment(ben, source)).isEqualTo(file.bytes());
             newsroom.connect(ben).reply(source.thread().id(), "thank you");
             assertThat(newsroom.replies(source)).containsExactly("Ben: thank you");
+        }
+    }
+
+    @Test
+    void soIsOneThatAnEarlierVersionPassedOverButNotOneThatWasDeleted(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "early");
+            JournalistStore ben = newsroom.hire("Ben");
+            newsroom.send(newsroom.newSource(), "deleted");
+            newsroom.sync(ben);
+            ben.inbox().onListed(ben.inbox().threads());
+            ben.delete(ben.inbox().threads().getFirst().id());
+            EarlierDesk.forgetWhatOpened(ben);
+            ben.close();
+            ben = newsroom.unlock(root.resolve("Ben"));
+
+            assertThat(newsroom.connect(ben).recover(ada)).isTrue();
+            assertThat(FakeNewsroom.texts(ben)).containsExactly("early");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"attachments, ../Ada", "desk.db-journal, ../Ada/desk.db"})
+    void aLinkInTheFolderThatTheyHandOverErasesNothing(String name, Path target, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ben").close();
+            newsroom.hire("Ada").close();
+            byte[] desk = Files.readAllBytes(root.resolve("Ada/desk.db"));
+            Files.deleteIfExists(root.resolve("Ben").resolve(name));
+            Files.createSymbolicLink(root.resolve("Ben").resolve(name), target);
+
+            assertThatThrownBy(() -> JournalistStore.unlockFormer(root.resolve("Ben"), FakeNewsroom.PASSPHRASE))
+                    .hasMessageStartingWith(Text.of("problem_desk_has_link", root.resolve("Ben")));
+            assertThat(root.resolve("Ada/desk.db")).hasBinaryContent(desk);
         }
     }
 

@@ -37,19 +37,28 @@ import org.hollowmere.newsroom.sql.Database;
 
 /** A journalist's threads, and which items have been dealt with. Only an index is in memory. */
 public final class Inbox {
+    private enum Opening {
+        OPENED,
+        FAILED,
+        /** By an earlier version. */
+        NOT_RECORDED
+    }
+
     /** An item is not fetched again before it {@code expires}, unless a roster after {@code lastRoster} comes. */
-    private record Seen(int expires, int lastRoster, boolean unopened) {
+    private record Seen(int expires, int lastRoster, Opening opening) {
         Seen(int expires, int lastRoster) {
-            this(expires, lastRoster, false);
+            this(expires, lastRoster, Opening.OPENED);
         }
 
-        /** Earlier versions wrote no flag. */
         static Seen read(WireReader in) throws Malformed {
-            return new Seen(Encoding.number(in), Encoding.number(in), in.remaining() > 0 && in.flag());
+            int expires = Encoding.number(in);
+            int lastRoster = Encoding.number(in);
+            if (in.remaining() == 0) return new Seen(expires, lastRoster, Opening.NOT_RECORDED);
+            return new Seen(expires, lastRoster, in.flag() ? Opening.FAILED : Opening.OPENED);
         }
 
         void write(WireWriter out) {
-            out.u32(expires).u32(lastRoster).flag(unopened);
+            out.u32(expires).u32(lastRoster).flag(opening == Opening.FAILED);
         }
     }
 
@@ -290,14 +299,26 @@ public final class Inbox {
     /** Passes over an item that is junk, or is only for colleagues. A desk cannot tell which. */
     synchronized void addUnopened(Item item) throws IOException {
         if (hasSeen(item.id())) return;
-        var mark = new Seen(item.header().expires(), Integer.MAX_VALUE, true);
+        var mark = new Seen(item.header().expires(), Integer.MAX_VALUE, Opening.FAILED);
         save(item.id(), mark);
         seen.put(item.id(), mark);
     }
 
     /** So that they are fetched again, and tried with other keys. */
     synchronized void forgetUnopened() throws IOException {
-        List<ItemId> ids = unopened().toList();
+        forget(unopened().toList());
+    }
+
+    /** Whether it may as well have failed to open as have been deleted since. */
+    synchronized boolean mayBeUnopened(ItemId item) {
+        Seen mark = seen.get(item);
+        return mark != null
+                && mark.opening == Opening.NOT_RECORDED
+                && index.get(item).isEmpty();
+    }
+
+    /** So that it is taken as if it were new. */
+    synchronized void forget(List<ItemId> ids) throws IOException {
         vault.transaction(() -> {
             for (ItemId id : ids) vault.delete(Vault.Kind.SEEN, id);
         });
@@ -407,7 +428,9 @@ public final class Inbox {
     }
 
     private Stream<ItemId> unopened() {
-        return seen.entrySet().stream().filter(item -> item.getValue().unopened).map(Map.Entry::getKey);
+        return seen.entrySet().stream()
+                .filter(item -> item.getValue().opening == Opening.FAILED)
+                .map(Map.Entry::getKey);
     }
 
     /**

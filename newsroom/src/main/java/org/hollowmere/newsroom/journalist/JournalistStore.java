@@ -100,6 +100,20 @@ public final class JournalistStore implements AutoCloseable {
         }
     }
 
+    /**
+     * For a removed desk, whose owner may be hostile. Unlocking erases leftovers, and so whatever a link in their place
+     * leads to.
+     */
+    public static JournalistStore unlockFormer(Path folder, String passphrase) throws Problem {
+        checkExists(folder);
+        try (var files = Files.list(folder)) {
+            if (files.anyMatch(Files::isSymbolicLink)) throw Text.problem("desk_has_link", folder);
+        } catch (IOException e) {
+            throw diskProblem(folder, e);
+        }
+        return unlock(folder, passphrase);
+    }
+
     /** For a desk with a {@link MisreadPassphrase}. A typing mistake would become its passphrase, so ask twice. */
     public static void repairPassphrase(Path folder, String passphrase) throws Problem {
         checkExists(folder);

@@ -71,9 +71,10 @@ final class LetterReader implements LogFetcher.Reader {
         return new Request.ListLetters(after, Credential.sign(desk.profile().key(), self, host));
     }
 
+    /** What may not have opened is worth another try only with another desk's keys. */
     @Override
     public boolean wants(ItemId item) {
-        return !inbox.hasSeen(item);
+        return !inbox.hasSeen(item) || (keyrings.size() > 1 && inbox.mayBeUnopened(item));
     }
 
     @Override
@@ -153,6 +154,8 @@ final class LetterReader implements LogFetcher.Reader {
     }
 
     private void receive(Item item) throws IOException {
+        // If the desk's own keys open it, it was deleted, and must stay so.
+        if (inbox.mayBeUnopened(item.id()) && desk.keyring().open(item).isEmpty()) inbox.forget(List.of(item.id()));
         SealedLetter.Opened opened = keyrings.stream()
                 .flatMap(keyring -> keyring.open(item).stream())
                 .findFirst()
