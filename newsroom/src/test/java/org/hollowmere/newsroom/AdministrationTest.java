@@ -62,6 +62,44 @@ class AdministrationTest {
     }
 
     @Test
+    void aChangeUnderTheRightDateMendsItToo(@TempDir Path root) throws Exception {
+        Administration.create(root, "The Courier", 2, 30, TODAY).renew(35, 7);
+        Administration.open(root, TODAY + 365).renew(35, 7);
+
+        Administration mended = Administration.open(root, TODAY);
+        mended.addHost();
+        assertThat(mended.roster().oldestStoredDay(TODAY)).isEqualTo(TODAY - 30);
+    }
+
+    @Test
+    void norIsItPublishedAsAStepUntilItIsSignedAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 4)) {
+            int today = Days.of(newsroom.network.now());
+            newsroom.admin.renew(35, 7);
+            newsroom.publish();
+            newsroom.awaitCaughtUp();
+            Administration ahead = Administration.open(root.resolve("admin"), today + 365);
+            ahead.renew(35, 7);
+            ahead.removeHost(1);
+            ahead.removeHost(2);
+            Administration mended = Administration.open(root.resolve("admin"), today);
+            mended.renew(35, 7);
+
+            var inUse = new ArrayList<Roster>();
+            Publication.Conflict save = theirs -> String.valueOf(inUse.add(theirs));
+            assertThatThrownBy(new Publication(mended.history(), newsroom.network.join(), Waiver.NONE, save)::run)
+                    .hasMessageContaining("The date was ahead");
+            assertThat(newsroom.dial().directory(0).roster().oldestStoredDay(today))
+                    .isEqualTo(today - 30);
+
+            var _ = mended.adopt(inUse.getFirst());
+            assertThat(new Publication(mended.history(), newsroom.network.join(), Waiver.NONE, save).run())
+                    .hasSize(2);
+            assertThat(mended.history().newestFirst()).allMatch(step -> step.oldestStoredDay(today) == today - 30);
+        }
+    }
+
+    @Test
     void adoptedHostsKeepTheNumbersThatTheOtherCopyGaveThem(@TempDir Path root) throws Exception {
         Administration stick = Administration.create(root.resolve("stick"), "The Courier", 3, 30, TODAY);
         Administration spare = copy(root);

@@ -259,12 +259,11 @@ final class NewsroomCommand {
             RosterHistory.of(theirs).write(file);
         } catch (IOException e) {
             throw Problem.cannot(
-                    "save the hosts' roster, which this one does not follow from, as " + file,
+                    "save the hosts' roster, which this folder must adopt, as " + file,
                     e,
                     "Publish the newest copy of the roster, or this one from a folder that can be written to.");
         }
-        return "Use the newest copy of the newsroom's folder. If that is lost, run `hollowmere newsroom adopt " + file
-                + "`, and check the result.";
+        return "run `hollowmere newsroom adopt " + file + "`, and check the result.";
     }
 
     private void change(Administration.Edit edit) throws Problem {

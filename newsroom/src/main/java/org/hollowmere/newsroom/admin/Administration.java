@@ -278,7 +278,7 @@ public final class Administration {
                         old.number() + 1,
                         today + days,
                         retentionDays,
-                        old.formerFor(retentionDays, today + days, today).and(history.formerRetention(today)),
+                        old.formerFor(retentionDays, today + days, today),
                         old.name(),
                         old.hosts(),
                         old.journalists(),
@@ -442,7 +442,15 @@ public final class Administration {
 
     private Roster.Terms termsToChange() {
         Roster.Terms old = roster().terms();
-        return old.with(old.number(), old.expires(), old.hosts(), old.journalists(), history.changesWithHirings());
+        return new Roster.Terms(
+                old.number(),
+                old.expires(),
+                old.retentionDays(),
+                old.former().and(history.formerRetention(today)),
+                old.name(),
+                old.hosts(),
+                old.journalists(),
+                history.changesWithHirings());
     }
 
     /** Any change also renews the roster, but never shortens it. */

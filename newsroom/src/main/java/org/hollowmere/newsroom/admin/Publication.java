@@ -40,7 +40,7 @@ import org.hollowmere.node.problem.Problem;
  * in between.
  */
 public final class Publication {
-    /** Is given the hosts' roster, when this folder did not sign it. Returns the advice on what to do. */
+    /** Is given the hosts' roster, when this folder must adopt it. Returns how to do that, as the end of a sentence. */
     @FunctionalInterface
     public interface Conflict {
         String onForeign(Roster theirs) throws Problem;
@@ -193,13 +193,22 @@ public final class Publication {
 
     private void checkFormerRetention() throws Problem {
         int today = Days.of(hosts.now());
-        Roster.FormerRetention listed = newest.terms().former();
-        if (listed.equals(listed.and(history.formerRetention(today)))) return;
+        if (!history.forgetsRetention(newest, today)) return;
         throw new Problem(
                 "The date was ahead when this roster was renewed, so it was not published: it would hide mail that is"
                         + " still stored under an earlier, longer retention.",
                 "By the network's clock it is " + LocalDate.ofEpochDay(today)
                         + ". Set the date on the computer that signs, and run `hollowmere newsroom renew` there.");
+    }
+
+    /** The hosts may be left with a step for days. Adopting their roster signs each step after it again. */
+    private void checkFormerRetention(Roster step, Roster inUse) throws Problem {
+        if (!history.forgetsRetention(step, Days.of(hosts.now()))) return;
+        throw new Problem(
+                "The date was ahead when roster " + step.terms().number()
+                        + " was signed. It must be published as a step,"
+                        + " but would hide mail that is still stored under an earlier, longer retention.",
+                "On the computer that signs, with the right date, " + conflict.onForeign(inUse));
     }
 
     /** Of the hosts of the newest roster and of the one in use, or of all that may know which that is. */
@@ -260,7 +269,7 @@ public final class Publication {
                 "The hosts have roster " + theirs.terms().number()
                         + ", which this one does not follow from, so it was not published."
                         + changesFrom(theirs.terms()),
-                conflict.onForeign(theirs));
+                "Use the newest copy of the newsroom's folder. If that is lost, " + conflict.onForeign(theirs));
     }
 
     private String changesFrom(Roster.Terms theirs) {
@@ -278,13 +287,15 @@ public final class Publication {
         Roster.Terms theirs = rule.inUse().map(Roster::terms).orElse(null);
         if (theirs == null) return Optional.empty();
         Roster.Terms ours = newest.terms();
-        return inDate().stream()
+        Optional<Roster> next = inDate().stream()
                 .filter(step -> step.terms().number() > Math.max(theirs.number(), offered))
                 .filter(step ->
                         ours.journalists().containsAll(without(step.terms().journalists(), theirs.journalists())))
                 .filter(step -> ours.hosts().containsAll(without(step.terms().hosts(), theirs.hosts())))
                 .filter(step -> rule.allows(step.terms()))
                 .findFirst();
+        if (next.isPresent()) checkFormerRetention(next.get(), rule.inUse().orElseThrow());
+        return next;
     }
 
     private Problem refusal(Survey survey) {

@@ -112,6 +112,13 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
                 .reduce(Roster.FormerRetention.NONE, Roster.FormerRetention::and);
     }
 
+    /** Whether it lacks a former retention that still runs, and that one of those before it has. */
+    boolean forgetsRetention(Roster roster, int today) {
+        var earlier = new RosterHistory(newestFirst.subList(newestFirst.indexOf(roster), newestFirst.size()), permits);
+        Roster.FormerRetention listed = roster.terms().former();
+        return !listed.equals(listed.and(earlier.formerRetention(today)));
+    }
+
     Optional<Permit> permitFor(Roster roster) {
         return permits.stream()
                 .filter(permit -> permit.number() == roster.signed().number())

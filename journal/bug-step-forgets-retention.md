@@ -1,0 +1,15 @@
+# `publish` hid stored mail with a step that had been signed after a wrong date
+
+    Findings: new
+    Status: fixed
+    Test: AdministrationTest
+
+**How it showed.** After [a renewal under a date far ahead](bug-date-ahead-forgets-retention.md), a host was added and another removed, and a renewal with the right date mended the newest roster. `publish` gave the hosts the addition, and waited for the new host.
+For as long as that was away, a source was told that nothing was stored. The author of that cure suspected it, and its second reader showed it on real processes.
+
+**Cause.** Only `renew` restored the former retention, and `publish` checked only the newest roster.
+
+**Fix.** Every change restores it, and `publish` checks each step. If one lacks it, `publish` saves the hosts' roster, and `adopt` signs the steps after that again.
+`aChangeUnderTheRightDateMendsItToo` and `norIsItPublishedAsAStepUntilItIsSignedAgain` failed before.
+
+**Cost.** Hosts that were removed under the wrong date need one more trip to the computer that signs.
