@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Methods that return a future are pipelined, though a send waits while 8 MiB of earlier ones have no reply. Futures complete on the thread that reads the socket, so do not wait
  * for the router inside their callbacks; they fail with a {@link Refusal}, or with another {@link IOException} if the
  * connection has ended.
+ *
+ * <p>An interrupt ends only its thread's wait for a reply, an event or room to send. A request that is being written is
+ * finished first.
  */
 public final class Client implements Closeable {
     /** How much of a connection's sends the router lets wait. It reads nothing behind a send that exceeds this. */
@@ -40,7 +43,7 @@ public final class Client implements Closeable {
     private static final int MAX_LINE = 256 << 20;
     private static final int MAILBOX_CREDIT = 4 << 20;
 
-    private final SocketChannel channel;
+    private final UninterruptibleSocket channel;
     private final IncomingLines inbox = new IncomingLines();
     private final ReentrantLock writing = new ReentrantLock();
     private final UnansweredSends unanswered = new UnansweredSends();
@@ -49,12 +52,13 @@ public final class Client implements Closeable {
     private final AtomicLong creditOwed = new AtomicLong();
     private volatile boolean readsMailbox;
 
-    private Client(SocketChannel channel) {
+    private Client(UninterruptibleSocket channel) {
         this.channel = channel;
     }
 
     public static Client connect(Path dataDirectory) throws IOException {
-        var client = new Client(SocketPath.use(dataDirectory.resolve("api.sock"), SocketChannel::open));
+        SocketChannel channel = SocketPath.use(dataDirectory.resolve("api.sock"), SocketChannel::open);
+        var client = new Client(UninterruptibleSocket.of(channel));
         client.reader.start();
         return client;
     }
@@ -188,7 +192,7 @@ public final class Client implements Closeable {
     private void write(ByteBuffer line) throws IOException {
         writing.lock();
         try {
-            while (line.hasRemaining()) channel.write(line);
+            channel.writeAll(line);
         } catch (IOException _) {
             // The reading thread fails the request, after the router's last lines, which may say why it has hung up.
             if (channel.isOpen()) channel.shutdownOutput();

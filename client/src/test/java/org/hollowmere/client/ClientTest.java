@@ -13,6 +13,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,44 @@ class ClientTest {
         assertThat(requests.readLine()).contains("\"ack\"");
         say("{'id':0,'ok':true,'seq':0}");
         assertThat(requests.readLine()).contains("\"send\"");
+    }
+
+    @Test
+    void aRequestFromAnInterruptedThreadIsAnswered() throws IOException {
+        Thread.currentThread().interrupt();
+        var reply = client.request("status");
+        assertThat(Thread.interrupted()).isTrue();
+
+        assertThat(new BufferedReader(Channels.newReader(router, UTF_8)).readLine())
+                .contains("\"status\"");
+        say("{'id':0,'ok':true,'ready':true}");
+        assertThat(Client.await(reply).flag("ready")).isTrue();
+    }
+
+    @Test
+    void anInterruptInTheMiddleOfALineLeavesItWhole() throws Exception {
+        var requests = new BufferedReader(Channels.newReader(router, UTF_8));
+        var stillInterrupted = new CompletableFuture<Boolean>();
+        Thread sender = Thread.ofPlatform().daemon().start(() -> {
+            var _ = client.answer("a", new byte[1 << 20]);
+            stillInterrupted.complete(Thread.interrupted());
+        });
+        assertThat(requests.read()).isEqualTo('{');
+        sender.interrupt();
+
+        assertThat(requests.readLine().endsWith("\"}")).isTrue();
+        assertThat(stillInterrupted.get()).isTrue();
+        say("{'event':'delivered','stream':'a','seq':0}");
+        assertThat(client.next()).isEqualTo(new Event.Delivered("a", 0));
+    }
+
+    @Test
+    void closingEndsARequestThatTheRouterDoesNotRead() throws Exception {
+        var reply = CompletableFuture.supplyAsync(() -> client.answer("a", new byte[1 << 20]));
+        assertThat(Channels.newInputStream(router).read()).isEqualTo('{');
+        client.close();
+
+        assertThatThrownBy(() -> Client.await(reply.get())).hasMessageContaining("closed");
     }
 
     private static String message(String stream, long seq, long deadline) {
