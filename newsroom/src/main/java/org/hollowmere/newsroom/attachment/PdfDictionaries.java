@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.InflaterInputStream;
@@ -27,6 +28,7 @@ final class PdfDictionaries {
     private static final String DELIMITERS = SPACES + "()<>[]{}/%";
     private static final String END_OF_STREAM = "endstream";
     private static final Pattern ESCAPE = Pattern.compile("#(\\p{XDigit}{2})");
+    private static final Pattern NUMBER = Pattern.compile("[\\d.]+");
 
     /** One whose end has not been read yet. */
     private static final class Dictionary {
@@ -46,11 +48,13 @@ final class PdfDictionaries {
             if (value.length() < MAX_TEXT) entries.put(key, value.isEmpty() ? token : value + " " + token);
         }
 
-        /** A long one is given as empty. */
+        /** Only its numbers, so that no array can pass for more entries. A long one is given as empty. */
         String asValue() {
             var text = new StringBuilder("<<");
-            entries.forEach(
-                    (name, value) -> text.append(' ').append(name).append(' ').append(value));
+            entries.forEach((name, value) -> {
+                if (NUMBER.matcher(value).matches())
+                    text.append(' ').append(name).append(' ').append(value);
+            });
             return text.length() < MAX_TEXT ? text + " >>" : "<< >>";
         }
     }
@@ -136,9 +140,13 @@ final class PdfDictionaries {
             if (word.length() < MAX_TEXT) word.append((char) next);
         }
         if (next >= 0) in.unread(next);
-        return ESCAPE.matcher(word)
-                .replaceAll(
-                        escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))));
+        return ESCAPE.matcher(word).replaceAll(escape -> Matcher.quoteReplacement(decode(escape)));
+    }
+
+    /** A delimiter stays escaped, or one name could pass for several tokens. */
+    private static String decode(MatchResult escape) {
+        int character = Integer.parseInt(escape.group(1), 16);
+        return DELIMITERS.indexOf(character) < 0 ? Character.toString(character) : escape.group();
     }
 
     private String skipString() throws IOException {

@@ -72,7 +72,11 @@ final class PrintDifferences {
     }
 
     private static boolean hasBorder(Map<String, String> outline) {
-        return !NO_BORDER.matcher(outline.getOrDefault("/Border", "[ ]")).matches()
+        // A link that says nothing of its border has one that is 1 point wide.
+        boolean byDefault = "/Link".equals(outline.get("/Subtype")) && !outline.containsKey("/BS");
+        return !NO_BORDER
+                        .matcher(outline.getOrDefault("/Border", byDefault ? "[ 0 0 1 ]" : "[ ]"))
+                        .matches()
                 || !NO_STYLE.matcher(outline.getOrDefault("/BS", "")).matches();
     }
 }
