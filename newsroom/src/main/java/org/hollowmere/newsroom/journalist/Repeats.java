@@ -37,21 +37,23 @@ final class Repeats {
     private static final class Group {
         final List<Entry> entries = new ArrayList<>();
         final Set<Integer> tags = new HashSet<>();
-        final Set<Integer> seen = new HashSet<>();
         int lettersBefore;
 
         boolean isRepeatedBy(Entry tip) {
             if (!SeenTips.covers(entries.getFirst().day(), tip.day())) return false;
-            if (seen.contains(SeenTips.tagOf(tip.id())) || tip.seen().tags().anyMatch(tags::contains)) return false;
-            // Without both lists, only a number that was used again shows that the other tip was not seen.
+            if (tip.seen().tags().anyMatch(tags::contains)) return false;
+            // A tip nearly always follows those that it saw. Joining all the lists would let a stranger fill the
+            // memory.
             Entry last = entries.getLast();
+            int tag = SeenTips.tagOf(tip.id());
+            if (last.seen().tags().anyMatch(seen -> seen == tag)) return false;
+            // Without both lists, only a number that was used again shows that the other tip was not seen.
             return (last.seen().isKnown() && tip.seen().isKnown()) || last.number() == tip.number();
         }
 
         void add(Entry letter) {
             entries.add(letter);
             tags.add(SeenTips.tagOf(letter.id()));
-            letter.seen().tags().forEach(seen::add);
         }
     }
 
