@@ -205,7 +205,7 @@ public final class ByteDestination {
         public void onDelivered(Stream stream, long seq) {
             ByteStream bytes = streams.get(stream);
             if (bytes != null) bytes.onDelivered(seq);
-            else datagrams.onDelivered(stream, seq);
+            else datagrams.onDelivered(stream);
         }
 
         /** A failure ends the stream, and {@link #onClosed} follows. */

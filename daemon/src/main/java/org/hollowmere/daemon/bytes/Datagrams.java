@@ -1,13 +1,18 @@
 package org.hollowmere.daemon.bytes;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
@@ -16,7 +21,6 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.node.Reactor;
 import org.hollowmere.node.StreamKind;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Datagrams travel as messages, on a stream that either side may have opened. Only a stream keeps them in order, so a
@@ -26,8 +30,11 @@ final class Datagrams {
     static final int MAX_STREAMS = 256;
     private static final int MAX_REMEMBERED_PEERS = 4 * MAX_STREAMS;
     static final long IDLE_MILLIS = 120_000;
-    /** A stream that the peer opened never looks it up, so only silence shows that the peer has restarted. */
-    static final long SILENCE_MILLIS = 20_000;
+    /**
+     * A stream that the peer opened never looks it up, so only silence shows that the peer may have restarted. It can be
+     * quiet for this long, and then owe a receipt for as long again: together that is well within promise 4.
+     */
+    static final long SILENCE_MILLIS = 15_000;
     /** Deadlines are whole seconds, and each clock may have been corrected between two of them. */
     private static final long DEADLINE_ERROR_MILLIS = 5_000;
 
@@ -51,25 +58,8 @@ final class Datagrams {
     }
 
     void send(Address peer, StreamHeader header, byte[] payload) {
-        leaveIfSilent(sendingOn.get(peer));
-        if (paused.contains(peer)) return;
-        try {
-            Stream stream = sendingOn.getOrDefault(peer, receivingOn.get(peer));
-            if (stream == null) {
-                stream = destination.connect(peer);
-                use(stream).openedHere = true;
-            }
-            if (closing.contains(stream)) return; // On a new one, this could overtake what is still on its way.
-            sendingOn.put(peer, stream);
-            byte[] message = header.write(new WireWriter()).bytes(payload).toBytes();
-            Way way = use(stream);
-            if (way.isFlushed()) way.heardAt = reactor.now();
-            way.bytesAcknowledged = stream.bytesAcknowledged();
-            way.lastSent = stream.send(StreamKind.BYTES.message(message));
-            if (way.lastSent == 0) unconfirmedSince.put(stream, reactor.now());
-        } catch (Refused _) {
-            // Loss is how a datagram's sender learns of congestion.
-        }
+        byte[] data = header.write(new WireWriter()).bytes(payload).toBytes();
+        send(peer, new Sent(StreamKind.BYTES.message(data), false));
     }
 
     /** False if the datagram must be dropped, since later ones may have been passed on. */
@@ -80,7 +70,7 @@ final class Datagrams {
             abort(stream);
             return false;
         }
-        use(stream);
+        use(stream).heardAt = reactor.now();
         lastDeadlines.putLast(stream.peer(), deadline);
         if (lastDeadlines.size() > MAX_REMEMBERED_PEERS) lastDeadlines.pollFirstEntry();
         Stream earlier = receivingOn.put(stream.peer(), stream);
@@ -88,10 +78,12 @@ final class Datagrams {
         return true;
     }
 
-    void onDelivered(Stream stream, long seq) {
+    void onDelivered(Stream stream) {
         unconfirmedSince.remove(stream);
         Way way = quietestFirst.get(stream);
-        if (way != null) way.lastDelivered = seq;
+        if (way == null) return;
+        way.unconfirmed.poll();
+        way.noteProgress(stream, reactor.now());
     }
 
     /**
@@ -99,6 +91,8 @@ final class Datagrams {
      * still arrive, no other stream is used until its deadlines are clearly later.
      */
     void onFailed(Stream stream, Outcome outcome, Reason reason) {
+        Way way = quietestFirst.get(stream);
+        if (way != null) way.onFailed(outcome, reason);
         Long sentAt = unconfirmedSince.remove(stream);
         if (sentAt == null || outcome == Outcome.NOT_DELIVERED || reason == Reason.PEER_RESTARTED) return;
         long wait = sentAt + 2 * DEADLINE_ERROR_MILLIS - reactor.now();
@@ -106,10 +100,12 @@ final class Datagrams {
     }
 
     void onClosed(Stream stream) {
+        Way way = quietestFirst.get(stream);
         unconfirmedSince.remove(stream);
         forget(stream);
         closing.remove(stream);
         sendingOn.remove(stream.peer(), stream);
+        if (way != null) way.turnedBack.forEach(message -> send(stream.peer(), new Sent(message, true)));
     }
 
     boolean owns(Stream stream) {
@@ -125,11 +121,37 @@ final class Datagrams {
         return last != null && deadline < last - DEADLINE_ERROR_MILLIS;
     }
 
-    private void leaveIfSilent(@Nullable Stream stream) {
+    private void send(Address peer, Sent datagram) {
+        if (paused.contains(peer)) return;
+        try {
+            Stream stream = streamTo(peer);
+            if (closing.contains(stream)) return; // On a new one, this could overtake what is still on its way.
+            sendingOn.put(peer, stream);
+            Way way = use(stream);
+            if (way.isFlushed()) way.heardAt = reactor.now();
+            if (stream.send(datagram.message) == 0) unconfirmedSince.put(stream, reactor.now());
+            way.unconfirmed.add(datagram);
+        } catch (Refused _) {
+            // Loss is how a datagram's sender learns of congestion.
+        }
+    }
+
+    private Stream streamTo(Address peer) throws Refused {
+        Stream current = sendingOn.get(peer);
+        if (current != null && !isSilent(current)) return current;
+        if (current != null) leave(current);
+        Stream theirs = receivingOn.get(peer);
+        if (theirs != null && !isSilent(theirs)) return theirs;
+        Stream ours = destination.connect(peer);
+        use(ours).openedHere = true;
+        return ours;
+    }
+
+    private boolean isSilent(Stream stream) {
         Way way = quietestFirst.get(stream);
-        if (stream == null || way == null || way.openedHere || way.isFlushed()) return;
-        if (stream.bytesAcknowledged() > way.bytesAcknowledged) way.heardAt = reactor.now();
-        else if (reactor.now() - way.heardAt >= SILENCE_MILLIS) abort(stream);
+        if (way == null || way.openedHere) return false;
+        if (stream.bytesAcknowledged() > way.bytesAcknowledged) way.noteProgress(stream, reactor.now());
+        return reactor.now() - way.heardAt >= SILENCE_MILLIS;
     }
 
     private Way use(Stream stream) {
@@ -138,7 +160,7 @@ final class Datagrams {
             if (quietestFirst.size() == MAX_STREAMS) {
                 close(quietestFirst.firstEntry().getKey());
             }
-            way = new Way(reactor.timer(() -> close(stream)));
+            way = new Way(reactor.timer(() -> leave(stream)));
         }
         way.idle.after(IDLE_MILLIS);
         quietestFirst.putLast(stream, way);
@@ -158,19 +180,31 @@ final class Datagrams {
         stream.abort(Reason.STREAM_CLOSED);
     }
 
+    /** Its datagrams are confirmed or too old to need a pause, so the next may go on another stream at once. */
+    private void leave(Stream stream) {
+        abort(stream);
+        sendingOn.remove(stream.peer(), stream);
+    }
+
     private void forget(Stream stream) {
         Way way = quietestFirst.remove(stream);
         if (way != null) way.idle.cancel();
         receivingOn.remove(stream.peer(), stream);
     }
 
+    /** A datagram is sent {@code again} only once, or a peer that closes every stream could keep it going round. */
+    private record Sent(Message message, boolean again) {}
+
     private static final class Way {
         final Timer idle;
-        long lastSent = -1;
-        long lastDelivered = -1;
+        /** The stream holds the same messages, and bounds them. */
+        final Queue<Sent> unconfirmed = new ArrayDeque<>();
+        /** Those that crossed the peer's close, and are known not to have been passed on. */
+        final List<Message> turnedBack = new ArrayList<>();
+
         boolean openedHere;
         long bytesAcknowledged;
-        /** When the peer last made progress, or began to owe it. */
+        /** When the peer last sent a datagram, made progress, or began to owe it. */
         long heardAt;
 
         Way(Timer idle) {
@@ -178,7 +212,18 @@ final class Datagrams {
         }
 
         boolean isFlushed() {
-            return lastDelivered >= lastSent;
+            return unconfirmed.isEmpty();
+        }
+
+        void noteProgress(Stream stream, long now) {
+            bytesAcknowledged = stream.bytesAcknowledged();
+            heardAt = now;
+        }
+
+        void onFailed(Outcome outcome, Reason reason) {
+            Sent failed = unconfirmed.poll();
+            if (failed != null && !failed.again && outcome == Outcome.NOT_DELIVERED && reason == Reason.STREAM_CLOSED)
+                turnedBack.add(failed.message);
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Stream;
@@ -24,7 +25,8 @@ class DatagramsTest {
 
     private final List<String> sentOn = new ArrayList<>();
     private long acknowledged;
-    private final Stream ours = stream("ours");
+    private int lastByteSent;
+    private Stream ours = stream("ours");
     private final Stream theirs = stream("theirs");
     private final Datagrams datagrams = new Datagrams(
             (Destination) Proxy.newProxyInstance(
@@ -59,6 +61,7 @@ class DatagramsTest {
         assertThat(sentOn).containsExactly("ours");
 
         reactor.runFor(Stream.OUTCOME_WITHIN_MILLIS);
+        datagrams.onReceived(theirs, 1, DEADLINE + Stream.OUTCOME_WITHIN_MILLIS);
         datagrams.send(PEER, HEADER, new byte[1]);
         assertThat(sentOn).containsExactly("ours", "theirs");
     }
@@ -85,7 +88,7 @@ class DatagramsTest {
     void aPeerThatRestartsAndCallsAgainIsAnswered() {
         datagrams.onReceived(theirs, 0, DEADLINE);
         datagrams.send(PEER, HEADER, new byte[1]);
-        datagrams.onDelivered(theirs, 0);
+        datagrams.onDelivered(theirs);
         datagrams.onReceived(stream("their next"), 0, DEADLINE + 4_000);
         reactor.runFor(1);
         datagrams.send(PEER, HEADER, new byte[1]);
@@ -99,6 +102,63 @@ class DatagramsTest {
         sendEachSecondFor(45, () -> acknowledged++);
 
         assertThat(sentOn).containsOnly("theirs");
+    }
+
+    @Test
+    void aPeerThatMayHaveRestartedSinceItWasLastHeardIsCalledAtOnce() {
+        datagrams.onReceived(theirs, 0, DEADLINE);
+        reactor.runFor(30_000);
+        datagrams.send(PEER, HEADER, new byte[1]);
+
+        assertThat(sentOn).containsExactly("ours");
+    }
+
+    @Test
+    void alsoIfItsStreamWasInUse() {
+        datagrams.onReceived(theirs, 0, DEADLINE);
+        datagrams.send(PEER, HEADER, new byte[1]);
+        acknowledged++;
+        datagrams.onDelivered(theirs);
+        reactor.runFor(30_000);
+        datagrams.send(PEER, HEADER, new byte[1]);
+
+        assertThat(sentOn).containsExactly("theirs", "ours");
+    }
+
+    @Test
+    void theDatagramThatFindsAStreamSilentIsNotLost() {
+        datagrams.onReceived(theirs, 0, DEADLINE);
+        datagrams.send(PEER, HEADER, new byte[1]);
+        reactor.runFor(25_000);
+        datagrams.send(PEER, HEADER, new byte[1]);
+
+        assertThat(sentOn).containsExactly("theirs", "ours");
+    }
+
+    @Test
+    void aDatagramThatCrossesThePeersCloseIsSentAgainOnce() {
+        datagrams.onReceived(theirs, 0, DEADLINE);
+        for (int i = 0; i < 3; i++) datagrams.send(PEER, HEADER, new byte[] {(byte) i});
+        datagrams.onDelivered(theirs);
+        datagrams.onFailed(theirs, Outcome.UNKNOWN, Reason.STREAM_CLOSED);
+        datagrams.onFailed(theirs, Outcome.NOT_DELIVERED, Reason.STREAM_CLOSED);
+        datagrams.onClosed(theirs);
+        datagrams.onFailed(ours, Outcome.NOT_DELIVERED, Reason.STREAM_CLOSED);
+        datagrams.onClosed(ours);
+
+        assertThat(sentOn).containsExactly("theirs", "theirs", "theirs", "ours");
+        assertThat(lastByteSent).isEqualTo(2);
+    }
+
+    @Test
+    void aDatagramJustAfterTheIdleTimeIsNotLost() {
+        datagrams.send(PEER, HEADER, new byte[1]);
+        datagrams.onDelivered(ours);
+        ours = stream("our next");
+        reactor.after(Datagrams.IDLE_MILLIS, () -> datagrams.send(PEER, HEADER, new byte[1]));
+        reactor.runFor(Datagrams.IDLE_MILLIS + 10);
+
+        assertThat(sentOn).containsExactly("ours", "our next");
     }
 
     private void sendEachSecondFor(int seconds, Runnable meanwhile) {
@@ -119,6 +179,8 @@ class DatagramsTest {
                     case "equals" -> arguments[0].hashCode() == self.hashCode();
                     case "send" -> {
                         sentOn.add(name);
+                        byte[] data = ((Message) arguments[0]).data();
+                        lastByteSent = data[data.length - 1];
                         yield Collections.frequency(sentOn, name) - 1L;
                     }
                     case "bytesAcknowledged" -> acknowledged;
