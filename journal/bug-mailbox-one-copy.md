@@ -96,3 +96,14 @@ Nobody but its author has read the code.
 
 - *Whichever routers are up.* They would keep strangers' mail for as long as it is unread, which is a new way to fill their disks. The mailbox would have to find them all again from its keys alone.
 - *The sender.* It would keep what it has sent, which is evidence against a source, and would have to come back. That does nothing for lost acknowledgements.
+
+## A fourth reader's verdict
+
+It stays open: no fix has been found, but it has not been shown that none is possible.
+
+The two runs do prove that a mailbox cannot always have its mail and also answer its reader with half of the network down. The mirror shows that no fixed few holders will do.
+But promise 4 asks only for a receipt, and a fault may cost the reader time. A mailbox could confirm a message once enough of the routers that are up have a sealed copy. After each start it could go on confirming,
+but show nothing until it had heard from enough routers to meet every such set, and only then drop repeated keys. In both runs the reader would wait for group A, and nothing would be lost.
+
+That is quorum replication, and neither argument excludes it. It is not a repair, though. It needs an agreed list of routers, which a network without a directory lacks, or else it works only with some probability.
+Strangers would hold mail without limit of time, and the reader would wait after every restart. No smaller cure was found. This was read, and nothing was run.
