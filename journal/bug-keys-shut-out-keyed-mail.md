@@ -22,3 +22,6 @@ After a restart with the quota used up, the bucket counts as empty at the time o
 **Rerun.** On real processes, with `--mail-quota-mib 1`: one sender sent keys until it was refused, and another's keyed message was then delivered.
 
 **Attacked.** By its author: a sender who goes on for a week, a restart to refill the bucket, and many addresses. Each is a test.
+
+A second reader ran it on real processes, with a quota of 1 MiB. One sender stored 18,432 keys and was then refused. Another's 101 were stored, and a repeat of one was stored once, also after a kill.
+Ten seconds after that restart a message without a key was stored, and a new key was refused, as the cost above says. Clocks that jump and the keys' expiry were only read. Nothing was found.

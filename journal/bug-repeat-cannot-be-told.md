@@ -30,3 +30,9 @@ Tips without a list are tied only by an equal number, as before: those of earlie
 
 **Attacked.** By its author: a last word that is a repeat, a repeat beside two tips that were both meant, and a tip that is meant twice in one visit. Each is a test.
 Tips that could not see each other are still ordered by their numbers, equal or not, since no finer time than the day is recorded.
+
+A second reader mixed this program with one from before the cure, on real processes: a repeat and then a tip that was meant again, from either program, read by an old desk, a new one, and one that was upgraded in between. Each desk showed the two, with their files, and both programs read the reply.
+What the list gives away was only read. It is under the tip's content key, its slot has one size, and it names only tips of the same source, so nothing was found beyond what the threat model says. The largest checkpoint still fits beside it.
+
+One fault was found by reading. Working out the groups copied every list into a set, at about 7 KB for each tip, so a stranger's thread of some 60,000 tips would have filled a desk's heap. That was not run.
+A tip is now compared with the list of a group's last copy only. `RepeatsTest` measures the memory, and failed before.

@@ -13,4 +13,12 @@ One of them was a case of `oneThatPrintsAsItLooksIsCleaned`, which now has the s
 
 **What lost.** Comparing a border with its link's height would miss several links that are stacked.
 
-**Cost.** A PDF whose links have boxes, as LaTeX draws by default, is held back, and its source is told to send screenshots. So is one whose links keep their style in another object. Eight manuals, from several programs, all still pass.
+**Cost.** A PDF whose links have boxes, as LaTeX draws by default, is held back, and its source is told to send screenshots. So is one whose links keep their style in another object. So is one whose links say nothing of their border. Eight manuals, from several programs, all still pass.
+
+**Attacked.** A second reader sent the first file again on real processes, and it was held back. But three new hand-made ones, in which Poppler shows a black bar over the name, were sent as cleaned.
+
+- Links with neither `/Border` nor `/BS`, stacked. The standard gives such a link a border of 1 point, and the cure took it to have none.
+- Two styles of 70 points that also had the text `/W 0`, in an array or escaped in a name. These had been held back before the cure, which searched a style as text.
+
+A link's border is now 1 point by default, a style is given by its numbers alone, and an escaped delimiter stays escaped. The three are cases of the same test, which failed before, and are now held back on real processes.
+The first had been a case of `oneThatPrintsAsItLooksIsCleaned`, which now has the same link with a width of 0. Only Poppler was used as the viewer.
