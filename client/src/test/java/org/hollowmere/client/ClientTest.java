@@ -151,11 +151,12 @@ class ClientTest {
 
     @Test
     void closingEndsARequestThatTheRouterDoesNotRead() throws Exception {
-        var reply = CompletableFuture.supplyAsync(() -> client.answer("a", new byte[1 << 20]));
+        var reply =
+                CompletableFuture.completedFuture(new byte[1 << 20]).thenComposeAsync(data -> client.answer("a", data));
         assertThat(Channels.newInputStream(router).read()).isEqualTo('{');
         client.close();
 
-        assertThatThrownBy(() -> Client.await(reply.get())).hasMessageContaining("closed");
+        assertThatThrownBy(() -> Client.await(reply)).hasMessageContaining("closed");
     }
 
     private static String message(String stream, long seq, long deadline) {
