@@ -9,11 +9,13 @@ With `cp` the copy replaced that mail, and nobody was told. With `mv` the router
 
 **Cause.** Opening was taken for consent to start empty, also after [the reader was told of that](bug-empty-mailbox-tells-nobody.md). A copy was noticed only at an opening.
 
-**Fix.** A mailbox whose file is missing stays offline, and looks again every 10 s, which also serves a disk that is mounted late. It starts empty only once the operator has made the file `NAME.db-start-empty`.
+**Fix.** A mailbox whose file has gone while the router ran stays offline, and looks again every 10 s. One whose file was missing at the start looks too, but a reader can start it empty, and is told so.
 And a change fails if the file's count of changes has gone back, so a copy that is written over an open file takes the mailbox offline, and is reported at the next opening.
 
-`aReaderDoesNotStartAnEmptyMailboxWhileItsFileIsBeingRestored`, `aMailboxComesOnlineByItselfWhenItsFileIsBack` and `nothingIsConfirmedInACopyThatWasWrittenOverTheOpenFile` failed before. The two tests of an empty start now give that consent first, and `aLostMailFileIsReported` waits for its report, which now comes from the disk's thread.
+`aReaderDoesNotStartAnEmptyMailboxWhileItsFileIsBeingRestored`, `aMailboxComesOnlineByItselfWhenItsFileIsBack` and `nothingIsConfirmedInACopyThatWasWrittenOverTheOpenFile` failed before.
+
+**What failed.** The first cure kept every mailbox without its file offline, until a person consented. The audit showed that this breaks promise 4 after a restart on an empty disk, and that part was undone.
 
 **Rerun.** The tester's script now passes, with `cp` and with `mv`.
 
-**Cost.** A mailbox that has lost its file needs a person.
+**Cost.** To start a damaged mailbox empty, its router must be restarted.

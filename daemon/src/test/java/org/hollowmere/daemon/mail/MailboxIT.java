@@ -204,8 +204,6 @@ class MailboxIT {
         NETWORK.restart(4);
 
         try (Client reader = NETWORK.connect(4)) {
-            assertThatThrownBy(() -> reader.openMailbox("box")).hasMessageContaining("lost its mail file");
-            Files.createFile(NETWORK.data(4).resolve("mail/box.db-start-empty"));
             reader.openMailbox("box");
             Event first = reader.next();
             while (first instanceof Event.Published) first = reader.next();

@@ -161,10 +161,13 @@ class MailboxesTest {
             store.store(List.of(arrival(0, "confirmed")), 0);
         }
         daemon.directory().markMailbox("box", true);
-        Path aside = Files.move(file, file.resolveSibling("aside"));
+        byte[] backup = Files.readAllBytes(file);
+        Files.writeString(file, "damaged");
+        assertThatThrownBy(this::openNow).hasMessageContaining("damaged");
+        Files.move(file, file.resolveSibling("aside"));
 
         assertThatThrownBy(this::openNow).hasMessageContaining("lost its mail file");
-        Files.move(aside, file);
+        Files.write(file, backup);
         assertThat(openNow().store().read(0)).hasSize(1);
     }
 
@@ -205,13 +208,9 @@ class MailboxesTest {
     @Test
     void aLostMailFileIsStillReportedOnceTheMailboxHasStartedEmpty() throws Exception {
         daemon.directory().markMailbox("box", true);
-        assertThatThrownBy(this::openNow).hasMessageContaining("box.db-start-empty");
-        Files.createDirectories(file.getParent());
-        Path consent = Files.createFile(file.resolveSibling("box.db-start-empty"));
 
         assertThat(openNow().restoredWarning()).get().asString().contains("in place of a lost file");
         assertThat(daemon.loop().submit(mailboxes::warnings).get()).hasSize(1);
-        assertThat(consent).doesNotExist();
     }
 
     @Test
