@@ -19,7 +19,7 @@ final class DiskQuota {
     /** Enough space for the journal to delete the largest message. */
     private static final long KEPT_FREE_BYTES = 3 << 19;
 
-    /** A key's row has 44 bytes, and pages are not full. */
+    /** A key's row has 40 bytes, and pages are not full. */
     private static final int KEY_BYTES = 64;
 
     /** The reserve is a quarter of the keys' quota. */

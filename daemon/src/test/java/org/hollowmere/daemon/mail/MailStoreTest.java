@@ -13,12 +13,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -451,6 +453,81 @@ class MailStoreTest {
         store.remove(List.of(new Ack("a", 2)), store.newestId());
 
         assertThat(texts()).contains("b0", "b2");
+    }
+
+    @Test
+    void nothingIsWrittenOntoAPageThatWasDamagedWhileItRan() throws Exception {
+        for (int i = 0; i < 4; i++) store(stored("a", i, "x".repeat(100)));
+        store.remove(List.of(), 0); // It changes nothing, but SQLite's cache is then dropped.
+        byte[] damaged = Files.readAllBytes(file);
+        int startOfCells = 4096 + 5;
+        damaged[startOfCells]++;
+        Files.write(file, damaged);
+
+        assertThatThrownBy(() -> store(stored("a", 4, "next")))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        e -> assertThat(MailFile.isDamage(e)).isTrue());
+        assertThat(file).hasBinaryContent(damaged);
+    }
+
+    @Test
+    void theJournalThatACrashLeftIsNotTakenForDamage() throws Exception {
+        store(stored("a", 0, "one"));
+        store.close();
+        byte[] unscrubbed = Files.readAllBytes(file);
+        unscrubbed[4096 + 2000] = 1;
+        Files.write(file, unscrubbed);
+        Path journal = Path.of(file + "-journal");
+        byte[] left;
+        try (var dying = MailFile.open(file)) {
+            MailFile.execute(dying, "BEGIN", "DELETE FROM letters WHERE id = 1");
+            left = Files.readAllBytes(journal);
+        }
+        Files.write(journal, left);
+        reopen();
+
+        assertThat(store.store(List.of(stored("a", 1, "two")), 2 * HOUR)).containsExactly(SAFE);
+    }
+
+    /** A mailbox may go offline instead. */
+    @Test
+    void aFlippedBitInAKeyLetsNoMessageInTwice() throws Exception {
+        long now = Duration.ofDays(20_000).toMillis();
+        List<Arrival> sent = List.of(keyed(1, "a"), keyed(2, "b"), keyed(3, "c"));
+        store.store(sent, now);
+        int endOfKeys = 4096 * Integer.parseInt(askFile("SELECT rootpage FROM sqlite_schema WHERE name = 'keys'"));
+        store.close();
+        byte[] good = Files.readAllBytes(file);
+        for (int bit = 0; bit < 3 * 38 * Byte.SIZE; bit++) {
+            byte[] damaged = good.clone();
+            damaged[endOfKeys - 1 - bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            store.close();
+            Files.write(file, damaged);
+            try {
+                reopen();
+                store.store(sent, now);
+            } catch (Problem | SQLException e) {
+                assertThat(e).hasMessageMatching(".*(is damaged|CORRUPT|checksum).*");
+                continue;
+            }
+            assertThat(texts()).as("bit " + bit).containsExactly("a", "b", "c");
+        }
+    }
+
+    @Test
+    void aKeyThatAnEarlierVersionStoredCountsAndExpires() throws Exception {
+        var hash = MessageDigest.getInstance("SHA-256");
+        hash.update(sender(1).reveal());
+        try (var disk = MailFile.open(file)) {
+            String digest = HexFormat.of().formatHex(hash.digest(keyed(1, "").key()));
+            MailFile.execute(disk, "INSERT INTO keys VALUES (x'" + digest + "', 0)");
+        }
+
+        store(keyed(1, "again"), keyed(2, "another sender's"));
+        store.store(List.of(keyed(1, "after nine days")), Duration.ofDays(9).toMillis());
+
+        assertThat(texts()).containsExactly("another sender's", "after nine days");
     }
 
     @Test
