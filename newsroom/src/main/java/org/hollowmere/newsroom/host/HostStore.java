@@ -98,6 +98,7 @@ public final class HostStore implements Closeable {
     private boolean needsSalvage;
 
     private boolean needsReopening;
+    private boolean hasSwept;
 
     private long position;
     private long fileBytes;
@@ -294,6 +295,10 @@ public final class HostStore implements Closeable {
             if (get(id).isPresent() || checkTombstone(id)) verified.add(id);
         }
         synchronized (this) {
+            // The check holds up every request, and the start has just made one.
+            boolean isFirst = !hasSwept;
+            hasSwept = true;
+            if (isFirst && verified.isEmpty()) return;
             checkStructure();
             erase(due(today).stream().filter(verified::contains).toList());
         }

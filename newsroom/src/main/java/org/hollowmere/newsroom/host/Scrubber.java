@@ -51,9 +51,10 @@ final class Scrubber {
 
     void run(Timeouts timeouts) {
         try {
-            while (true) {
+            // The store has just checked its structure, and checking again would hold up every request.
+            for (boolean isSound = !store.hasFoundDamage(); ; isSound = false) {
                 long roster = wanted.get();
-                checked = tryPass() ? roster : -1;
+                checked = tryPass(isSound) ? roster : -1;
                 onDone.run();
                 due.await(hasChecked() ? PERIOD : timeouts.response());
             }
@@ -62,9 +63,9 @@ final class Scrubber {
         }
     }
 
-    private boolean tryPass() throws InterruptedException {
+    private boolean tryPass(boolean isSound) throws InterruptedException {
         try {
-            store.checkStructure();
+            if (!isSound) store.checkStructure();
             for (long after = 0; ; ) {
                 List<HostStore.Change> page = store.allChanges(after);
                 for (HostStore.Change change : page) check(change);
