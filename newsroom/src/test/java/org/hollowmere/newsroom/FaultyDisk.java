@@ -5,6 +5,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.hollowmere.newsroom.platform.Disk;
 import org.hollowmere.newsroom.platform.Platform;
 
@@ -13,9 +14,15 @@ public final class FaultyDisk {
     private FaultyDisk() {}
 
     public static <T> T failing(String name, ScopedValue.CallableOp<T, Exception> action) throws Exception {
+        return failing(name, Integer.MAX_VALUE, new IOException("Input/output error"), action);
+    }
+
+    public static <T> T failing(String name, int times, Exception failure, ScopedValue.CallableOp<T, Exception> action)
+            throws Exception {
+        var calls = new AtomicInteger();
         Platform real = Platform.current();
         Disk disk = proxy(Disk.class, (_, method, arguments) -> {
-            if (method.getName().equals(name)) throw new IOException("Input/output error");
+            if (method.getName().equals(name) && calls.getAndIncrement() < times) throw failure;
             return invoke(method, real.disk(), arguments);
         });
         Platform faulty = proxy(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
@@ -300,10 +301,15 @@ final class Vault implements Closeable {
                 file,
                 (place, value) -> tryDecrypt(key, place.kind(), new Row(place.tag(), value))
                         .isPresent());
-        try (damaged) {
-            if (damaged != null) salvage.consult(damaged);
-        }
+        if (damaged != null) damaged.close();
         try {
+            // SQLite reports a failed read as damage, so it is asked again once the disk is known to answer.
+            try (var in = Files.newInputStream(file)) {
+                in.transferTo(OutputStream.nullOutputStream());
+            }
+            try (Database again = tryOpen(file)) {
+                if (again != null) salvage.consult(again);
+            }
             Database.replace(file, VERSION, SCHEMA, fresh -> {
                 fresh.update("INSERT INTO master VALUES (?, ?)", master.salt, master.wrapped);
                 salvage.writeTo(fresh);

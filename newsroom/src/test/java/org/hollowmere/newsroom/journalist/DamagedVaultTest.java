@@ -9,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.sqlite.SQLiteErrorCode;
 
 /** A flipped bit in a desk's database costs at most the record that it is in, and the desk goes on saying so. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -116,6 +118,22 @@ class DamagedVaultTest {
         }
         assertThat(file).hasBinaryContent(damaged);
         assertThat(problem(file, 0)).isEmpty();
+    }
+
+    /** SQLite reports one as damage. */
+    @Test
+    void aReadThatFailsOnceLeavesNoLastingWarning(@TempDir Path folder) throws Exception {
+        Path file = Files.write(folder.resolve("desk.db"), image);
+        var failure = new SQLException("malformed", null, SQLiteErrorCode.SQLITE_CORRUPT.code);
+        ScopedValue.where(Platform.SIMULATED, WITHOUT_STRETCHING)
+                .call(() -> FaultyDisk.failing(
+                        "openSqlite", 1, failure, () -> Vault.unlock(file, "").orElseThrow()))
+                .close();
+
+        try (Vault vault = unlock(file)) {
+            vault.forEach(Vault.Kind.LETTER, _ -> {});
+            assertThat(vault.countDamaged()).isZero();
+        }
     }
 
     private static String problem(Path file, int mayLose) throws IOException {
