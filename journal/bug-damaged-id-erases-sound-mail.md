@@ -24,8 +24,11 @@ A flipped bit now costs at most the record that it is in, with its lengths and o
 
 **Options that lost.** Salvaging through SQL loses every row under a damaged page. Checking the whole file before each write takes time in proportion to the file.
 
-**Cost.** No format changes. The structure is checked three times after a start, and twice a day. A scrub follows each commit of a host or a desk, and not only those that delete. Inserting 7 kB took 2.0 ms where it took 1.8 (real, three alternate runs of 1,000 each, on a busy machine).
-A salvage holds up requests while it copies the database, without the files, and needs as much free space as that has. With less, what SQLite can read is served, writes to the damaged page fail, and the host does not catch up.
-An upload that was unfinished at a salvage is kept until it expires. A host whose directory is lost at a start has only the roster in its key, as with an empty disk, until a peer or `publish` gives it the newest.
+**Cost.** No format changes. The structure is checked at a start, and twice a day. A scrub follows each commit of a host or a desk, and not only those that delete. Inserting 7 kB took 2.0 ms where it took 1.8 (real, three alternate runs of 1,000 each, on a busy machine).
+A salvage holds up requests while it copies the database, without the files, and needs as much free space as that has. With less, what SQLite can read is served, nothing is written, and the host does not catch up.
+An upload that was unfinished at a salvage is kept until it expires. A host whose directory is lost at a start has only the roster in its key, as with an empty disk, until a peer or `publish` gives it the newest. If that roster names a host that has gone, `publish` needs `--abandon`.
 
 **Rerun.** On real processes, once each: a bit in an id, and both cases of a damaged row number. Both hosts caught up, host 1 logged the damage, every waiting tip was shown, and the deleted one was not.
+
+**Attacked.** On real processes, a salvage was killed at each of six syncs and at its rename, and failed at seven syncs and three reads. The next start had every record each time. An only host that had lost its directory showed nothing to a removed journalist, and took no tip.
+Found: [another newsroom's key erased everything](bug-wrong-key-erases-host.md), [a failed salvage did harm](bug-failed-salvage-spreads-damage.md), and [a large host starts late](bug-large-host-starts-late.md). Power cuts, another program's locks, and rows that a sender forges inside a letter were only considered by reading.

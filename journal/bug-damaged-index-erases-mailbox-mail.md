@@ -15,3 +15,6 @@
 **Cost.** One lookup in the index for each message that is read.
 
 **Rerun.** The tester's three flips, on real processes.
+
+**Attacked.** The change was read, and nothing was found in it. On real processes, [damage to a page's header or to a key](bug-mailbox-writes-on-damage.md) did harm.
+Since that cure, an index that is damaged while the router runs takes the mailbox offline if a change meets that page. It is made anew after the next opening.

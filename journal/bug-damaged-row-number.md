@@ -10,3 +10,5 @@ If the entry then names another letter, both are erased, and the desk is told th
 **Cause.** The host rebuilt that index only if a body was absent. It took a wrong body for a damaged one, and erased through the same index.
 
 **Fix.** A body is given up only if the whole structure is sound. Otherwise the database is made anew. [The cure for damaged ids](bug-damaged-id-erases-sound-mail.md) has the details, the cost and the reruns.
+
+**Attacked.** Both cases, and a bit in an id, were run again on real processes by a second reader, and held. The finds are [with the cure](bug-damaged-id-erases-sound-mail.md).

@@ -15,3 +15,5 @@ After a failed sync, one byte in each range is set again, so the next scrub writ
 **An option that lost.** Remembering the pages in memory does not outlast a command.
 
 **Cost.** None on a sound disk.
+
+**Attacked.** On real processes, every sync of `desk delete` failed from one on, for twelve choices of that one. It never said that it had erased, and where only the overwriting failed, it warned. That a second scrub writes the zeros again was only read. Nothing was found.
