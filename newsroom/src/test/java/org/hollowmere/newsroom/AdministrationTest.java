@@ -16,6 +16,7 @@ import org.hollowmere.newsroom.admin.RosterHistory;
 import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Days;
+import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.Roster;
@@ -299,6 +300,56 @@ class AdministrationTest {
         spare.adopt(merged);
         spare.addJournalist(BEN);
         assertThat(spare.roster().merge(merged).isSameAs(spare.roster())).isTrue();
+    }
+
+    @Test
+    void andSoDoesThatOfAFirstHost(@TempDir Path folder) throws Exception {
+        Administration spare = upgraded(folder, List.of(List.of(), List.of(), List.of()));
+        spare.renew(35, 30);
+        List<Address> staying = spare.roster().terms().hosts().subList(0, 1);
+        Roster merged = spare.roster().merge(ofVersion2(folder, 3, staying));
+        Roster read = Encoding.whole(Encoding.bytesOf(merged::write), Roster::read);
+        assertThat(read.terms().hosts()).isEqualTo(staying);
+
+        spare.adopt(merged);
+        assertThat(spare.hosts()).containsOnlyKeys(1);
+        assertThat(spare.roster().merge(merged).isSameAs(spare.roster())).isTrue();
+    }
+
+    @Test
+    void alsoIfTheFolderHasAdoptedAnotherCopyMeanwhile(@TempDir Path folder) throws Exception {
+        Administration spare = upgraded(folder, List.of(List.of()));
+        List<Address> hosts = spare.roster().terms().hosts();
+        spare.adopt(ofVersion2(folder, 4, hosts));
+
+        assertThat(spare.roster()
+                        .merge(ofVersion2(folder, 3, hosts.subList(0, 1)))
+                        .terms()
+                        .hosts())
+                .hasSize(1);
+    }
+
+    @Test
+    void orIfTheCopyThatOutnumberedItWasNeverUpgraded(@TempDir Path folder) throws Exception {
+        Administration stick = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        Roster first = stick.roster();
+        List<Address> hosts = first.terms().hosts();
+        new RosterHistory(List.of(ofVersion2(folder, 2, hosts.subList(0, 1)), first), List.of())
+                .write(stick.rosterFile());
+        stick = Administration.open(folder, TODAY);
+        stick.renew(35, 30);
+
+        assertThat(stick.roster().merge(ofVersion2(folder, 4, hosts)).terms().hosts())
+                .hasSize(1);
+    }
+
+    @Test
+    void anUpgradedFolderCanBeForcedHoweverManyChangesItHasListed(@TempDir Path folder) throws Exception {
+        Administration admin = upgraded(folder, List.of(List.of(ADA, BEN)));
+        for (int renewals = 0; renewals < 132; renewals++) {
+            admin.renew(35, 30);
+            assertThat(admin.history().listsAllItCan()).isTrue();
+        }
     }
 
     @Test

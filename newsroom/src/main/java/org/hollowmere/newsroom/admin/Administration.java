@@ -350,6 +350,13 @@ public final class Administration {
             adopted = adopted.then(next(terms, number++, staying, terms.journalists()));
             terms = adopted.newest().terms();
         }
+        // The folder is about to forget its first roster.
+        terms = terms.with(
+                terms.number(),
+                terms.expires(),
+                terms.hosts(),
+                terms.journalists(),
+                history.withFirstHosts(terms.changes()));
         Roster last = next(terms, number, terms.hosts(), without(terms.journalists(), dismissedUnlisted(terms)));
         history = adopted;
         save(last);
@@ -450,7 +457,7 @@ public final class Administration {
                 old.name(),
                 old.hosts(),
                 old.journalists(),
-                history.changesWithHirings());
+                history.completedChanges());
     }
 
     /** Any change also renews the roster, but never shortens it. */

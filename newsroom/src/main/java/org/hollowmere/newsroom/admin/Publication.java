@@ -93,10 +93,9 @@ public final class Publication {
 
     private Set<Address> publish() throws Problem {
         checkInDate(newest, hosts);
-        if (waiver != Waiver.NONE
-                && !history.changesWithHirings().equals(newest.terms().changes())) {
+        if (waiver != Waiver.NONE && !history.listsAllItCan()) {
             throw new Problem(
-                    "This roster does not say when its journalists were added, so it could bring back one whom another copy of the folder has removed. Earlier versions did not record that.",
+                    "This roster does not say when its journalists were added, or which hosts were the first, so it could bring back one that another copy of the folder has removed. Earlier versions did not record that.",
                     "Run `hollowmere newsroom renew` on the computer that signs, and publish the file `roster` from there.");
         }
         checkFormerRetention();

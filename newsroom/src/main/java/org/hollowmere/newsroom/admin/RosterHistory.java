@@ -82,10 +82,10 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
     }
 
     /**
-     * The newest's, with the hirings that rosters of version 2 did not list. Once a roster lists them, one of version 2 that lacks such a
-     * journalist can be told from an ancestor that is older than the hiring.
+     * The newest's, with the hirings that rosters of version 2 did not list, and the first hosts. Once a roster lists them, one of
+     * version 2 that lacks such a journalist or host can be told from an ancestor.
      */
-    Changes changesWithHirings() {
+    Changes completedChanges() {
         Roster.Terms terms = newest().terms();
         var hirings = new ArrayList<Change>();
         for (Journalist each : terms.journalists()) {
@@ -101,7 +101,20 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
             if (!listed && namedSince <= terms.changes().since())
                 hirings.add(new Change(Kind.JOURNALIST_ADDED, each.id(), namedSince, 0));
         }
-        return terms.changes().and(hirings);
+        return withFirstHosts(terms.changes().and(hirings));
+    }
+
+    /** Whether the newest lists those, unless its list is full and has forgotten them. */
+    public boolean listsAllItCan() {
+        return newest().terms().changes().missedOf(completedChanges()).isEmpty();
+    }
+
+    Changes withFirstHosts(Changes changes) {
+        Roster.Terms oldest = newestFirst.getLast().signed();
+        if (oldest.number() > 1 || changes.since() == 1) return changes;
+        return changes.and(oldest.hosts().stream()
+                .map(host -> new Change(Kind.FIRST_HOST, host, 1, 0))
+                .toList());
     }
 
     /** Those that still run. The newest roster may lack one, if the date was ahead when it or one before it was signed. */

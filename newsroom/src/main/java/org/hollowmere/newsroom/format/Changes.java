@@ -27,7 +27,9 @@ public record Changes(int since, List<Change> oldestFirst) {
         /** Its subject is the newsroom. */
         RETENTION_CHANGED,
         /** Listed by a roster that changes nothing else, since mail may be sealed under it. Its subject is the newsroom. */
-        RENEWED
+        RENEWED,
+        /** Named by roster 1. Listed only if the list begins later, since it is otherwise any host that was not added. */
+        FIRST_HOST
     }
 
     /**
@@ -51,7 +53,7 @@ public record Changes(int since, List<Change> oldestFirst) {
             Kind kind = numbered ? Kind.HOST_ADDED : Kind.values()[code];
             byte[] id = in.bytes(Id.SIZE);
             Id subject = switch (kind) {
-                case HOST_ADDED, HOST_REMOVED -> new Address(id);
+                case HOST_ADDED, HOST_REMOVED, FIRST_HOST -> new Address(id);
                 case JOURNALIST_REMOVED, JOURNALIST_ADDED -> new JournalistId(id);
                 case RETENTION_CHANGED, RENEWED -> new NewsroomId(id);
             };

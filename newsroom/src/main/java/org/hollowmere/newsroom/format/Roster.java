@@ -27,8 +27,9 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
     public static final int WARNING_DAYS = 10;
 
     /** Each is written in the oldest version that can hold it. A program takes what it cannot read in its own for a forgery. */
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
 
+    private static final int RENEWALS_VERSION = 4;
     private static final int CHANGES_VERSION = 3;
     private static final int PLAIN_VERSION = 2;
 
@@ -124,9 +125,10 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
 
         private int version() {
             if (isPlain()) return PLAIN_VERSION;
+            if (changes.of(Changes.Kind.FIRST_HOST).findAny().isPresent()) return VERSION;
             boolean hasNewKinds = changes.oldestFirst().stream()
                     .anyMatch(change -> change.kind() == Changes.Kind.RENEWED || change.hostNumber() > 0);
-            return hasNewKinds ? VERSION : CHANGES_VERSION;
+            return hasNewKinds ? RENEWALS_VERSION : CHANGES_VERSION;
         }
 
         private boolean isPlain() {

@@ -10,7 +10,8 @@ import org.hollowmere.newsroom.format.Changes.Kind;
 /**
  * A roster of version 2 lists no changes, and a full list forgets some. No successor's list begins earlier than theirs. So
  * a winner whose list does has missed something, and what that is must be inferred from how the two differ. So
- * has a winner that says since when it has named a journalist, whom a roster from after that lacks.
+ * has a winner that says since when it has named a journalist, whom a roster from after that lacks. And every
+ * copy of the folder began with the first hosts, so a roster that lacks one has removed it.
  */
 final class UnlistedChanges {
     /** The subject of changes that have none. The signed terms do not name their newsroom. */
@@ -35,6 +36,11 @@ final class UnlistedChanges {
                     && changes.isNamedByEveryAncestorThatLate(each.id())
                     && !lists(fork, Kind.JOURNALIST_REMOVED, each.id()))
                 changes.add(Kind.JOURNALIST_REMOVED, each.id());
+        }
+        for (Address host : winner.hosts()) {
+            boolean isFirst = lists(winner, Kind.FIRST_HOST, host) || lists(fork, Kind.FIRST_HOST, host);
+            // The last host is still named after its removal.
+            if (isFirst && !fork.hosts().contains(host)) changes.infer(Kind.HOST_REMOVED, host, Kind.HOST_REMOVED);
         }
         if (fork.changes().since() <= winner.changes().since()) return List.copyOf(changes.inferred);
         for (Journalist each : winner.journalists()) {
