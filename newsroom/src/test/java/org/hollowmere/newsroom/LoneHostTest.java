@@ -10,6 +10,8 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.protocol.Request;
+import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
@@ -60,6 +62,37 @@ class LoneHostTest {
             newsroom.admin.removeHost(2);
             Publication.give(newsroom.admin.roster(), newsroom.dial());
             assertNotBelieved(newsroom);
+        }
+    }
+
+    @Test
+    void norIfItsDiskIsEmptyAndItsKeyIsFromWhenItWasAlone(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 1)) {
+            newsroom.hire("Ada");
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.publish();
+            newsroom.awaitCaughtUp();
+            newsroom.stop(2);
+            newsroom.stop(1);
+            Disks.wipe(newsroom.disk(1));
+            newsroom.start(1);
+            assertNotBelieved(newsroom);
+        }
+    }
+
+    @Test
+    void theOnlyHostAsksForPublishAtOnceAndPublishOutlastsItsWait(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 1)) {
+            newsroom.hire("Ada");
+            newsroom.stop(1);
+            newsroom.start(1);
+            Polling.await(
+                    "the advice", () -> newsroom.host(1).warnings().toString().contains("newsroom publish"));
+            assertThat(newsroom.host(1).answer(newsroom.key(1).address(), new Request.GetDirectory(0, 0).toBytes()))
+                    .isEqualTo(new Response.Refused(Response.Refusal.CATCHING_UP).toBytes());
+
+            publish(newsroom);
+            assertOnlyAdaReads(newsroom);
         }
     }
 

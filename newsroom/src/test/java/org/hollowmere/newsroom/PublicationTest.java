@@ -252,6 +252,22 @@ class PublicationTest {
     }
 
     @Test
+    void aRemovedHostDoesNotAdviseRemovingAnother(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            abandonBothHosts(newsroom);
+            newsroom.start(1);
+            awaitForwarded(newsroom, 1);
+            newsroom.stop(1);
+            newsroom.start(1);
+            // It has then tried to copy from the present hosts, and been refused.
+            newsroom.dial().viewDirectory(0);
+            awaitForwarded(newsroom, 1);
+
+            assertThat(newsroom.host(1).warnings()).noneMatch(warning -> warning.contains("remove-host"));
+        }
+    }
+
+    @Test
     void aHostThatWasOnlyPausedWhenItWasAbandonedForwardsWhatOnlyItHas(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");

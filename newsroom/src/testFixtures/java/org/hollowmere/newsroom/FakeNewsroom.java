@@ -80,7 +80,7 @@ final class FakeNewsroom implements AutoCloseable {
         admin = Administration.create(root.resolve("admin"), "The Courier", hosts, 30, Days.of(network.now()));
         invitation = admin.invite(List.of());
         for (int number = 1; number <= hosts; number++) start(number);
-        awaitCaughtUp();
+        if (hosts > 1) awaitCaughtUp();
     }
 
     FakeNewsroom(Path root, int hosts) throws Exception {

@@ -301,5 +301,9 @@ final class NewsroomCommand {
         for (int number : admin.hosts().keySet())
             System.out.printf("  host %-7d %s%n", number, admin.describeHost(number));
         for (Journalist journalist : terms.journalists()) System.out.println("  journalist   " + journalist.name());
+        if (terms.hosts().size() == 1) {
+            System.out.println(
+                    "\nWith one host, nobody can read after it restarts until you run `hollowmere newsroom publish` again. Add a second.");
+        }
     }
 }

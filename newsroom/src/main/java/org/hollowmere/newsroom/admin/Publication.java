@@ -112,7 +112,9 @@ public final class Publication {
                     && !Futures.hasPassed(patience.dividedBy(2), startedAt)) continue;
             Optional<Roster> next = rule.allows(newest.terms()) ? Optional.of(newest) : nextStep(rule);
             if (next.isEmpty()) {
-                if (Futures.hasPassed(patience, movedAt)) throw refusal(survey);
+                // An only host refuses for longer than that after a restart, which is just when it needs this.
+                Duration limit = survey.answers().isEmpty() ? patience.multipliedBy(2) : patience;
+                if (Futures.hasPassed(limit, movedAt)) throw refusal(survey);
                 continue;
             }
             if (!askToCatchUp(rule, next.get())) {

@@ -285,10 +285,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     private Freshness freshness() {
         synchronized (peers) {
-            // A disk that names no other host may be older than one. But the first roster names no journalist either,
-            // and
-            // must not keep a new newsroom waiting.
-            if (peers.isEmpty() && !noLongerStale) return roster().number() > 1 ? Freshness.STALE : Freshness.COPYING;
+            // A disk that names no other host may be older than one, and so may the key of a host with an empty disk.
+            if (peers.isEmpty() && !noLongerStale) return Freshness.STALE;
             Collection<Replicator> others = peers.values();
             noLongerStale |= others.stream().anyMatch(Replicator::hasCopiedCurrentLog)
                     || others.stream().allMatch(Replicator::hasCopiedLog);

@@ -59,7 +59,9 @@ final class OperatorWarnings {
         var now = new ArrayList<String>();
         if (freshness != Freshness.CAUGHT_UP) now.add(CATCHING_UP);
         else if (current.contains(CATCHING_UP)) LOG.info("The newsroom host has caught up, files included");
-        if (freshness == Freshness.STALE && settled) {
+        Roster.Terms roster = storage.directory().roster().terms();
+        boolean removed = !roster.hosts().contains(address);
+        if (freshness == Freshness.STALE && !removed && (settled || peers.isEmpty())) {
             now.add(
                     "The newsroom host cannot check its disk against another host, so nobody can write or read through it alone. "
                             + (peers.isEmpty()
@@ -80,7 +82,6 @@ final class OperatorWarnings {
             now.add(
                     "This machine's date is not the network's. Mail is accepted and erased only by the earlier of the two.");
         }
-        Roster.Terms roster = storage.directory().roster().terms();
         if (roster.expires() - today.network() <= Roster.WARNING_DAYS) {
             now.add("From " + LocalDate.ofEpochDay(roster.expires()) + " the roster is out of date, and nobody can"
                     + " write. Run `hollowmere newsroom renew`, and publish the result.");
@@ -89,7 +90,7 @@ final class OperatorWarnings {
             now.add(
                     "Two copies of the newsroom's folder have signed different rosters. Whoever either has removed stays removed. Run `hollowmere newsroom publish`, and follow its advice.");
         }
-        if (!roster.hosts().contains(address)) {
+        if (removed) {
             now.add("This host is no longer in its newsroom's roster. "
                     + (forwarder.isDone()
                             ? "The present hosts have all its mail, so it can be switched off."
