@@ -12,4 +12,6 @@
 
 **An option that lost.** Refusing over five hosts. If the other copy has five, the folder could never get below six, since it cannot remove its own last.
 
-**Cost.** None. **Rerun.** Two tests. Not on real processes.
+**Cost.** None. **Rerun.** Two tests.
+
+**Attacked.** By a second reader, on real processes. After each copy had removed the other's last host, `adopt` refused, and with a new host it kept a tip and its file. With six hosts it named the one left out, which then said that it could be switched off. Nothing was found.

@@ -19,3 +19,12 @@ A host that is switched off before it has forwarded its mail is a lost disk, as 
 **Rerun.** Four tests, of which none passes without the cure. On real processes as `abandoned_hosts_confirm_a_tip_before_they_are_told`.
 
 **Attacked.** By its author. A tip that was deleted since the removal does not come back, and a deletion that only the removed host had is forwarded. If every present host has lost a tombstone with its disk, a removed host that restarts can bring that item back, as an old disk can.
+
+A second reader ran these on real processes:
+
+- A tip was erased after host 3's removal. Then host 1 lost its disk while host 2 was paused, and host 3 restarted. It gave the tip to host 1 again, but no desk got it, and host 1 erased it once host 2 was back.
+- The new hosts had no room for a tip's files, and the source had written again. The desk got both texts, and was told that no host had the files. The old host did not say that it could be switched off until there was room, and the files had arrived.
+- A removed host that had restarted advised removing one of the others. It no longer does (`aRemovedHostDoesNotAdviseRemovingAnother`).
+
+By reading: a hostile removed host sends only requests that any stranger may, and is told only the roster, which anyone may ask for. Whoever floods a removed host makes it pay the present hosts' price for them, so switch it off once it says that you can.
+`whatTheyConfirmedUntilThenIsForwardedWithItsFiles` waits for the forwarding, which its forerunner did not, and is otherwise stricter. The lab's judge now excuses a subset of the losses that it did.

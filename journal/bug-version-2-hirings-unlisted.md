@@ -17,4 +17,7 @@
 
 **A test that changed.** `aRemovalOutlastsACopyThatOutnumberedItUnderVersion2` had the same bytes as its twin, so no program could pass both. It has moved from `ForksTest` to `AdministrationTest`, where a real folder signs the winner, and so has a copy of the twin.
 
-**Rerun.** Those tests, which fail without the cure. Not on real processes. [The case of hosts remains](bug-version-2-forks-unseen.md).
+**Rerun.** Those tests, which fail without the cure. [First hosts](bug-version-2-first-host-outnumbered.md) were mended later, and [other hosts remain](bug-version-2-forks-unseen.md).
+
+**Attacked.** By a second reader, on real processes, with folders that a program of version 2 had written. The spare was refused until it had renewed, and after it was forced the next tip was not sealed to Ben. The moved test is as strict as before.
+By reading: `adopt` does not list the other side's hirings, so `--abandon` may ask for a renewal after it.

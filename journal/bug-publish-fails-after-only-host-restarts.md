@@ -1,0 +1,16 @@
+# `publish` failed just after an only host had restarted, and advised `--abandon`
+
+    Findings: new
+    Status: fixed
+    Test: LoneHostTest
+
+**How it showed.** Found by the second reader of [the cure for an only host](bug-only-host-believed.md), on real processes. The operator restarts the host and runs `publish`, as the guide says. It failed after a minute with "Start the other hosts", and the newsroom stayed closed.
+For its first 100 s the host's `status` did not ask for `publish`, and `init --hosts 1` did not say what a restart would need.
+
+**Cause.** Such a host refuses readers for 90 s, and `publish` gave up after 60 s.
+
+**Fix.** `publish` waits twice as long while every host that answers says that it is catching up. The host asks for it from its start, and each command that shows a roster of one host says so too.
+
+**Cost.** A `publish` that finds only such hosts fails a minute later.
+
+**Rerun.** The test, which fails without the cure. On real processes, a `publish` that began 12 s after the restart succeeded at 94 s.
