@@ -4,11 +4,13 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.hollowmere.core.link.PacketSink;
 
 /**
  * A second {@code mmsghdr} array over the packets of a {@link MmsghdrArray}, in which each run of equally long packets
  * for one address is one message. The kernel then does its work once for the run, and cuts it up last (UDP segmentation
- * offload, Linux 4.18). No packet waits for another, and those for one address keep their order.
+ * offload, Linux 4.18). No packet waits for another, and those for one address keep their order. None changes places
+ * with a packet that {@linkplain PacketSink#MAX_PING may be a ping}.
  */
 final class SegmentedMmsghdrArray {
     static final int IPPROTO_UDP = 17;
@@ -83,6 +85,7 @@ final class SegmentedMmsghdrArray {
         int segment = packets.length(first);
         int end = start;
         for (int next = first; next < count && end - start < maxRun; next++) {
+            if (next > first && Math.min(segment, packets.length(next)) <= PacketSink.MAX_PING) break;
             if (!packets.haveOneRecipient(first, next)) continue;
             if (packets.length(next) > segment) break;
             placed[next] = true;

@@ -11,10 +11,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hollowmere.core.link.Deferrable;
 import org.hollowmere.core.link.DialBack;
+import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(20)
@@ -74,6 +77,28 @@ class UdpSocketTest {
             batching.flush();
             assertThat(receive(first, sent.size())).isEqualTo(sent);
             assertThat(receive(second, sent.size())).isEqualTo(sent);
+        }
+    }
+
+    /** Otherwise each reflector would time only its own part of the train, and the line would seem that much wider. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 40})
+    void aTrainLeavesBetweenItsPings(int padding) throws IOException {
+        try (UdpSocket reflectors = bind("0.0.0.0");
+                UdpSocket batching = bind("127.0.0.1")) {
+            assertThat(batching.startBatching()).isTrue();
+            var lengths = new ArrayList<Integer>();
+            lengths.addAll(Collections.nCopies(4, 1232));
+            lengths.addAll(Collections.nCopies(4, PacketSink.MAX_PING));
+            lengths.addAll(Collections.nCopies(padding, 1232));
+            lengths.addAll(Collections.nCopies(4, PacketSink.MAX_PING));
+            for (int i = 0; i < lengths.size(); i++) {
+                batching.send(endpoint(reflectors, "127.0.0." + (1 + i % 4)), new byte[1232], lengths.get(i));
+            }
+            batching.flush();
+            assertThat(receive(reflectors, lengths.size()))
+                    .extracting(Packet::length)
+                    .isEqualTo(lengths);
         }
     }
 
