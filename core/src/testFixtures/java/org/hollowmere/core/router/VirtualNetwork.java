@@ -3,12 +3,14 @@ package org.hollowmere.core.router;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Crypto;
@@ -37,8 +39,12 @@ public final class VirtualNetwork {
     /** Nothing that these send arrives, and they hear nothing. */
     final Set<Endpoint> cutOff = new HashSet<>();
 
+    /** What these send takes so many milliseconds longer, as behind a full modem. */
+    final Map<Endpoint, Integer> uplinkDelays = new HashMap<>();
+
     private final Map<Endpoint, Resident> residents = new LinkedHashMap<>();
     private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();
+    private final TreeMap<Long, List<Packet>> delayed = new TreeMap<>();
     private Consumer<Packet> tap = _ -> {};
     private long now;
     private long suspendedMillis;
@@ -127,7 +133,12 @@ public final class VirtualNetwork {
     public void send(Endpoint from, Endpoint to, byte[] bytes, int length) {
         var packet = new Packet(now, sourceOf(from, bytes, length), to, Arrays.copyOf(bytes, length));
         tap.accept(packet);
-        if (!cutOff.contains(from) && !cutOff.contains(to)) inFlight.add(packet);
+        if (cutOff.contains(from) || cutOff.contains(to)) return;
+        Integer delay = uplinkDelays.get(from);
+        if (delay == null) inFlight.add(packet);
+        else
+            delayed.computeIfAbsent(now + DELAY_MILLIS + delay, _ -> new ArrayList<>())
+                    .add(packet);
     }
 
     /** The source address with which a driver sends this packet. */
@@ -160,11 +171,14 @@ public final class VirtualNetwork {
 
     private void tick() {
         now += TICK_MILLIS;
-        while (!inFlight.isEmpty() && inFlight.element().sentAt + DELAY_MILLIS <= now) {
-            Packet packet = inFlight.remove();
-            Resident resident = residents.get(packet.to);
-            if (resident != null) resident.hear(packet);
-        }
+        while (!inFlight.isEmpty() && inFlight.element().sentAt + DELAY_MILLIS <= now) deliver(inFlight.remove());
+        while (!delayed.isEmpty() && delayed.firstKey() <= now)
+            delayed.pollFirstEntry().getValue().forEach(this::deliver);
         for (Resident resident : residents.values()) resident.turn();
+    }
+
+    private void deliver(Packet packet) {
+        Resident resident = residents.get(packet.to);
+        if (resident != null) resident.hear(packet);
     }
 }

@@ -67,6 +67,27 @@ class NetworkClockTest {
     }
 
     @Test
+    void onASlowLineTheyAreAwaitedForLongerSoThatTheNearestDoNotDecide() {
+        ask(19);
+        timers.advance(1_900);
+        hear(9, HOUR);
+        timers.advance(2_400);
+        clock.settle(NetworkClock.QUORUM);
+        assertThat(clock.isSynchronised()).isFalse();
+        assertThat(clock.undecidedUntil(NetworkClock.QUORUM)).isEqualTo(3_000);
+        hear(10, 1_200);
+        assertThat(clock.isSynchronised()).isTrue();
+        assertThat(clock.now()).isEqualTo(TRUE_TIME + 2_400);
+    }
+
+    @Test
+    void anAnswerThatMayBeOverASecondAndAHalfOffIsNoSample() {
+        timers.advance(3_001);
+        hear(9, 0);
+        assertThat(clock.sampleCount()).isZero();
+    }
+
+    @Test
     void itsOwnWallClockBreaksATieOnlyOnceAllHaveAnswered() {
         ask(11);
         hear(5, -HOUR);

@@ -1,0 +1,46 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Refused;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A router whose own line adds seconds to every round trip, as a full modem does. */
+@Tag("slow")
+class SlowLineTest {
+    private final VirtualNetwork network = new VirtualNetwork(6, 12);
+    private final Machine machine = network.relays.getFirst();
+
+    @Test
+    void aRelayIsReachedAfterARestart() throws Refused {
+        assertReachedAfterRestart(2_200);
+    }
+
+    @Test
+    void soIsAnUnlistedServer() throws Refused {
+        machine.becomeHiddenServer();
+        assertReachedAfterRestart(2_200);
+    }
+
+    @Test
+    @ExpectedToFail("A dial is given up after 2.5 s, and an answer that takes over 3 s cannot set the clock.")
+    void alsoIfARoundTripTakesOverThreeSeconds() throws Refused {
+        assertReachedAfterRestart(3_200);
+    }
+
+    private void assertReachedAfterRestart(int delayMillis) throws Refused {
+        App before = machine.host();
+        App sender = network.relays.getLast().host();
+        network.uplinkDelays.put(machine.endpoint, delayMillis);
+        machine.restart();
+        App after = machine.open(before.keys);
+        for (int second = 0; second < 45 && after.received.isEmpty(); second += 3) {
+            sender.connect(after).send(new Message(new byte[1]));
+            network.run(3_000);
+        }
+        assertThat(after.received).isNotEmpty();
+    }
+}
