@@ -201,6 +201,11 @@ public final class Links {
         return heardAt;
     }
 
+    /** When any neighbour last answered a dial or acknowledged a packet, which shows that our line works both ways. */
+    public long answeredAt() {
+        return table.answeredAt();
+    }
+
     /** How long the uplink needs to send all that is ready in this class and above. */
     public long queueDelayMillis(Link.Priority priority) {
         return context.uplink().queueDelayMillis(priority);

@@ -10,6 +10,7 @@ import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -64,6 +65,24 @@ class StandInTest {
     }
 
     @Test
+    void aLineThatFailsAgainAndAgainShowsItToTheSameFew() {
+        for (int i = 0; i < 30; i++) network.join(network.bootstrap());
+        network.run(30_000);
+        Machine desk = desk();
+        var standIns = new HashSet<Endpoint>();
+        for (int outage = 0; outage < 15; outage++) {
+            List<VirtualNetwork.Packet> packets = network.capture();
+            network.cutOff.add(desk.endpoint);
+            network.run(8_000);
+            network.cutOff.clear();
+            network.run(15_000);
+            standIns.addAll(strangersDialled(desk, packets));
+        }
+
+        assertThat(standIns).hasSizeBetween(1, 6);
+    }
+
+    @Test
     void anOutageBringsNoNewGuards() {
         Machine desk = desk();
         List<Contact> before = desk.guards();
@@ -72,6 +91,26 @@ class StandInTest {
             network.run(millis);
             network.cutOff.clear();
             network.run(30_000);
+        }
+
+        assertThat(desk.guards()).isEqualTo(before);
+    }
+
+    /** Its guards' probes still arrive, until they give up. */
+    @Test
+    void norDoesAnUplinkThatStalls() throws Refused {
+        Machine desk = desk();
+        App caller = desk.hostUnpublished();
+        App peer = network.relays.getLast().host();
+        List<Contact> before = desk.guards();
+        for (int stall = 0; stall < 5; stall++) {
+            caller.tell(peer, new byte[1]);
+            for (int left = 12_000; left > 0; left -= 100) {
+                network.uplinkDelays.put(desk.endpoint, left);
+                network.run(100);
+            }
+            network.uplinkDelays.clear();
+            network.run(20_000);
         }
 
         assertThat(desk.guards()).isEqualTo(before);

@@ -2,10 +2,13 @@ package org.hollowmere.core.netdb.membership;
 
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.time.RestartTimers;
@@ -22,6 +25,7 @@ final class StandInSearch {
 
     private static final long MAX_PAUSE_MILLIS = 30_000;
     private static final int MAX_PINGS = 12;
+    private static final int MAX_TRIED_EARLIER = 128;
 
     /** After so long the network itself may have changed, so the cards are used, and peers of any role are tried. */
     private static final long LAST_RESORT_MILLIS = 600_000;
@@ -35,6 +39,9 @@ final class StandInSearch {
     private final Timer trial;
     /** Nobody is tried again until all have been. */
     private final Set<Contact> tried = new HashSet<>();
+
+    /** Each outage tries these first, in the same order, or a line that often fails would show the router to everyone. */
+    private final SequencedSet<Contact> triedEarlier = new LinkedHashSet<>();
 
     private List<Contact> onTrial = List.of();
     private long shortSince;
@@ -126,12 +133,16 @@ final class StandInSearch {
                 .toList();
         tried.retainAll(new HashSet<>(candidates));
         if (tried.size() == candidates.size()) tried.clear();
-        List<Contact> drawn = env.sample(candidates, candidates.size()).stream()
+        List<Contact> drawn = Stream.concat(
+                        triedEarlier.stream().filter(candidates::contains),
+                        env.sample(candidates, candidates.size()).stream())
+                .distinct()
                 .filter(peer -> !tried.contains(peer))
                 .sorted(Comparator.comparing(proxies::mayBeFarEnd))
                 .limit(Proxies.WANTED)
                 .toList();
         tried.addAll(drawn);
+        if (triedEarlier.size() < MAX_TRIED_EARLIER) triedEarlier.addAll(drawn);
         return drawn;
     }
 }

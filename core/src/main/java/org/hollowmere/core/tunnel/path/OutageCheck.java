@@ -6,7 +6,8 @@ import org.hollowmere.core.time.Timers;
 
 /**
  * Tells the death of a guard from a failure of our own line. A guard that is drawn during an outage sees the line come
- * back, and can match that with the return of a known address.
+ * back, and can match that with the return of a known address. To hear others is not enough, since only the uplink may
+ * have failed.
  */
 final class OutageCheck {
     /** A link fails only after a longer silence than this. */
@@ -28,12 +29,12 @@ final class OutageCheck {
     }
 
     void onGuardLost() {
-        if (links.heardAt() <= env.now() - SILENCE_MILLIS) suspectedAt = env.now();
+        if (links.answeredAt() <= env.now() - SILENCE_MILLIS) suspectedAt = env.now();
     }
 
     /** Probes the guards if a suspected outage has ended. */
     void update() {
-        if (links.heardAt() <= suspectedAt) return;
+        if (links.answeredAt() <= suspectedAt) return;
         suspectedAt = Timers.NEVER;
         graceUntil = env.now() + GRACE_MILLIS;
         probeGuards.run();
