@@ -1,17 +1,22 @@
-# A desk is warned of a loss when one host is replaced and one then restarts
+# A desk was warned of a loss when one host was replaced and one then restarted
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: LossWarningTest
 
-**How it shows.** Between two checks of a desk, a host is added, another is removed with a plain `publish`, and one of those that stay restarts on its own disk. The desk says that mail may have been lost. None is, and T16 promises no alarm.
+**How it showed.** Between two checks of a desk, a host was added, another was removed with a plain `publish`, and one of those that stayed restarted on its own disk. The desk said that mail may have been lost. None was, and T16 promises no alarm.
 Found by a tester of the operator's tools, on real processes.
 
-**Cause.** What two hosts know of their shared mail passes only between those two, and is in memory. Once one is removed, the other has nobody to inherit it from. A third host keeps its handover, but desks ignore those.
+**Cause.** What two hosts know of their shared mail passes only between those two, and was in memory. Once one is removed, the other has nobody to inherit it from. A third host keeps its handover, but desks ignore those.
+
+**Fix.** A host stores its own handovers in its database, and takes them back into its lineage at a start. Any copy of that file which has one also has the mail that it speaks of, so even an old disk tells the truth.
+They are dropped before anything is given up as damaged. An only host stores none. `norDoesRestartingAHostAfterAnotherWasReplaced` failed before.
+That needs the two to share no more mail after the removal, and so [a removed host's receipt must not count](bug-removed-host-is-a-second-copy.md).
 
 **Ideas that fail**, both by reasoning alone.
 
-- Believing handovers lets one hostile host hide a loss: it shows the handover, and withholds the mail from a host that has lost its disk.
-- A restarted host could believe its own handover if its disk already knew of the removal. But that disk may have been emptied since, filled from the hostile host, and restarted again.
+- Believing a third host's handover lets one hostile host hide a loss: it shows the handover, and withholds the mail from a host that has lost its disk.
+- A restarted host could believe its own, shown by a peer, if its disk already knew of the removal. But that disk may have been emptied since, filled from the hostile host, and restarted again.
 
-**Left to try.** A host could store its handover in its database, in the transaction that removes the peer, and drop it at any damage. That needs a new version of the database. It would not cover a disk that is replaced.
+**Cost.** A second row in the table `directory`, written after each change of the directory once a host has been removed. An earlier program takes it for damage, and salvages the file without it.
+A [replaced or damaged disk](bug-false-warning-after-removal-and-new-disk.md) still raises the warning.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,13 +17,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Handover;
+import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
@@ -32,6 +38,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A desk is warned whenever two hosts may have lost the same mail, and not otherwise. */
@@ -53,21 +61,83 @@ class LossWarningTest {
     }
 
     @Test
-    @ExpectedToFail("A restarted host cannot show that it still has what it shared with a removed one")
     void norDoesRestartingAHostAfterAnotherWasReplaced(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            newsroom.start(newsroom.admin.addHost());
-            newsroom.publish();
+            replaceFirstHost(newsroom);
+            for (int host : List.of(2, 3, 2)) {
+                newsroom.stop(host);
+                newsroom.start(host);
+                newsroom.awaitCaughtUp();
+            }
+            assertThat(newsroom.sync(ada)).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A host with a new disk has only a third host's word for what it shared with a removed one")
+    void norDoesReplacingADiskAfterThat(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            replaceFirstHost(newsroom);
+            loseDisks(newsroom, 2);
             newsroom.awaitCaughtUp();
+            assertThat(newsroom.sync(ada)).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHostDoesNotVouchForARemovedOnesMailOnceItHasLostSome(boolean losesFile, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.stop(3);
+            newsroom.send(newsroom.newSource(), "on hosts 1 and 2", FakeNewsroom.InMemory.random("a", 100));
+            newsroom.stop(1);
+            newsroom.admin.removeHost(1);
+            newsroom.publish();
+            newsroom.stop(2);
+            if (losesFile) Disks.wipe(newsroom.disk(2).resolve("files"));
+            else damageBodies(newsroom.disk(2).resolve("host.db"));
+            newsroom.start(3);
+            // The second start finds no damage.
+            for (int starts = 0; starts < 2; starts++) {
+                if (starts > 0) newsroom.stop(2);
+                newsroom.start(2);
+                newsroom.awaitCaughtUp();
+            }
+            assertThat(newsroom.sync(ada)).contains(WARNING);
+        }
+    }
+
+    @Test
+    void theOnlyHostThatIsLeftCannotShowThatItsDiskIsNew(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
             newsroom.admin.removeHost(1);
             newsroom.publish();
             newsroom.stop(1);
-            newsroom.awaitCaughtUp();
             newsroom.stop(2);
             newsroom.start(2);
-            newsroom.awaitCaughtUp();
-            assertThat(newsroom.sync(ada)).isEmpty();
+            newsroom.vouch();
+            assertThat(newsroom.sync(ada)).contains(WARNING);
+        }
+    }
+
+    /** No lineage covers what a host signs for once its peer has removed it. */
+    @Test
+    void aHostThatWasRemovedDuringAnUploadIsNotASecondCopy(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            newsroom.stop(3);
+            HostGroup before = newsroom.dial();
+            SourceKeys source = newsroom.newSource();
+            var letter = new Letter(source.thread(), null, 0, 0, before.dayForWriting(), "tip", List.of(), null);
+            Item tip = SealedLetter.tip(letter, source, before.directory(1), false, new SecureRandom());
+            newsroom.admin.removeHost(1);
+            newsroom.publish();
+
+            assertThat(Upload.store(before, tip, Upload.ProgressListener.NONE)).isEqualTo(1);
         }
     }
 
@@ -436,6 +506,23 @@ class LossWarningTest {
         newsroom.stop(host);
         newsroom.start(host);
         newsroom.awaitCaughtUp();
+    }
+
+    private static void replaceFirstHost(FakeNewsroom newsroom) throws Exception {
+        newsroom.start(newsroom.admin.addHost());
+        newsroom.publish();
+        newsroom.awaitCaughtUp();
+        newsroom.admin.removeHost(1);
+        newsroom.publish();
+        newsroom.stop(1);
+        newsroom.awaitCaughtUp();
+    }
+
+    private static void damageBodies(Path file) throws Exception {
+        try (var database = DriverManager.getConnection("jdbc:sqlite:" + file);
+                var statement = database.createStatement()) {
+            statement.execute("UPDATE bodies SET item = x'00'");
+        }
     }
 
     private static void loseDisks(FakeNewsroom newsroom, int... hosts) throws Exception {

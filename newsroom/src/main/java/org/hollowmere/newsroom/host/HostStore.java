@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom.host;
 
 import static java.util.Objects.requireNonNullElse;
+import static org.hollowmere.newsroom.host.HostTables.HANDOVERS;
 import static org.hollowmere.newsroom.host.HostTables.placeholders;
 
 import java.io.Closeable;
@@ -15,10 +16,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Supplier;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Encoding;
+import org.hollowmere.newsroom.format.Handover;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.KeyDirectory;
@@ -28,6 +31,7 @@ import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Deletion;
+import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.sql.Database;
 import org.hollowmere.node.store.PrivateFiles;
@@ -135,7 +139,7 @@ public final class HostStore implements Closeable {
     }
 
     synchronized Optional<KeyDirectory> directory() throws IOException {
-        return mending(() -> database.first("SELECT bytes FROM directory", row -> {
+        return mending(() -> database.first("SELECT bytes FROM directory WHERE only != " + HANDOVERS, row -> {
             byte[] bytes = bytes(row, 1);
             KeyDirectory found = Encoding.whole(bytes, in -> KeyDirectory.read(in, newsroom));
             directory = bytes;
@@ -146,6 +150,25 @@ public final class HostStore implements Closeable {
     synchronized void saveDirectory(byte[] bytes) throws IOException {
         directory = bytes;
         mend(() -> HostTables.saveDirectory(database, bytes));
+    }
+
+    /** Any file that has them has their mail too, since they are dropped before anything is given up as damaged. */
+    synchronized List<Handover> handovers() throws IOException {
+        if (needsSalvage) return List.of();
+        return mending(() -> database.first(
+                        "SELECT bytes FROM directory WHERE only = " + HANDOVERS,
+                        row -> Encoding.whole(bytes(row, 1), Lineage::readHandovers)))
+                .orElse(List.of());
+    }
+
+    /** They are asked for under this store's lock, so that no damage is found in between. */
+    synchronized void saveHandovers(Supplier<List<Handover>> current) throws IOException {
+        mend(() -> {
+            List<Handover> handovers = current.get();
+            byte[] bytes = Encoding.bytesOf(out -> Encoding.writeList(out, handovers, Handover::write));
+            if (handovers.isEmpty()) dropHandovers();
+            else database.update("REPLACE INTO directory VALUES (?, ?)", HANDOVERS, bytes);
+        });
     }
 
     synchronized Optional<State> state(ItemId id) throws IOException {
@@ -432,10 +455,17 @@ public final class HostStore implements Closeable {
         HostTables.checkStructure(database);
         try {
             reopen(); // It would otherwise refuse to change the damaged page.
+            dropHandovers();
             erase(List.of(id));
         } finally {
             reportDamage();
         }
+    }
+
+    /** A {@link Salvage} drops them too, by not copying them. */
+    private void dropHandovers() throws IOException {
+        String theirRow = "FROM directory WHERE only = " + HANDOVERS;
+        if (database.number("SELECT count(*) " + theirRow) > 0) database.update("DELETE " + theirRow);
     }
 
     private void reportDamage() {
@@ -535,6 +565,7 @@ public final class HostStore implements Closeable {
 
     /** The item may have had a receipt, so it must not be taken for an abandoned upload. */
     private void truncate(ItemId id, long chunks) throws IOException {
+        dropHandovers();
         database.update("UPDATE items SET chunks = ?, moved = expires WHERE id = ?", chunks, id);
         reportDamage();
     }

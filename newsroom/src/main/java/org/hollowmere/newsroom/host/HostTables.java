@@ -34,6 +34,9 @@ final class HostTables {
             "CREATE TABLE bodies (id BLOB PRIMARY KEY, item BLOB NOT NULL)",
             "CREATE TABLE directory (only INTEGER PRIMARY KEY, bytes BLOB NOT NULL)");
 
+    /** The row of {@code directory} that has this host's own handovers. No flipped bit turns the directory's 0 into it. */
+    static final int HANDOVERS = 127;
+
     /** The columns that repeat what the item or its tombstone says. */
     private static final String FACTS = "kind, box, expires, size, all_chunks, chunk_bytes, provisional";
 

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.host;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -18,6 +19,9 @@ final class LineageKeeper {
     private final Supplier<Roster.Terms> roster;
     private volatile Lineage lineage;
 
+    /** Newest first. Not those that a peer has shown, even of this host's, since that peer may have withheld their mail. */
+    private final List<Handover> own = new ArrayList<>();
+
     LineageKeeper(HostKey key, Supplier<Roster.Terms> roster) {
         this.key = key;
         this.roster = roster;
@@ -35,7 +39,27 @@ final class LineageKeeper {
     }
 
     synchronized void onRemoved(Address peer) {
-        lineage = lineage.takingOver(List.of(Handover.sign(key, peer, lineage.runsWith(peer))));
+        keep(Handover.sign(key, peer, lineage.runsWith(peer)));
+    }
+
+    /** For one that an earlier run stored. The disk may be another host's. */
+    synchronized void restore(Handover stored) {
+        if (!stored.host().equals(address)) return;
+        lineage = lineage.inheriting(stored.removed(), stored.runs());
+        keep(stored);
+    }
+
+    /** An only host stores none: no peer would show that its disk had gone back, so each restart must be warned of. */
+    synchronized List<Handover> handoversToStore() {
+        List<Address> hosts = roster.get().hosts();
+        if (hosts.size() == 1) return List.of();
+        return own.stream().filter(it -> !hosts.contains(it.removed())).toList();
+    }
+
+    private void keep(Handover handover) {
+        lineage = lineage.takingOver(List.of(handover));
+        own.addFirst(handover);
+        if (own.size() > Roster.MAX_HOSTS) own.removeLast();
     }
 
     /** Follows one peer, for as long as no host leaves. So all is copied since the roster had only those {@code hosts}. */

@@ -88,8 +88,9 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         this.store = store;
         address = key.address();
         newsroom = key.roster().newsroom();
-        storage = new StoragePolicy(store, key, quotaBytes, this::runId, this::onChange);
+        storage = new StoragePolicy(store, key, quotaBytes, this::lineages, this::onChange);
         lineages = new LineageKeeper(key, this::roster);
+        store.handovers().reversed().forEach(lineages::restore);
         forwarder = new Forwarder(storage, upkeepDue::raise);
         warnings = new OperatorWarnings(address, storage, forwarder);
         scrubber = new Scrubber(store, this::onProgress);
@@ -386,8 +387,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         peers.values().forEach(Replicator::onOwnChange);
     }
 
-    private long runId() {
-        return lineages.current().run();
+    private LineageKeeper lineages() {
+        return lineages;
     }
 
     private Roster.Terms roster() {

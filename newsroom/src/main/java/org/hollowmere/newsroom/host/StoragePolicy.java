@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.format.Days;
@@ -35,7 +35,7 @@ final class StoragePolicy {
     private final HostStore store;
     private final HostKey key;
     private final long quota;
-    private final LongSupplier run;
+    private final Supplier<LineageKeeper> lineages;
     private final Runnable onChange;
     private final RateMeter arrivals = new RateMeter(ARRIVALS_SPAN.toMillis());
     private volatile KeyDirectory directory;
@@ -43,11 +43,12 @@ final class StoragePolicy {
     private volatile boolean refusedForSpace;
     private boolean directoryUnsaved;
 
-    StoragePolicy(HostStore store, HostKey key, long quota, LongSupplier run, Runnable onChange) throws IOException {
+    StoragePolicy(HostStore store, HostKey key, long quota, Supplier<LineageKeeper> lineages, Runnable onChange)
+            throws IOException {
         this.store = store;
         this.key = key;
         this.quota = quota;
-        this.run = run;
+        this.lineages = lineages;
         this.onChange = onChange;
         directory = new KeyDirectory(key.roster(), List.of());
         Optional<KeyDirectory> published = store.directory().filter(this::hasOurRoster);
@@ -113,7 +114,10 @@ final class StoragePolicy {
     }
 
     synchronized void saveDirectory() throws IOException {
-        if (directoryUnsaved) store.saveDirectory(Encoding.bytesOf(directory::write));
+        if (!directoryUnsaved) return;
+        store.saveDirectory(Encoding.bytesOf(directory::write));
+        // Second, or a restart could find a peer's handover, and a roster under which mail is still shared with it.
+        store.saveHandovers(() -> lineages.get().handoversToStore());
         directoryUnsaved = false;
     }
 
@@ -190,7 +194,7 @@ final class StoragePolicy {
 
     Response progress(ItemId id) throws IOException {
         // First, so that no run signs for what the one before it lost.
-        long during = run.getAsLong();
+        long during = lineages.get().current().run();
         HostStore.State state = store.state(id).orElse(null);
         if (state == null || state.deleted()) return absent(id);
         return new Response.Progress(state.chunks(), state.isWhole() ? Receipt.sign(key.seed(), id) : null, during);

@@ -16,7 +16,7 @@ import org.hollowmere.newsroom.format.Roster;
 
 /**
  * How far back a host's mail goes without a break. Hosts that have all gone back to old disks agree with each other, so
- * no disk can show what they lost, and this is kept in memory only. What concerns two hosts passes only between those
+ * no disk can show what they lost, and this is kept in memory, except for a removed peer, with which no more mail is shared. What concerns two hosts passes only between those
  * two, so a third cannot falsify it.
  *
  * @param run drawn when the host started
@@ -96,8 +96,11 @@ public record Lineage(
         var inherited = new LinkedHashMap<Address, List<Long>>();
         Encoding.list(in, MAX_PEERS, _ -> Map.entry(readAddress(in), Encoding.list(in, MAX_RUNS, WireReader::i64)))
                 .forEach(peer -> inherited.put(peer.getKey(), peer.getValue()));
-        return new Lineage(
-                run, firstHosts, inherited, Encoding.list(in, MAX_TAKEN_OVER, _ -> Handover.read(in, MAX_RUNS + 1)));
+        return new Lineage(run, firstHosts, inherited, readHandovers(in));
+    }
+
+    public static List<Handover> readHandovers(WireReader in) throws Malformed {
+        return Encoding.list(in, MAX_TAKEN_OVER, _ -> Handover.read(in, MAX_RUNS + 1));
     }
 
     WireWriter write(WireWriter out) {

@@ -1,0 +1,14 @@
+# A host that had just been removed counted as a second copy
+
+    Findings: new
+    Status: fixed
+    Test: LossWarningTest
+
+**How it showed.** Found by reading, by the author of the cure for [a false warning](bug-false-warning-after-removal-and-restart.md), and shown in one process only. A host is removed between the sealing of a tip and its upload, and a third host is away.
+The source is told of two copies, one of them on the removed host. If the other is then lost, a desk that has checked since the removal is not warned.
+
+**Cause.** Receipts were counted by the roster from before the upload.
+
+**Fix.** With the second receipt each host is asked for its roster, and only hosts of the newest count. `aHostThatWasRemovedDuringAnUploadIsNotASecondCopy` failed before.
+
+**Cost.** One more round trip, with a roster, for each confirmation. A host that has just restarted, and does not yet show its roster, is waited for briefly and then not counted.
