@@ -16,3 +16,5 @@
 **What lost.** Reading all mail at every start would make [a large mailbox later still](bug-large-mailbox-starts-late.md). Skipping the damaged message unasked would leave a silent gap in its stream.
 
 **Cost.** The first opening after damage reads every message. A disk that cannot be written takes no mark, but it confirms no mail either.
+
+**Attacked.** On real processes the guide's command saved the other messages if the damage was in the text. If it was in the stream's label, SQLite refused the deletion, since the index no longer matched. The command now makes the index anew first.

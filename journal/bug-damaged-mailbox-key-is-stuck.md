@@ -10,3 +10,5 @@
 
 **Fix.** `keys import` sets a damaged file aside as `NAME.key.damaged`, and `keys delete` erases that too. For a mailbox whose key is damaged or lost, `keys delete --yes` makes new keys, so that its mail can be read under a new address.
 A file that cannot be read is not taken for damaged. It costs nothing.
+
+**Attacked.** On real processes, `keys import` brought back the address and the mail, `keys delete` gave the mail a new address, and it refused a mailbox with sound keys. Nothing was found.

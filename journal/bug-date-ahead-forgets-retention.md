@@ -16,3 +16,5 @@ Found by a tester of the operator's tools, on real processes.
 **Cost.** After such a renewal nothing can be published, not even a removal, until `renew` has run with the right date.
 
 **Rerun.** The story, on real processes.
+
+**Attacked.** On real processes the roster was refused, and a renewal mended it. But [a step](bug-step-forgets-retention.md) could still hide mail, which is mended. By reading, hosts copy such mail from each other under any roster, so none was lost.

@@ -16,3 +16,5 @@ Found by a tester of the operator's tools, on real processes.
 **Cost.** If an earlier program's backup was killed, and this one is the next to unlock the desk, that `desk.db.backup` stays. It has the same name and passphrase as a journalist's own copy, so only they can say which it is.
 
 **Rerun.** Both stories, on real processes.
+
+**Attacked.** On real processes, the copy by hand outlasted a command on a damaged desk. The refused names were only read. Two tests now use the new name of the scratch copy, and are as strict. Nothing was found.

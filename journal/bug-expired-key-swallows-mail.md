@@ -10,3 +10,5 @@ The new message was `delivered` and never stored. So was its repeat once there w
 **Cause.** That cure goes on when the sweep fails, and tries again an hour later. It took old keys for harmless, but the lookup did not ask a key's age.
 
 **Fix.** The lookup ignores a key that has expired, and the new one replaces it. `aKeyThatCouldNotExpireDoesNotSwallowANewMessage` failed before. It costs nothing.
+
+**Rerun.** On real processes, it no longer shows.

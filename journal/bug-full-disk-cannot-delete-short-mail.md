@@ -13,3 +13,5 @@
 **Rerun.** The tester's script now passes on a real full disk.
 
 **Cost.** On a full disk there is a sync for every 64 messages.
+
+**Attacked.** By reading only: each step is a transaction of its own, and the reader is answered after the last. Nothing was found.

@@ -13,3 +13,5 @@
 **Rerun.** The tester's script now passes on a real full disk.
 
 **Cost.** On such a disk the hourly sweep has one sync for each range with an old key.
+
+**Attacked.** Going on after a failed sweep let [an expired key swallow a new message](bug-expired-key-swallows-mail.md), on real processes. That is mended. The ranges were only read.

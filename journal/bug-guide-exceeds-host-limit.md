@@ -9,3 +9,5 @@
 **Fix.** The guide and the refusal both say to remove an old host first, and to keep it running. `publish` then takes the steps one at a time. It costs nothing.
 
 **Rerun.** The move, under load, on real processes.
+
+**Attacked.** By reading only. Nothing was found.

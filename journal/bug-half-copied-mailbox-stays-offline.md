@@ -12,3 +12,5 @@ Until a reader came, it refused all mail, and `status` advised moving the sound 
 **Fix.** A mailbox that has failed to open is tried again when the size of its file differs. `evenIfItWasFirstSeenHalfCopied` failed before.
 
 **Cost.** A damaged file is checked twice at a start, and its size is then read every 10 s.
+
+**Rerun.** On real processes, it no longer shows.

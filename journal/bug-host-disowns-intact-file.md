@@ -16,3 +16,5 @@ Found by a tester of the operator's tools, on real processes.
 **Cost.** One more read for each chunk that is copied between hosts. A volume that is mounted under a running host is noticed at its next start or daily pass.
 
 **Rerun.** All three stories, on real processes.
+
+**Attacked.** The failed `stat` and the volume that both hosts lacked pass on real processes. By reading, a chunk is regained only if it matches the manifest and is synced, and a volume that is mounted under a running host delays files but erases none. Nothing was found.

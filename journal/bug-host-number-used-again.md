@@ -17,3 +17,5 @@ Each change writes every host's address as `host-N.pub`, since `adopt` and age b
 **Cost.** One more small file for each host. Earlier programs do not see the hosts that this one adopts.
 
 **Rerun.** The story, on real processes.
+
+**Attacked.** On real processes, the seized host was removed by its number, and got no new tip. In folders of the earlier program, a host whose number had been used again, or whose key had left after `adopt`, is listed as 101, and the first of these could be removed so. The next host is then 201. Nothing else was found.

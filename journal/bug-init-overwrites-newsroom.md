@@ -15,3 +15,5 @@ The renaming also means that a crash leaves no partial root key.
 **Cost.** An `init` of an earlier program that was killed must be repeated in an empty folder.
 
 **Rerun.** The story, on real processes.
+
+**Attacked.** The tester's script passes on real processes. By reading, a killed `init` and a link to a stick that is not mounted are both handled. Nothing was found.

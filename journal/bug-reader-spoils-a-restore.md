@@ -9,7 +9,7 @@ With `cp` the copy replaced that mail, and nobody was told. With `mv` the router
 
 **Cause.** Opening was taken for consent to start empty, also after [the reader was told of that](bug-empty-mailbox-tells-nobody.md). A copy was noticed only at an opening.
 
-**Fix.** A mailbox whose file has gone while the router ran stays offline, and looks again every 10 s. One whose file was missing at the start looks too, but a reader can start it empty, and is told so.
+**Fix.** A mailbox whose file has gone while the router ran stays offline, until it is opened with a file in place. One that was offline at the start also looks again every 10 s. If its file was missing then, a reader can start it empty, and is told so.
 And a change fails if the file's count of changes has gone back, so a copy that is written over an open file takes the mailbox offline, and is reported at the next opening.
 
 `aReaderDoesNotStartAnEmptyMailboxWhileItsFileIsBeingRestored`, `aMailboxComesOnlineByItselfWhenItsFileIsBack` and `nothingIsConfirmedInACopyThatWasWrittenOverTheOpenFile` failed before.
@@ -19,3 +19,6 @@ And a change fails if the file's count of changes has gone back, so a copy that 
 **Rerun.** The tester's script now passes, with `cp` and with `mv`.
 
 **Cost.** To start a damaged mailbox empty, its router must be restarted.
+
+**Attacked.** On real processes, a [slow copy](bug-half-copied-mailbox-stays-offline.md) left the mailbox offline. And a backup that was written over a file which had started empty was not noticed, since it had counted more changes. Each change now compares the witness too, which `norInOneThatHasCountedMoreChanges` shows.
+Of the tests that the cure changed, two are as they were again, and `aLostMailFileIsReported` asserts what it did.

@@ -11,3 +11,5 @@
 **Fix.** `recover` refuses a folder that contains a symbolic link. `aLinkInTheFolderThatTheyHandOverErasesNothing` failed before, for both names.
 
 **Cost.** Someone who keeps attachments on another disk must copy `desk.db` out first.
+
+**Rerun.** On real processes, it no longer shows.

@@ -9,3 +9,5 @@
 **Cause.** Earlier versions recorded that an item had been dealt with, but not whether it had opened. Such a record looks the same as a deleted letter's.
 
 **Fix.** `recover` fetches those again. If the desk's own keys open one, it was deleted, and stays so. `soIsOneThatAnEarlierVersionPassedOverButNotOneThatWasDeleted` failed before. It costs nothing.
+
+**Rerun.** On real processes, it no longer shows.

@@ -18,3 +18,5 @@ Having `publish` wait until nothing is unfetched would delay an urgent removal, 
 **Cost.** One more command, which someone must run before the tips expire, with both passphrases on one computer. No format or message changes.
 
 **Rerun.** Both stories, on real processes, with `desk recover` added.
+
+**Attacked.** On real processes, a newcomer recovered a tip with its file from a restored backup. The removed desk was refused, and its folder got nothing. But `recover` [followed links](bug-recover-follows-links.md), and [skipped what an earlier version had passed over](bug-recover-skips-earlier-items.md). Both are mended.
