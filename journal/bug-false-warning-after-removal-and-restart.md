@@ -21,4 +21,4 @@ That needs the two to share no more mail after the removal, and so [a removed ho
 **Cost.** A second row in the table `directory`, written after each change of the directory once a host has been removed. An earlier program takes it for damage, and salvages the file without it.
 A [replaced or damaged disk](bug-false-warning-after-removal-and-new-disk.md) still raises the warning.
 
-**Rerun.** The tester's story passes on real processes, with a restart of either host.
+**Rerun.** The tester's story passes on real processes, with a restart of either host. The newsroom search passes 200 seeds.

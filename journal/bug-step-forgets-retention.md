@@ -4,8 +4,8 @@
     Status: fixed
     Test: AdministrationTest
 
-**How it showed.** After [a renewal under a date far ahead](bug-date-ahead-forgets-retention.md), a host was added and another removed, and a renewal with the right date mended the newest roster. `publish` gave the hosts the addition, and waited for the new host.
-For as long as that was away, a source was told that nothing was stored. The author of that cure suspected it, and its second reader showed it on real processes.
+**How it showed.** After [a renewal under a date far ahead](bug-date-ahead-forgets-retention.md), a host was added and both others removed, and a renewal with the right date mended the newest roster. `publish` gave the hosts the first removal, and waited for the new host.
+For as long as that was away, a source was not shown a confirmed reply. The author of that cure suspected it, and its second reader showed it on real processes.
 
 **Cause.** Only `renew` restored the former retention, and `publish` checked only the newest roster.
 

@@ -91,7 +91,11 @@ class LossWarningTest {
     void aHostDoesNotVouchForARemovedOnesMailOnceItHasLostSome(boolean losesFile, @TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
-            newsroom.stop(3);
+            newsroom.awaitCaughtUp();
+            Address third = newsroom.key(3).address();
+            newsroom.network.tap = (from, to, _) -> {
+                if (from.equals(third) || to.equals(third)) throw new IOException("host 3 is cut off");
+            };
             newsroom.send(newsroom.newSource(), "on hosts 1 and 2", FakeNewsroom.InMemory.random("a", 100));
             newsroom.stop(1);
             newsroom.admin.removeHost(1);
@@ -99,7 +103,7 @@ class LossWarningTest {
             newsroom.stop(2);
             if (losesFile) Disks.wipe(newsroom.disk(2).resolve("files"));
             else damageBodies(newsroom.disk(2).resolve("host.db"));
-            newsroom.start(3);
+            newsroom.network.tap = (_, _, _) -> {};
             // The second start finds no damage.
             for (int starts = 0; starts < 2; starts++) {
                 if (starts > 0) newsroom.stop(2);
