@@ -713,6 +713,22 @@ class SendingAgainTest {
     }
 
     @Test
+    void alsoIfTheSourceHasDeletedThatAnswer(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            sendAndDie(newsroom, source, "Yes");
+            reply(newsroom, ada, source, "May we print it?");
+            SourceSession visit = newsroom.visit(source);
+            visit.delete(visit.read().replies().getFirst());
+            newsroom.send(source, "Yes", FILE);
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("May we print it?", "Yes");
+        }
+    }
+
+    @Test
     void aRepeatThatWasKilledTooIsNotSealedAThirdTime(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -830,6 +846,37 @@ class SendingAgainTest {
     }
 
     @Test
+    void norIsItDoubledThoughEveryHostRefusedAnotherInBetween(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            sendWithoutReceipts(newsroom, visit, "tip");
+            sendAndBeRefused(newsroom, visit, "other");
+            visit.send("tip", List.of(), QUIET);
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsOnlyOnce("tip");
+        }
+    }
+
+    @Test
+    void butAReplySettlesItThoughAnotherWasRefusedInBetween(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceSession visit = newsroom.visit(source);
+            sendWhileAHostIsAway(newsroom, visit, "Yes");
+            reply(newsroom, ada, source, "May we print it?");
+            sendAndBeRefused(newsroom, visit, "other");
+            visit.read();
+            visit.send("Yes", List.of(), QUIET);
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).startsWith("Yes").endsWith("Yes");
+        }
+    }
+
+    @Test
     void aFileThatChangesBeforeItIsEncryptedIsNotSentAsWhatItWas(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
@@ -909,6 +956,14 @@ class SendingAgainTest {
         for (int host = 1; host <= 2; host++)
             newsroom.tamper(host, (request, honest) -> request instanceof Request.Put ? failed : honest);
         assertThatThrownBy(() -> visit.send(text, List.of(), QUIET)).hasMessageContaining("may have arrived");
+        for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
+    }
+
+    private static void sendAndBeRefused(FakeNewsroom newsroom, SourceSession visit, String text) throws Exception {
+        var full = new Response.Refused(Response.Refusal.FULL);
+        for (int host = 1; host <= 2; host++)
+            newsroom.tamper(host, (request, honest) -> request instanceof Request.Put ? full : honest);
+        assertThatThrownBy(() -> visit.send(text, List.of(), QUIET)).hasMessageStartingWith(Text.of("problem_full"));
         for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
     }
 

@@ -10,6 +10,10 @@ import org.hollowmere.core.wire.Malformed;
 public record ResumeNote(FilesLink files, Tombstone tombstone) {
     public static final int LIFETIME_DAYS = 4;
 
+    public static ResumeNote of(FilesLink files, SourceKeys source) {
+        return new ResumeNote(files, seal(files, source).tombstone(deleteToken(files)));
+    }
+
     public static ResumeNote open(Item item, SourceKeys source) throws Malformed {
         if (item.header().kind() != Item.Kind.NOTE) throw new Malformed("it is not a note");
         FilesLink files = Encoding.whole(Suite.open(source.ownKey(item.header()), 0, item.payload()), FilesLink::read);
@@ -24,8 +28,13 @@ public record ResumeNote(FilesLink files, Tombstone tombstone) {
         return Item.inBox(source.newsroom(), header, payload, source.boxKey(day));
     }
 
+    /** Says that a tip with these files has been answered, and erases nothing. */
+    public Tombstone answered() {
+        return tombstone.notice();
+    }
+
     /** It depends on all of the note's content, so two different notes never share a header, or a key. */
-    public static Seed deleteToken(FilesLink files) {
+    private static Seed deleteToken(FilesLink files) {
         return new Seed(
                 Suite.derive(files.key().secret().reveal(), "note delete token", Encoding.bytesOf(files::write)));
     }

@@ -19,8 +19,8 @@ public record Tombstone(Item.Header header, byte[] payloadDigest, Seed deleteTok
     }
 
     /**
-     * For files: says that they are about to be deleted, and erases nothing. It is the tombstone of an item that nobody
-     * stores, which only those who can delete the files can make.
+     * Erases nothing. It is the tombstone of an item that nobody stores, which only those who can delete this item can
+     * make. For files, it says that they are about to be deleted.
      */
     public Tombstone notice() {
         var token = new Seed(Suite.derive(deleteToken.reveal(), "deletion notice"));

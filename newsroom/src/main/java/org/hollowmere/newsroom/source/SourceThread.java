@@ -19,6 +19,7 @@ import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.MailboxTag;
 import org.hollowmere.newsroom.format.Memo;
+import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
@@ -118,6 +119,15 @@ public record SourceThread(
     Optional<Item> lastWordEqualTo(Memo tip) {
         if (!complete || !lastTips.stream().allMatch(tip::saysTheSameAs)) return Optional.empty();
         return lastTips.stream().map(resumable::get).filter(Objects::nonNull).findFirst();
+    }
+
+    /** The notes of the resumable tips that the author of this reply had. */
+    List<ResumeNote> notesOfTipsBefore(Reply reply, NewsroomId newsroom) {
+        return notes.stream()
+                .filter(note -> resumable.keySet().stream()
+                        .anyMatch(tip -> reply.follows(tip.number())
+                                && note.files().item(newsroom).equals(tip.files())))
+                .toList();
     }
 
     boolean linksAnotherText(ItemId files, long textTag) {
