@@ -271,6 +271,49 @@ class DeskSafetyTest {
     }
 
     @Test
+    void aFileThatCannotBeSavedMarksNothingAsRead(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            try (var site = new LocalSite(0, new DeskPages(_ -> ada, Duration.ofHours(1)))) {
+                ask(site, "POST", "unlock");
+                String link = "file?letter=00&number=0&id="
+                        + Encoding.hex(source.thread().id());
+                assertThat(ask(site, "GET", link)).isEmpty();
+                // The answer leaves before a page's letters are marked.
+                Thread.sleep(500);
+                assertThat(ada.inbox().threads().getFirst().unread()).isOne();
+            }
+        }
+    }
+
+    @Test
+    void aReplyIsNoLongerADraftOnceItIsInTheOutbox(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            ThreadId thread = source.thread().id();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            ada.inbox().label(thread, labels -> labels.withDraft("Meet me", false));
+            newsroom.connect(ada).reply(thread, "Thank you");
+            assertThat(ada.inbox().threads().getFirst().labels().draft()).isEqualTo("Meet me");
+
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.Put) ada.close();
+            };
+            newsroom.connect(ada).reply(thread, "Meet me");
+            try (JournalistStore reopened = newsroom.unlock(root.resolve("Ada"))) {
+                assertThat(FakeNewsroom.texts(reopened)).endsWith("Meet me");
+                assertThat(reopened.inbox().threads().getFirst().labels().draft())
+                        .isEmpty();
+            }
+        }
+    }
+
+    @Test
     void aKeptReplyThatExpiresIsReported(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");

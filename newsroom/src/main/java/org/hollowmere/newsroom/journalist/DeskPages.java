@@ -139,8 +139,8 @@ public final class DeskPages implements LocalSite.Pages {
 
     private static void fail(WebRequest request, Unlocked desk, Map<String, Object> values, Problem problem)
             throws IOException {
-        if (request.isScripted()) request.fail(problem);
-        else desk.inbox.show(request, values, problem);
+        if (request.wantsPage()) desk.inbox.show(request, values, problem);
+        else request.fail(problem);
     }
 
     private void serveLocked(WebRequest request) throws IOException {

@@ -329,9 +329,18 @@ public final class Inbox {
         add(item, arrived, () -> {});
     }
 
-    /** One of ours is also put in the outbox. */
-    void addOwn(Outbox.Reply reply, StoredLetter letter) throws IOException {
-        add(reply.item(), letter, () -> outbox.add(reply));
+    /** One of ours is also put in the outbox. Its draft goes in the same step, or after a crash it would be sent again. */
+    synchronized void addOwn(Outbox.Reply reply, StoredLetter letter) throws IOException {
+        ThreadId thread = letter.letter().thread().id();
+        Labels labels = index.labelsOf(thread);
+        boolean wasDraft =
+                labels.hasDraft() && labels.draft().equals(letter.letter().text());
+        Labels withoutDraft = labels.withDraft("", false);
+        add(reply.item(), letter, () -> {
+            outbox.add(reply);
+            if (wasDraft) save(thread, withoutDraft);
+        });
+        if (wasDraft) index.label(thread, withoutDraft);
     }
 
     private synchronized void add(Item item, StoredLetter arrived, Database.Changes alongside) throws IOException {

@@ -52,7 +52,7 @@ final class ThreadPage implements AutoCloseable {
         try {
             change(request);
         } catch (Problem e) {
-            if (request.isScripted()) throw e;
+            if (!request.wantsPage()) throw e;
             show(request, values, e);
             return;
         }

@@ -67,7 +67,8 @@ public final class SourcePages implements LocalSite.Pages {
                 }
             }
         } catch (Problem e) {
-            show(request, e);
+            if (request.wantsPage()) show(request, e);
+            else request.fail(e);
         }
     }
 

@@ -77,6 +77,11 @@ public final class WebRequest {
         return !field("scripted").isEmpty();
     }
 
+    /** Whether a failure is to be shown on a page. Making one counts as showing its letters and warnings. */
+    public boolean wantsPage() throws IOException {
+        return !isScripted() && !isDownload();
+    }
+
     public boolean isAnswered() {
         return exchange.getResponseCode() > 0;
     }
@@ -101,8 +106,9 @@ public final class WebRequest {
         send(200, "application/json", new String(Json.line(value), UTF_8));
     }
 
-    /** For a request that {@link #isScripted}. */
+    /** Unless it {@link #wantsPage}. */
     public void fail(Problem problem) throws IOException {
+        if (failIfDownload()) return;
         json(Json.object("problem", describe(problem)));
     }
 
@@ -139,9 +145,13 @@ public final class WebRequest {
         return Json.object("what", problem.what(), "hint", problem.hint());
     }
 
+    private boolean isDownload() {
+        return route().equals("GET file");
+    }
+
     /** A browser saves whatever a link to a file leads to, and a page has the phrase or the letters in it. */
     private boolean failIfDownload() throws IOException {
-        if (!route().equals("GET file")) return false;
+        if (!isDownload()) return false;
         exchange.sendResponseHeaders(404, -1);
         return true;
     }
