@@ -173,6 +173,31 @@ def come_back(page, phrase):
     page.expect("Your message")
 
 
+def another_tab_watches_the_upload(page):
+    """This tab, which has the files, is slow to hand over the first slice."""
+    page.browser.execute_script("""
+        const real = fetch;
+        const watched = new Promise((resume) => window.resume = resume);
+        window.fetch = async (url, init) => {
+            if (url.includes("slice=")) {
+                window.heldUp = true;
+                await watched;
+            }
+            return real(url, init);
+        };""")
+    page.press("#send")
+    page.wait(lambda: page.browser.execute_script("return window.heldUp"))
+    first = page.browser.current_window_handle
+    page.browser.switch_to.new_window("tab")
+    page.browser.get(page.url)
+    page.wait(lambda: page.find("#progress-text").text or page.find("#problem").is_displayed())
+    page.browser.close()
+    page.browser.switch_to.window(first)
+    page.browser.execute_script("resume()")
+    page.wait(lambda: page.all("#receipt") or page.find("#problem").is_displayed())
+    assert not page.find("#problem").is_displayed(), page.text()
+
+
 def finish_upload(phrase, files):
     with source() as page:
         come_back(page, phrase)
@@ -188,7 +213,7 @@ def finish_upload(phrase, files):
         page.type("#text", TIP)
         page.press("#check")
         page.wait(lambda: not page.find("#problem").is_displayed() and "One moment" not in page.text())
-        page.press("#send")
+        another_tab_watches_the_upload(page)
         page.expect("Two of the newsroom’s servers have confirmed it")
         assert re.search(r"file-1.png .*file-2.pdf .*file-3.xlsx .*file-4.db \(9.0 MB\)", page.text()), page.text()
         assert "You began to send" not in page.text()
