@@ -16,3 +16,5 @@
 **Cost.** None.
 
 **Rerun.** The tester's case, on real processes.
+
+**Attacked.** By a second reader: the tester's case again on real processes. By reading, Cancel now passes the guards against doubled tips and shared files. A test showed that [a refused tip in between still doubled the first](bug-refused-tip-doubles-another.md).

@@ -17,3 +17,6 @@ Every other form with an input has the right button first: Search, Save, Unlock,
 **Cost.** None.
 
 **Rerun.** The tester's three cases, on real processes. Only Chromium was tried.
+
+**Attacked.** By a second reader, on real processes in Firefox 153 ESR: the source's and the desk's forms with scripts, and the source's form and the inbox without. Enter did nothing, and Send still worked.
+Without scripts the source's only checkbox is the consent to an unchecked roster, so one was put into the page. Tor Browser was not tried. A browser from before `<dialog>`, which Firefox has had since 2022, would put the draft in an address; none was tried.

@@ -17,3 +17,5 @@ Until then an equal message is still the same tip, and the receipt now says that
 **Rerun.** The tester's case, on real processes.
 
 **Attacked.** By its author: a look for replies between a failure and the next try (`butAReplyToAnEarlierTipDoesNotDoubleIt`). A desk seals every reply anew, so it has no such fault.
+
+By a second reader: the tester's case again on real processes, and, by reading, each way in which a tip is settled. Nothing was found in this cure.

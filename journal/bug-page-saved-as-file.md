@@ -15,3 +15,5 @@ The browser saved the source's page in its place, with the nine words in it. Tha
 **Cost.** On a desk, only the browser says that the download has failed.
 
 **Rerun.** The tester's case, on real processes.
+
+**Attacked.** By a second reader, on real processes: the two tabs in Firefox saved nothing. But the dropped page still [marked a desk's letters as read](bug-failed-save-marks-read.md).

@@ -20,3 +20,5 @@ A tip whose note remains is no longer among the `SeenTips`, since its source may
 **Rerun.** The same story, on real processes.
 
 **Attacked.** By its author: the other tip in the same visit or on a silent host, a reply in between, and a second kill. Each is a test.
+
+By a second reader, on real processes: a reply in between held, but [not once the source had deleted it](bug-deleted-reply-hides-an-answer.md).

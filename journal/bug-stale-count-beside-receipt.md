@@ -13,3 +13,5 @@
 **Cost.** None: the two already waited for each other.
 
 **Rerun.** The tester's case, on real processes.
+
+**Attacked.** By a second reader: the tester's case again on real processes, and, by reading, Cancel and Quit while a tip waits for a look. Nothing was found.

@@ -13,3 +13,5 @@
 **Cost.** Two saves a second while someone types.
 
 **Rerun.** The tester's two cases, on real processes.
+
+**Attacked.** By a second reader: the kill and the reload again on real processes, and, by reading, a timer that fires during or after a sending. Nothing was found in this cure. A kill during a sending [left the draft of a reply that had gone out](bug-sent-reply-stays-a-draft.md).
