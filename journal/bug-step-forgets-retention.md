@@ -12,4 +12,6 @@ For as long as that was away, a source was not shown a confirmed reply. The auth
 **Fix.** Every change restores it, and `publish` checks each step. If one lacks it, `publish` saves the hosts' roster, and `adopt` signs the steps after that again.
 `aChangeUnderTheRightDateMendsItToo` and `norIsItPublishedAsAStepUntilItIsSignedAgain` failed before.
 
-**Cost.** Hosts that were removed under the wrong date need one more trip to the computer that signs.
+**Cost.** Hosts that were removed under the wrong date need one more trip to the computer that signs, and another if a new host is first started after that `adopt`.
+
+**Rerun.** On real processes, with the removals under the right date and under the wrong one.
