@@ -35,6 +35,8 @@ final class Datagrams {
      * quiet for this long, and then owe a receipt for as long again: together that is well within promise 4.
      */
     static final long SILENCE_MILLIS = 15_000;
+    /** How long the END of a peer's stream may lag behind the first datagram on its next, which takes other tunnels. */
+    private static final long END_LAG_MILLIS = 2_000;
     /** Deadlines are whole seconds, and each clock may have been corrected between two of them. */
     private static final long DEADLINE_ERROR_MILLIS = 5_000;
 
@@ -65,7 +67,8 @@ final class Datagrams {
     /** False if the datagram must be dropped, since later ones may have been passed on. */
     boolean onReceived(Stream stream, long seq, long deadline) {
         stream.ack(seq);
-        if (closing.contains(stream)) return false;
+        Way known = quietestFirst.get(stream);
+        if (closing.contains(stream) || (known != null && known.leftByPeer)) return false;
         if (seq == 0 && isOvertaken(stream.peer(), deadline)) {
             abort(stream);
             return false;
@@ -74,7 +77,7 @@ final class Datagrams {
         lastDeadlines.putLast(stream.peer(), deadline);
         if (lastDeadlines.size() > MAX_REMEMBERED_PEERS) lastDeadlines.pollFirstEntry();
         Stream earlier = receivingOn.put(stream.peer(), stream);
-        if (earlier != null && !earlier.equals(stream)) abort(earlier); // It has ended at the sender.
+        if (earlier != null && !earlier.equals(stream)) onLeftByPeer(earlier);
         return true;
     }
 
@@ -105,7 +108,9 @@ final class Datagrams {
         forget(stream);
         closing.remove(stream);
         sendingOn.remove(stream.peer(), stream);
-        if (way != null) way.turnedBack.forEach(message -> send(stream.peer(), new Sent(message, true)));
+        if (way == null) return;
+        way.turnedBack.forEach(message -> send(stream.peer(), new Sent(message, true)));
+        way.tooLate.forEach(datagram -> send(stream.peer(), datagram));
     }
 
     boolean owns(Stream stream) {
@@ -129,11 +134,33 @@ final class Datagrams {
             sendingOn.put(peer, stream);
             Way way = use(stream);
             if (way.isFlushed()) way.heardAt = reactor.now();
-            if (stream.send(datagram.message) == 0) unconfirmedSince.put(stream, reactor.now());
-            way.unconfirmed.add(datagram);
+            sendOn(stream, way, datagram);
         } catch (Refused _) {
             // Loss is how a datagram's sender learns of congestion.
         }
+    }
+
+    private void sendOn(Stream stream, Way way, Sent datagram) throws Refused {
+        try {
+            if (stream.send(datagram.message) == 0) unconfirmedSince.put(stream, reactor.now());
+            way.unconfirmed.add(datagram);
+        } catch (Refused e) {
+            if (e.reason() != Reason.STREAM_CLOSED) throw e;
+            way.tooLate.add(datagram);
+        }
+    }
+
+    /** Only the peer's END can say which of our datagrams must be sent again. A peer that has restarted sends none. */
+    private void onLeftByPeer(Stream stream) {
+        Way way = quietestFirst.get(stream);
+        if (way == null || way.isFlushed()) {
+            leave(stream);
+            return;
+        }
+        way.leftByPeer = true;
+        reactor.after(END_LAG_MILLIS, () -> {
+            if (quietestFirst.containsKey(stream)) abort(stream);
+        });
     }
 
     private Stream streamTo(Address peer) throws Refused {
@@ -201,8 +228,11 @@ final class Datagrams {
         final Queue<Sent> unconfirmed = new ArrayDeque<>();
         /** Those that crossed the peer's close, and are known not to have been passed on. */
         final List<Message> turnedBack = new ArrayList<>();
+        /** Those that came after the stream's end, which is reported within the same turn of the loop. */
+        final List<Sent> tooLate = new ArrayList<>();
 
         boolean openedHere;
+        boolean leftByPeer;
         long bytesAcknowledged;
         /** When the peer last sent a datagram, made progress, or began to owe it. */
         long heardAt;
@@ -212,7 +242,7 @@ final class Datagrams {
         }
 
         boolean isFlushed() {
-            return unconfirmed.isEmpty();
+            return unconfirmed.isEmpty() && tooLate.isEmpty();
         }
 
         void noteProgress(Stream stream, long now) {

@@ -11,6 +11,7 @@ import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,7 @@ class DatagramsTest {
     private final TestReactor reactor = new TestReactor();
 
     private final List<String> sentOn = new ArrayList<>();
+    private final List<String> ended = new ArrayList<>();
     private long acknowledged;
     private int lastByteSent;
     private Stream ours = stream("ours");
@@ -161,6 +163,44 @@ class DatagramsTest {
         assertThat(sentOn).containsExactly("ours", "our next");
     }
 
+    @Test
+    void aDatagramBetweenAStreamsEndAndTheReportOfItKeepsItsPlace() {
+        datagrams.onReceived(theirs, 0, DEADLINE);
+        datagrams.send(PEER, HEADER, new byte[] {1});
+        ended.add("theirs");
+        datagrams.send(PEER, HEADER, new byte[] {2});
+        datagrams.onFailed(theirs, Outcome.NOT_DELIVERED, Reason.STREAM_CLOSED);
+        datagrams.onClosed(theirs);
+
+        assertThat(sentOn).containsExactly("theirs", "ours", "ours");
+        assertThat(lastByteSent).isEqualTo(2);
+    }
+
+    @Test
+    void aDatagramIsSentAgainThoughThePeersNextStreamOvertakesItsEnd() {
+        datagrams.onReceived(theirs, 0, DEADLINE);
+        datagrams.send(PEER, HEADER, new byte[1]);
+        datagrams.onReceived(stream("their next"), 0, DEADLINE);
+        assertThat(datagrams.onReceived(theirs, 1, DEADLINE)).isFalse();
+        datagrams.onFailed(theirs, Outcome.NOT_DELIVERED, Reason.STREAM_CLOSED);
+        datagrams.onClosed(theirs);
+
+        assertThat(sentOn).containsExactly("theirs", "their next");
+    }
+
+    @Test
+    void anEndThatNeverComesIsAwaitedOnlyBriefly() {
+        datagrams.onReceived(theirs, 0, DEADLINE);
+        datagrams.send(PEER, HEADER, new byte[1]);
+        datagrams.onDelivered(theirs);
+        datagrams.send(PEER, HEADER, new byte[1]);
+        datagrams.onReceived(stream("their next"), 0, DEADLINE + 4_000);
+        reactor.runFor(3_000);
+        datagrams.send(PEER, HEADER, new byte[1]);
+
+        assertThat(sentOn).containsExactly("theirs", "theirs", "their next");
+    }
+
     private void sendEachSecondFor(int seconds, Runnable meanwhile) {
         for (int i = 0; i < seconds; i++) {
             datagrams.send(PEER, HEADER, new byte[1]);
@@ -178,6 +218,7 @@ class DatagramsTest {
                     case "hashCode" -> name.hashCode();
                     case "equals" -> arguments[0].hashCode() == self.hashCode();
                     case "send" -> {
+                        if (ended.contains(name)) throw new Refused(Reason.STREAM_CLOSED);
                         sentOn.add(name);
                         byte[] data = ((Message) arguments[0]).data();
                         lastByteSent = data[data.length - 1];
