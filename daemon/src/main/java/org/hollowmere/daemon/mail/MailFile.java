@@ -15,6 +15,7 @@ import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.store.PrivateFiles;
 import org.sqlite.JDBC;
 import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
 
 /** Makes and opens a mailbox's database, and tells damage from other trouble. */
 final class MailFile {
@@ -71,6 +72,11 @@ final class MailFile {
 
     static SQLException damage(String what) {
         return new SQLException(what, null, SQLiteErrorCode.SQLITE_CORRUPT.code);
+    }
+
+    /** SQLite refuses to write to a file that has lost its name, in words that would pass for trouble with the disk. */
+    static boolean hasMoved(Exception failure) {
+        return failure instanceof SQLiteException e && e.getResultCode() == SQLiteErrorCode.SQLITE_READONLY_DBMOVED;
     }
 
     static boolean isDamage(Exception failure) {

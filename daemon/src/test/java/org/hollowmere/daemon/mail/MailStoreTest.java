@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -207,6 +208,21 @@ class MailStoreTest {
         Files.write(file, Files.readAllBytes(lostDisk.resolve("tips.db")));
 
         assertThatThrownBy(() -> store(stored("a", 1, "next"))).hasMessageContaining("replaced");
+    }
+
+    @Test
+    void aCopyThatIsMovedOverTheOpenFileIsNotTakenForAFullDisk() throws Exception {
+        Path backup = Files.copy(file, file.resolveSibling("backup"));
+        store(stored("a", 0, "lost"));
+        Files.move(backup, file, StandardCopyOption.REPLACE_EXISTING);
+
+        assertThatThrownBy(() -> store(stored("a", 1, "next")))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        e -> assertThat(MailFile.isDamage(e)).isTrue())
+                .hasMessageContaining("replaced");
+        reopen();
+        assertThat(store.continuity().restored()).isTrue();
     }
 
     @Test
