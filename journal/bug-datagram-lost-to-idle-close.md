@@ -16,3 +16,5 @@ A sender leaves an idle stream at once: `aDatagramJustAfterTheIdleTimeIsNotLost`
 **Cost.** A sender keeps a reference to each unconfirmed datagram, which its stream holds anyway.
 
 **Rerun.** The same 36 datagrams, twice, on real processes: none was lost or came twice.
+
+**Attacked.** A second reader made many datagrams cross an END, on real processes. None came twice or out of order, but [some were lost](bug-datagram-lost-when-peer-leaves-stream.md).

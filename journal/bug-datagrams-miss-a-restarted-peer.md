@@ -8,7 +8,7 @@
 
 **Cause.** The other side answered on the stream that A had opened. Such a stream never looks its peer up, for promise 2, so it lasted until its oldest message failed. When A's new stream came, the old one was only closed, which waits for those outcomes.
 
-**Fix.** A stream that the peer has left is aborted. One that the peer opened is not used after 15 s in which the peer has neither sent a datagram nor acknowledged anything. The datagram opens a stream instead, which looks the peer up.
+**Fix.** A stream that the peer has left is aborted, within 2 s. One that the peer opened is not used after 15 s in which the peer has neither sent a datagram nor acknowledged anything. The datagram opens a stream instead, which looks the peer up.
 
 A sibling would have kept the wait: [to keep their order](bug-datagram-order.md), a sender paused for up to 51 s when a stream failed with its first datagram unconfirmed. A receiver now tells a late first datagram by its deadline, which every message has, and the pause is at most 10 s.
 
@@ -27,3 +27,5 @@ What is sent on any stream before the restart has been noticed is still lost. [A
 Both sides sent 20 numbered datagrams a second through five pauses and four restarts, with each cure. None came twice or out of order.
 Promise 2 was only read. The new stream and its lookup use the pool that is never published. A stranger could already cause both, by closing his stream before the answer, and the threat model now says so.
 Rule 5 of [streams](../docs/protocol/streams.md) spoke of a responder's lookups, and has been corrected.
+
+A third reader found that leaving a quiet stream [lost datagrams with no fault](bug-datagram-lost-when-peer-leaves-stream.md). The second cure's change to `noStreamOvertakesOneWhoseFirstDatagramMayStillArrive` only keeps the peer's stream from falling silent, and the test is as strict.

@@ -16,3 +16,5 @@
 **Cost.** Two selectors for each client. A write that the router does not read is ended by `close`, and not by an interrupt.
 
 **Rerun.** The tester's program now gets `Delivered`. Also on real processes, 300 clients each wrote a long line from an interrupted virtual thread, and were still answered.
+
+**Attacked.** A second reader interrupted six senders, half of them virtual threads, and both readers of events every millisecond, on real processes. All 360 messages, of up to 400 KB, were delivered once. 500 clients that were closed by an interrupted thread left no descriptors behind. Nothing was found.

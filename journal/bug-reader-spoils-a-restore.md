@@ -22,3 +22,7 @@ And a change fails if the file's count of changes has gone back, so a copy that 
 
 **Attacked.** On real processes, a [slow copy](bug-half-copied-mailbox-stays-offline.md) left the mailbox offline. And a backup that was written over a file which had started empty was not noticed, since it had counted more changes. Each change now compares the witness too, which `norInOneThatHasCountedMoreChanges` shows.
 Of the tests that the cure changed, two are as they were again, and `aLostMailFileIsReported` asserts what it did.
+
+Another reader reran the tester's script on the second cure, and it passes. They then restarted the router between the two steps, on real processes. Without a reader the copy came online by itself. With one the mailbox started empty, and the guide and `status` then say to stop the router first.
+An operator who does not replaces the mail that it has confirmed since, as with any copy, and the reader is told so. But after `mv` the router still kept the unlinked file, refused all mail and blamed a full disk.
+A file that SQLite finds moved now takes the mailbox offline, and the next opening finds the copy. `aCopyThatIsMovedOverTheOpenFileIsNotTakenForAFullDisk` failed before, and the same run now ends as it does with `cp`.

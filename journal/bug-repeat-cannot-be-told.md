@@ -36,3 +36,5 @@ What the list gives away was only read. It is under the tip's content key, its s
 
 One fault was found by reading. Working out the groups copied every list into a set, at about 7 KB for each tip, so a stranger's thread of some 60,000 tips would have filled a desk's heap. That was not run.
 A tip is now compared with the list of a group's last copy only. `RepeatsTest` measures the memory, and failed before.
+
+A third reader only read that change. Comparing with the last copy alone differs only if a tip is ordered after one that had seen it, with a third equal tip between them. That takes a source whose date goes back. The three are then shown as one tip that was sent three times, which is true.

@@ -22,3 +22,5 @@ One of them was a case of `oneThatPrintsAsItLooksIsCleaned`, which now has the s
 
 A link's border is now 1 point by default, a style is given by its numbers alone, and an escaped delimiter stays escaped. The three are cases of the same test, which failed before, and are now held back on real processes.
 The first had been a case of `oneThatPrintsAsItLooksIsCleaned`, which now has the same link with a width of 0. Only Poppler was used as the viewer.
+
+A third reader sent a wide border and a style with two widths on real processes, and both were held back. The changes to `CleanedCopyTest` only add to what must be held back. Files that are malformed on purpose [still get past](bug-malformed-pdf-hides-a-cover.md).
