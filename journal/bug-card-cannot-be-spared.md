@@ -13,7 +13,7 @@
 
 **Fix.** One rule, `Tunnels.couldUnmask`, which never gives way. A source's or a desk's *witnesses* are those whom it has really dialled in the last ten minutes. None gets a lookup or a message.
 If one may be anybody's far end, nobody does, since the source has no say in the host's tunnels. That is judged by the midpoint between the roles, because the host may list other relays. The program then says that there is no safe way.
-So that this is rare, cards are drawn from the lower half of the list, and no likely far end is tried as a stand-in.
+So that this is rare, cards are drawn from the low end of the list, and no likely far end is tried as a stand-in.
 
 A testnet whose cards are all at one IP address refuses nothing. That machine sees every call anyway, and its random ports would make every few testnets unusable.
 
@@ -25,10 +25,14 @@ On real processes, among twenty relays, `tip send` took under 3 s with a list of
 
 - A list of every relay leaves a safe route, in the test at each size from 6 to 13. By arithmetic, a list of three random relays is refused in half of all networks of under 18, and in a sixth of large ones; a list of four in a third and a twentieth.
 - Five lying floodfills can still keep a source from a host if the other replicas are its witnesses, and so can the death of all the others. The source is told that no server can be reached, and that a longer list may help. The test that expected it to get through asked for the very lookup that promise 2 forbids, and now checks that the cards get none.
-- When relays die or join, a card can move above the midpoint. The program must then be started again.
-- An attacker who chooses a low position is drawn from a long list twice as often as by chance, where it was 1.5 times.
+- When relays die or join, a card can move above the midpoint. Calls are then refused for ten minutes.
+- An attacker who chooses a low position is drawn from a long list two or three times as often as by chance, where it was 1.5 times.
 
 **What went wrong.** At first a source could call nobody for ten minutes after its line had failed. Its guards seemed dead, which moved the midpoint up, so it tried a relay that was above it again a second later. Stand-ins must now also be in the lower half of all that it knows.
 And on real processes the refusal was silent at first: the node's wrapper of a destination did not pass the question on, so the program blamed the newsroom's servers after 53 s. The method now has no default.
 
 **Elsewhere.** [A program that is started again forgets its witnesses](bug-earlier-visit-dates-a-call.md).
+
+**Attacked.** A second reader ran sources and desks with every card, on real processes and in some hundreds of networks in virtual time. None was refused while all was up, in young and in growing networks too.
+But [many were after a late line or a few deaths, and a desk for good](bug-needless-refusals.md). The rule did give way, for the first four guards, and [a laptop that woke dialled far ends](bug-waking-laptop-dials-far-ends.md). Those are mended.
+The changed tests are as strict as before, but for one: the test of a card that is a gateway now ends at the refused lookup, so `untilThenAnOpenStreamSendsNothing` checks the choice of gateways. The newsroom's record no longer tries a short list. It kept every promise with seed 10201, before those cures, though five commands under its faults found no safe way.

@@ -42,3 +42,7 @@ A sibling showed on the way. A card could stay one of the routers by which the l
 Two thirds, and not half, because promise 4 counts all routers, and the dead half may hold most of the relays. Among twenty, that is ten where step 2 gives eight.
 
 **Still to try.** A router that is not behind NAT could leave its backup through a tunnel with a holder that offers it blindly, at intervals, whether the router runs or not. That is a new exchange in the protocol, and the holder would have to be told the address by someone whom it cannot check. It was not built.
+
+**The bound, read again.** A second reader agrees with the arithmetic, but not that no fix is possible. It holds only if each packet that keeps the NAT open also reaches the holder, and nothing forces that.
+A packet with a small time to live opens a NAT and dies on the way, as in hole punching. A holder that offered its backup blindly would then see no ordinary restart, behind NAT or not.
+That needs the exchange above, the number of hops to the outermost NAT, a NAT that keeps its port, and a socket option that Java lacks. It was not built. That the four guards see a restart stays inherent.

@@ -15,3 +15,5 @@ The change redrew `andAddsNoneWhileItsGuardsCarryNoTunnels`, which then showed a
 **Cost.** Among fewer than about twenty relays it has under ten holders. With its cards they are the two thirds that are no far ends, so one survives the death of half of the relays.
 If the dead half of all *routers* holds more than that, a router that has also lost its disk may find nobody. With each relay dead by the toss of a coin, and three far ends left to make a tunnel, that is about one such case in 500 among nine relays, and one in 800 among twelve. Ten holders miss one in 1,000 of the cases in which the cards are dead.
 A holder that has been let go has seen the router's IP address, but sees no more restarts.
+
+**Attacked.** A second reader read the count of holders, and found no size at which they and the cards are only half of the relays, unless narrow lines widen the far ends' role. On real processes, among twenty relays, a wiped router whose four cards and up to six holders died with it was reached in 11 s.

@@ -18,3 +18,6 @@ In the same run on real processes, the two hosts sent to ten relays each, as at 
 **Simulated,** with the cures for holders. `sim --explore --seed 101000000` failed none of 120 seeds with `--unlisted`, and none of 100 without. No restart took over 25 s.
 
 **Elsewhere.** Those that are tried within a round trip of the line's return [still see it](bug-few-see-every-restart.md). So do the cards of a router that has no guards yet, as at any first start.
+
+**Attacked.** A second reader read the sweep, and started sources and desks whose line came 6 to 11 s late, on real processes. The sweep held, but [the search after it got their calls refused](bug-needless-refusals.md).
+The fault search failed none of 200 seeds from 104000000 with `--unlisted`, and none of 150 without. Read, and not shown: a peer that keeps silent, and was tried over a second before anybody answered, has seen the start and is no witness.

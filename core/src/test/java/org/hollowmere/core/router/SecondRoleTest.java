@@ -209,7 +209,8 @@ class SecondRoleTest {
     void norIsAFloodfillUnderAnotherKeyOnTheMachineOfACard() {
         Machine floodfill = floodfillBeside(network.relays.getFirst().endpoint);
         for (int visit = 0; visit < VISITS; visit++)
-            lookUpNobody(visit(network.relays.subList(0, 3)).hostUnpublished());
+            assertThat(lookUpNobody(visit(network.relays.subList(0, 3)).hostUnpublished()))
+                    .isEqualTo(Reason.NOT_FOUND);
 
         assertThat(lookups(floodfill)).isZero();
     }
@@ -226,7 +227,8 @@ class SecondRoleTest {
                 .findFirst()
                 .orElseThrow();
         Machine floodfill = floodfillBeside(guard.endpoint());
-        for (int lookup = 0; lookup < VISITS; lookup++) lookUpNobody(source);
+        for (int lookup = 0; lookup < VISITS; lookup++)
+            assertThat(lookUpNobody(source)).isEqualTo(Reason.NOT_FOUND);
 
         assertThat(lookups(floodfill)).isZero();
     }

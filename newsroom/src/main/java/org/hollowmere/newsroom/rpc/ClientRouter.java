@@ -44,6 +44,9 @@ public final class ClientRouter implements AutoCloseable {
     private final RouterLoop loop;
     private final boolean testnet;
 
+    /** A router builds tunnels among fewer relays than it needs to call itself ready. */
+    private volatile boolean hadTunnels;
+
     private ClientRouter(RouterLoop loop, boolean testnet) {
         this.loop = loop;
         this.testnet = testnet;
@@ -106,6 +109,7 @@ public final class ClientRouter implements AutoCloseable {
             network.close();
             throw Text.problem("no_network");
         }
+        hadTunnels = true;
         if (network.lacksSafeRoute()) {
             network.close();
             throw Text.problem("no_safe_route");
@@ -118,7 +122,7 @@ public final class ClientRouter implements AutoCloseable {
     }
 
     public boolean hasJoined() throws Problem {
-        return isRunning() && onLoop(() -> loop.router().status().ready());
+        return isRunning() && (hadTunnels || onLoop(() -> loop.router().status().ready()));
     }
 
     public boolean isTooSmallToHideIn() throws Problem {

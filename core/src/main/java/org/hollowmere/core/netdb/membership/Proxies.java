@@ -107,7 +107,7 @@ public final class Proxies {
                 .toList();
         cards.clear();
         // A far end of the newsroom's tunnels sees it answer, and the visitor cannot avoid that one.
-        cards.addAll(env.sample(RelayRoles.unlikelyFarEnds(oneOfEach, CARDS_OF_A_VISIT, internet), CARDS_OF_A_VISIT));
+        cards.addAll(env.sample(RelayRoles.likelyGuards(oneOfEach, CARDS_OF_A_VISIT, internet), CARDS_OF_A_VISIT));
         exposedTo.retainAll(cards);
         // The spare of a short list may well be one, so it is dialled only if it has to stand in.
         cards.retainAll(RelayRoles.unlikelyFarEnds(oneOfEach, WANTED, internet));
@@ -153,6 +153,9 @@ public final class Proxies {
     void onOutcome(Contact router, boolean answered) {
         all().forEach(proxy -> recentWitnesses.put(proxy, true));
         answers.put(router.withoutZeroRttKey(), answered);
+        // The roles may have shifted since it was drawn, and it would prevent calls for as long as it was kept.
+        if (paths.isErrand() && areEnough(paths.guardsInUse().stream().map(Contact::withoutZeroRttKey)))
+            cards.removeIf(paths::mayBeAnyonesFarEnd);
         if (needsNoOthers()) {
             standIns.clear();
             usesCards = keepsCards;
@@ -225,6 +228,11 @@ public final class Proxies {
         if (!paths.isErrand()) return _ -> true;
         Set<Contact> low = lowerHalf(known);
         return peer -> !paths.mayBeAnyonesFarEnd(peer) && (known.isEmpty() || low.contains(peer));
+    }
+
+    /** For a router that knows no roles yet. */
+    Predicate<Contact> sparesFirstCalls() {
+        return sparesCalls(List.copyOf(otherPeers));
     }
 
     /** Those that are not known to answer, and would be of use if they did. The guards come first. */

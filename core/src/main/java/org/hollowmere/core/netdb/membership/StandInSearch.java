@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
@@ -26,6 +27,9 @@ final class StandInSearch {
     private static final long MAX_PAUSE_MILLIS = 30_000;
     private static final int MAX_PINGS = 12;
     private static final int MAX_TRIED_EARLIER = 128;
+
+    /** An errand that has heard nobody for so long takes its low peers for dead, while it still has time to join. */
+    private static final long LATE_LINE_MILLIS = 30_000;
 
     /** After so long the network itself may have changed, so the cards are used, and peers of any role are tried. */
     private static final long LAST_RESORT_MILLIS = 600_000;
@@ -129,7 +133,7 @@ final class StandInSearch {
         // While anyone answers, new guards can be drawn, and no peer is needed that the router has only heard of.
         List<Contact> candidates = proxies.possibleStandIns(heardAny ? List.of() : knownPeers.get()).stream()
                 .filter(peer -> ofAnyRole || !hasHadEnough || !proxies.mayBeFarEnd(peer))
-                .filter(ofAnyRole ? _ -> true : proxies.sparesCalls(hasHadEnough ? knownPeers.get() : List.of()))
+                .filter(ofAnyRole ? _ -> true : sparesCalls())
                 .toList();
         tried.retainAll(new HashSet<>(candidates));
         if (tried.size() == candidates.size()) tried.clear();
@@ -144,5 +148,11 @@ final class StandInSearch {
         tried.addAll(drawn);
         if (triedEarlier.size() < MAX_TRIED_EARLIER) triedEarlier.addAll(drawn);
         return drawn;
+    }
+
+    private Predicate<Contact> sparesCalls() {
+        if (hasHadEnough) return proxies.sparesCalls(knownPeers.get());
+        boolean mayBeLateLine = !heardAny && env.now() - shortSince < LATE_LINE_MILLIS;
+        return mayBeLateLine ? proxies.sparesFirstCalls() : proxies.sparesCalls(List.of());
     }
 }

@@ -172,7 +172,8 @@ public final class Circuit {
     }
 
     void onLinkFailed() {
-        circuits.reputation().onUnreachable(hops.getFirst().id());
+        if (circuits.guards().isToBlameFor(link))
+            circuits.reputation().onUnreachable(hops.getFirst().id());
         onUnreachable();
     }
 

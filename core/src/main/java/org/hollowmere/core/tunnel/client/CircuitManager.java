@@ -112,12 +112,12 @@ public final class CircuitManager {
     }
 
     public SavedGuards savedGuards() {
-        return guards.saved();
+        return guards.saved().keepingOnly(this::mayDial);
     }
 
     /** See {@link GuardSet#first}. */
     public List<Contact> firstGuards() {
-        return guards.first();
+        return guards.first().stream().filter(this::mayDial).toList();
     }
 
     public boolean mayBeFarEnd(Contact relay) {
@@ -201,11 +201,8 @@ public final class CircuitManager {
     /** While a witness may be a far end of the peer, and so see it answer, no call is safe through anyone. */
     boolean couldUnmask(Contact router) {
         if (witnesses == null) return false;
-        List<Contact> firstGuards =
-                guards.first().stream().map(Contact::withoutZeroRttKey).toList();
         return witnesses.get().stream()
-                .anyMatch(witness -> roles().countsAs(witness, router)
-                        || (mayBeAnyonesFarEnd(witness) && !firstGuards.contains(witness)));
+                .anyMatch(witness -> roles().countsAs(witness, router) || mayBeAnyonesFarEnd(witness));
     }
 
     boolean isUplinkFull() {
@@ -272,6 +269,11 @@ public final class CircuitManager {
         for (Circuit circuit : List.copyOf(all)) circuit.checkRoles();
         // With too few relays to place them, the bounds are the usual ones only for the time being.
         if (!roles().areUsual() || relays.counted().size() < Onion.HOPS) review.after(REVIEW_ROLES_MILLIS);
+    }
+
+    /** A guard that may have become a far end would prevent an errand's calls, now and at each start. */
+    private boolean mayDial(Contact guard) {
+        return witnesses == null || !mayBeAnyonesFarEnd(guard);
     }
 
     private long farEndSubnet(Circuit circuit) {

@@ -86,6 +86,15 @@ public final class RelayRoles {
                 .toList();
     }
 
+    /** The lowest of the {@link #unlikelyFarEnds}, which could be guards. They stay safe while relays die and join. */
+    public static List<Contact> likelyGuards(List<Contact> oneOfEachSubnet, int fewest, Internet internet) {
+        int count = oneOfEachSubnet.size();
+        int guards = Math.max(Math.ceilDiv(count, 3), count - 2 * ENOUGH_IN_ROLE);
+        return unlikelyFarEnds(oneOfEachSubnet, fewest, internet).stream()
+                .limit(Math.max(fewest, guards))
+                .toList();
+    }
+
     /** Places the bounds among the relays that are listed now. */
     public void update(RelayList relays) {
         var capacities = new TreeMap<Long, Long>();

@@ -1,0 +1,175 @@
+package org.hollowmere.core.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.tunnel.path.RelayRoles;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A source or a desk with every relay's card should seldom be left without a safe route, and never for good. */
+@Tag("slow")
+class SafeRouteTest {
+    private static final int RELAYS = 12;
+    private static final int VISITS = 8;
+
+    private final VirtualNetwork network = new VirtualNetwork(RELAYS, 0);
+    private final List<Machine> lowestFirst = byPosition();
+
+    @Test
+    void aSourceWhoseLineComesLateCalls() throws Refused {
+        App host = host();
+        for (long late = 5_000; late < 25_000; late += 2_900) {
+            Machine laptop = laptop();
+            network.cutOff.add(laptop.endpoint);
+            network.run(late);
+            network.cutOff.clear();
+            App source = laptop.hostUnpublished();
+
+            assertThat(source.destination().lacksSafeRoute()).as("%d ms", late).isFalse();
+            source.tell(host, new byte[100]);
+            network.evict(laptop.endpoint);
+        }
+    }
+
+    @Test
+    void oneWhoseLowerHalfOfCardsIsDeadStillJoinsInTime() {
+        lowestFirst.subList(0, RELAYS / 2).forEach(relay -> network.evict(relay.endpoint));
+        network.run(150_000);
+        long start = network.now();
+        laptop().hostUnpublished();
+
+        assertThat(network.now() - start).isLessThan(45_000);
+    }
+
+    @Test
+    void theDeathOfAThirdLeavesEveryVisitARoute() {
+        keepOnlyTheLowest(8);
+        for (int visit = 0; visit < VISITS; visit++) {
+            Machine laptop = laptop();
+
+            assertThat(laptop.hostUnpublished().destination().lacksSafeRoute()).isFalse();
+            network.evict(laptop.endpoint);
+        }
+    }
+
+    @Test
+    void aDeskThatStaysOpenLetsGoOfACardThatMayHaveBecomeAFarEnd() {
+        App desk = laptopWithCards(0, 5).hostUnpublished();
+        keepOnlyTheLowest(8);
+        assertThat(desk.destination().lacksSafeRoute()).isTrue();
+        network.run(660_000);
+
+        assertThat(desk.destination().lacksSafeRoute()).isFalse();
+    }
+
+    /** It has the host's leases already, so only the choice of a gateway can hold it back. */
+    @Test
+    void untilThenAnOpenStreamSendsNothing() throws Refused {
+        App host = host();
+        App desk = laptopWithCards(0, 5).hostUnpublished();
+        var stream = desk.connect(host);
+        stream.send(new Message(new byte[100]));
+        network.runUntil(() -> !host.received.isEmpty());
+        lowestFirst.subList(6, 8).forEach(relay -> network.evict(relay.endpoint));
+        network.runUntil(desk.destination()::lacksSafeRoute);
+        stream.send(new Message(new byte[100]));
+        network.run(30_000);
+
+        assertThat(host.received).hasSize(1);
+    }
+
+    @Test
+    void aDeskDoesNotGoBackToAGuardThatMayHaveBecomeOne() {
+        Machine laptop = laptop();
+        laptop.restartWithGuards(contacts(0, 1, 2, 7));
+        App desk = laptop.hostUnpublished();
+        network.run(5_000);
+        assertThat(desk.destination().lacksSafeRoute()).isTrue();
+        laptop.restart();
+
+        assertThat(laptop.hostUnpublished().destination().lacksSafeRoute()).isFalse();
+    }
+
+    /** Among five relays it has two guards, and the old one would fill up the four. */
+    @Test
+    void norCallWhileThatGuardHasSeenItStart() throws Refused {
+        keepOnlyTheLowest(5);
+        App host = host();
+        Machine laptop = laptop();
+        laptop.restartWithGuards(contacts(0, 1, 2, 3));
+        laptop.hostUnpublished().connect(host).send(new Message(new byte[100]));
+        network.run(30_000);
+
+        assertThat(host.paths).anyMatch(path -> path.getLast().endpoint().equals(lowestFirst.get(3).endpoint));
+        assertThat(host.received).isEmpty();
+    }
+
+    /** Among seven relays, ranks 4 to 6 are far ends. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaptopThatWakesDialsNoFarEnd(boolean isServer) throws Refused {
+        keepOnlyTheLowest(7);
+        App host = host();
+        Machine laptop = laptop();
+        if (isServer) laptop.becomeHiddenServer();
+        App desk = laptop.hostUnpublished();
+        network.run(700_000); // A server dials every card at its first start.
+        List<VirtualNetwork.Packet> packets = network.capture();
+        for (int nap = 0; nap < 3; nap++) {
+            laptop.suspend(90_000);
+            network.run(500);
+            desk.tell(host, new byte[100]);
+            network.run(20_000);
+        }
+
+        List<Endpoint> farEnds =
+                contacts(4, 5, 6).stream().map(Contact::endpoint).toList();
+        assertThat(packets).noneMatch(packet -> packet.from().equals(laptop.endpoint) && farEnds.contains(packet.to()));
+    }
+
+    private App host() {
+        Machine server = network.join(network.bootstrap());
+        server.becomeHiddenServer();
+        return server.host();
+    }
+
+    private Machine laptop() {
+        Machine laptop = network.join(network.bootstrap());
+        laptop.becomeClient();
+        return laptop;
+    }
+
+    private Machine laptopWithCards(Integer... ranks) {
+        Machine laptop = network.join(Stream.of(ranks)
+                .map(lowestFirst::get)
+                .map(Machine::introduction)
+                .toList());
+        laptop.becomeClient();
+        return laptop;
+    }
+
+    private void keepOnlyTheLowest(int count) {
+        lowestFirst.subList(count, RELAYS).forEach(relay -> network.evict(relay.endpoint));
+        network.run(200_000);
+    }
+
+    private List<Contact> contacts(Integer... ranks) {
+        return Stream.of(ranks).map(lowestFirst::get).map(Machine::contact).toList();
+    }
+
+    private List<Machine> byPosition() {
+        List<Contact> all = network.floodfills.stream().map(Machine::contact).toList();
+        return RelayRoles.unlikelyFarEnds(all, RELAYS, Internet.PUBLIC).stream()
+                .map(relay -> network.floodfills.get(all.indexOf(relay)))
+                .toList();
+    }
+}
