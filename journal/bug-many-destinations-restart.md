@@ -105,3 +105,9 @@ Seed 7105 missed once too, with 54.0 s, but shared its cores with a build for pa
 
 Thirty draws could still all pass after some change to the router, which would fail the build. So the test now begins with a draw in which each router has an 80th of a core, and then has the same thirty, with the same limit.
 With an 80th, the slowest address took 40 to 51 s in three draws, where 25 would pass. With a 60th it took 27 to 42 s, which is too near. No cure was tried this time, and real processes were not run again.
+
+**A second reader** agrees that it is as strict: it asserts all that it did, and one draw more. It fails for the right reason. With an 80th, four draws (`warmup_s` 50 to 53) took 61 to 83 s, which is more than is recorded above.
+Each was reached in the end, and no other promise was broken. Two things are weaker than they look:
+
+- The first draw always fails, so the thirty never run, and a cure for a 25th of a core alone would go unnoticed. Run them by hand before judging one. The first eight took 22 to 25 s, rounded.
+- The old and the new test both passed a destination that was *never* reached, since adding the cold start to `Long.MAX_VALUE` overflowed. They also passed a run with no timed restart. Both are mended.

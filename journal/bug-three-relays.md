@@ -70,7 +70,7 @@ that forwarded nothing, or for a relay whose own clock was wrong.
 
 ## An argument that no route keeps both promises
 
-This has not been checked by a second reader. It needs one network in which promise 4 applies and cannot be kept.
+[A second reader does not accept it.](#the-second-readers-verdict) It needs one network in which promise 4 applies and cannot be kept.
 
 Take six routers. Three are up: the relays S, X and R. The destination is on R, and the sender is on S. Half of the network is up, so promise 4 demands delivery. The argument uses two rulings that this file has already made:
 
@@ -92,6 +92,18 @@ Every choice of route is one of the two. So if both rulings stand, no route keep
 
 **What this does not show.** If unlisted routers are up and in use, R cannot name a sender by elimination, and "To try" above might keep both rulings. It could still be forced by silence, and no relay can be sure that those routers
 are not the attacker's, or will stay. The argument also leaves the next section as it is.
+
+### The second reader's verdict
+
+The bug stays open. The two cases do cover every route, but the second rests on "R knows which three are up", and R cannot know that.
+
+Let a relay send by S, X, R, and let a router U that is no relay send by U, S, X, R or U, X, S, R, drawn at random. Take two runs. In one, S sends. In the other U is up, and sends through S and X.
+R gets the same packets in both, so it can name S in neither. The table's third row denies this because R would see U's other tunnels. But it sees only that they come from S or X, who have tunnels of their own, and a design may make them alike.
+R can name S only if it learns from outside that nobody else is up. Where there are just two possible senders, no anonymity is to be had from a route, and that is not "from its own records and public rules".
+
+The second ruling is also stricter than [the promise's stated meaning](../docs/promises.md#2-no-relays-records-hold-both-the-senders-router-and-the-destination), which S, X, R keeps if X is shown no lease.
+So what is shown is that no route hides S from an R that knows all who are up. It is not shown that promises 2 and 4 conflict.
+The design above is "To try" again. It was not built, it gives up the fixed far end, and silence could force it. Those are reasons to refuse it, and no proof.
 
 ## Two relays, and both ends unlisted
 

@@ -25,6 +25,9 @@ class StarvedRestartTest {
 
     private static void assertReachedInTime(String setting) throws Exception {
         Explorer.Result result = new Explorer(true).run(Scenarios.read("open/starved", setting));
-        assertThat(result.restarts()).allMatch(restart -> COLD_START_MILLIS + restart.tookMillis() <= 45_000);
+        // One that was never reached took Long.MAX_VALUE, so nothing may be added to that.
+        assertThat(result.restarts())
+                .isNotEmpty()
+                .allMatch(restart -> restart.tookMillis() <= 45_000 - COLD_START_MILLIS);
     }
 }
