@@ -5,7 +5,7 @@
     Test: OverloadedRestartTest
 
 Promise 4 can be missed when the only relays left are narrow and overloaded. A restarted destination was then reached after up to 65 s in simulation, and after 110 s or more with 400 kbit/s lines.
-[The third attempt](#the-third-attempt) brought the usual time down to 35 s, but broke the promise in another plan, and was undone.
+[The third attempt](#the-third-attempt) brought the usual time down to 35 s, but broke the promise in another plan, and was undone. [The fourth](#the-fourth-attempt) mends that, still misses one time in six, and is not merged.
 
 **How it shows.** `sim --explore --seed 7001679`, with `warmup_s` from 50 to 58: 3 of 9 runs missed at first. The test uses the same plan with narrower lines and a longer surge, where nearly all missed.
 The plan as it was drawn is not among the regressions, since it would fail them by chance.
@@ -89,6 +89,42 @@ Priority for first receipts gained nothing. Waiting 3 s before believing the que
 **Why it was undone.** All of `core`'s tests and 200 seeds of the search passed. But three restarts in the regression `1420` then took 48 to 56 s, of which 14 to 36 s went on looking up. That was not traced.
 The guess is that one lookup a second is far too few where relays are swamped only for a while, or where some tunnels are sound. The state would also let hostile hops in both directions slow short messages, which they cannot now.
 
-**What to try next.** Trace `1420` with those rules, and leave the state as soon as a tunnel is seen to be sound. Looser triggers miss less, so what is left seems to be the time until a destination knows: it fills the queues until a request has failed, and a restarted one begins with no knowledge at all.
-A relay that sheds load already says so in its answer to a build, and a tunnel that is accepted all the same could start at the reservation. That was not tried. Nor was a longer pause between probes to dead leases,
-which are over a quarter of all datagrams here.
+## The fourth attempt
+
+All simulated. It is the branch `overload-pacing`.
+
+**Why the third broke `1420`.** There were two causes.
+
+- **It held on for 30 s, whatever happened.** The sender's queues were gone 5 s after it began to hold back. For the next 25 s it served up to twenty lookups at one request a second, over idle tunnels.
+- **Requests to floodfills starved the streams.** They were charged to the tunnel's rate, and could run ahead of it. With only the first cause mended, streams that held good leases sent nothing for 13 s, and one draw took 69 s.
+
+**What was changed.** Requests are no longer charged, and stream data gets the reservation itself. Each tunnel has its own rate, which a queue of 0.3 s resets, and which grows with use from 4 s later.
+The rate of lookups doubles every 3 s while the best tunnel has no queue. So hostile hops can hold down only their own tunnels, though the others start slowly too. That was not attacked.
+
+| | draws of the test's plan | miss | slowest, s | slowest restart in draws of `1420`, s |
+| --- | --- | --- | --- | --- |
+| no pacing (the first figures are the third attempt's) | 9 | 8 | never | 20 to 26, in 8 |
+| the third attempt | 12 | 3 | 52 | 56, in 1 |
+| rates grow with time | 12 | 4 | 56 | 28 to 69, in 4 |
+| and requests are not charged | 12 | 3 | 75 | 23 to 31, in 4 |
+| **and data's rate grows with use: the branch** | 24 | 4 | 49 | 24 to 36, in 8 |
+| the same, but a tunnel does not pause again for a long queue | 24 | 8 | never | 26 to 32, in 4 |
+
+The branch's median is 35 s. These sketches of it each had 20 draws, and the sketch alone missed 4. Only large differences mean anything.
+
+| | miss | |
+| --- | --- | --- |
+| two lookups a second | 5 | |
+| and less stream data, with first contacts strictly first | 3 | |
+| long queues are enough to count as overload | 8 | |
+| the worst tunnel sets the rate of lookups, and rates are held for 8 s | 2 | With the next row, `1420` took up to 48 s |
+| relays let a quiet tunnel save up four expedited cells | 2 | Fails `CellPriorityTest`: a relay that sheds load then expedites more than it reserved |
+
+**The misses.** Three were traced, in the variant of the first table's fourth row. In two, the time went on looking up: the sender's lookups shared one request a second, most of them timed out, and the restarted peer's failed three to five times.
+Meanwhile it changed its leases. In the third, a first message arrived after 35 s, but the publication took 46 s to be acknowledged, and some receipts were lost.
+In two draws with two lookups a second, lookups were 40 to 48% of all bytes that owners sent, about 60% of them timed out, and the four narrow lines stayed over 80% full.
+
+**Why it is not merged.** It does not cure the bug, and it makes the restarts of `1420` about 8 s slower. `ExplorerTest`, with all regressions, and `LastingOverloadTest` pass unchanged. The whole suite, the fault search and real processes have not been run on it.
+
+**What to try next.** Spend less on dead addresses. A denial takes several replicas' answers within one lookup, which one request a second cannot bring, so probably they are never known to be dead. Denials could be kept from one lookup to the next.
+A relay that sheds load says so in its answer to a build, so a tunnel that is accepted all the same could start at the reservation. Neither was tried.
