@@ -80,6 +80,8 @@ public final class Daemon implements AutoCloseable {
         LocalMemory memory = LocalMemory.of(Runtime.getRuntime().maxMemory());
         var arrivals = new Budget(memory.arrivals());
         mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20, arrivals);
+        // After a failed start too, its thread must end before the lock is given up.
+        parts.push(() -> mailboxes.close(STOP_TIMEOUT));
         mailboxes.restore();
         Sites sites = Apps.start(settings.apps(), role.maxAddresses(), loop, directory, memory, crypto);
         Optional<NewsroomHost> host = openNewsroomHost(settings.apps());
@@ -151,7 +153,6 @@ public final class Daemon implements AutoCloseable {
             loop.execute(this::drain);
             loop.execute(upkeep::savePeers);
             loop.stopped().get(DRAIN.plus(STOP_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS);
-            mailboxes.close(STOP_TIMEOUT);
             if (!disk.finish(STOP_TIMEOUT)) throw new TimeoutException();
         } catch (ExecutionException | TimeoutException _) {
             LOG.warn("Stopping immediately");

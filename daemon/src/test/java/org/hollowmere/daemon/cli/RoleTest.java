@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Refusal;
 import org.hollowmere.core.env.MemoryPlan;
@@ -123,13 +126,24 @@ class RoleTest {
 
     @Test
     void aMailboxKeepsItsPlaceWhileItIsLoaded() throws Exception {
-        directory.destinationKeys("box");
-        Files.createDirectories(directory.mailFile("box").getParent());
-        Files.createFile(directory.mailFile("box"));
+        failToServeInAMailboxsPlace();
+    }
 
-        assertThatThrownBy(() ->
-                        start("--max-addresses=1", "--serve=a=127.0.0.1:1").close())
-                .hasMessageContaining("Cannot serve");
+    @Test
+    void aStartThatFailsLeavesNoThreadWritingMail() throws Exception {
+        var threads = new ThreadGroup("start");
+        var failedStart = new FutureTask<>(() -> {
+            failToServeInAMailboxsPlace();
+            return true;
+        });
+        Thread.ofPlatform().group(threads).start(failedStart);
+        failedStart.get();
+
+        Thread[] left = new Thread[64];
+        for (Thread thread : Arrays.copyOf(left, threads.enumerate(left))) {
+            if (thread.getName().equals("mail"))
+                assertThat(thread.join(Duration.ofSeconds(30))).isTrue();
+        }
     }
 
     @Test
@@ -168,6 +182,16 @@ class RoleTest {
         assertThatThrownBy(() -> start(options).close())
                 .isInstanceOfSatisfying(
                         Problem.class, problem -> assertThat(problem.hint()).contains("--public-location"));
+    }
+
+    private void failToServeInAMailboxsPlace() throws Exception {
+        directory.destinationKeys("box");
+        Files.createDirectories(directory.mailFile("box").getParent());
+        Files.createFile(directory.mailFile("box"));
+
+        assertThatThrownBy(() ->
+                        start("--max-addresses=1", "--serve=a=127.0.0.1:1").close())
+                .hasMessageContaining("Cannot serve");
     }
 
     private Daemon start(String... options) throws Exception {
