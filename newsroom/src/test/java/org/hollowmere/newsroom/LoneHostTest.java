@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host whose disk names no other host. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -92,6 +93,34 @@ class LoneHostTest {
                     .isEqualTo(new Response.Refused(Response.Refusal.CATCHING_UP).toBytes());
 
             publish(newsroom);
+            assertOnlyAdaReads(newsroom);
+        }
+    }
+
+    @Test
+    void alsoWhileAHostThatWasRemovedStillAnswers(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            newsroom.admin.removeHost(2);
+            publish(newsroom);
+            newsroom.stop(1);
+            newsroom.start(1);
+
+            publish(newsroom);
+            assertOnlyAdaReads(newsroom);
+        }
+    }
+
+    /** With nobody to run `publish`. Until the newer host calls, {@link #norIfThatHostStaysAway} shows it the same. */
+    @Test
+    @ExpectedToFail("journal/bug-only-host-waits-for-a-person.md")
+    void theOnlyHostIsReadAgainAfterAPlainRestart(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            removeHostTwo(newsroom);
+            newsroom.stop(1);
+            newsroom.start(1);
+            awaitAnswer(newsroom);
             assertOnlyAdaReads(newsroom);
         }
     }

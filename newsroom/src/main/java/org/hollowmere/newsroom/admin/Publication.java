@@ -113,7 +113,7 @@ public final class Publication {
             Optional<Roster> next = rule.allows(newest.terms()) ? Optional.of(newest) : nextStep(rule);
             if (next.isEmpty()) {
                 // An only host refuses for longer than that after a restart, which is just when it needs this.
-                Duration limit = survey.answers().isEmpty() ? patience.multipliedBy(2) : patience;
+                Duration limit = survey.answers().keySet().containsAll(alive) ? patience : patience.multipliedBy(2);
                 if (Futures.hasPassed(limit, movedAt)) throw refusal(survey);
                 continue;
             }
