@@ -344,6 +344,54 @@ class AdministrationTest {
     }
 
     @Test
+    void norDoesALowerCopyBringBackAFirstHostThatVersion2Removed(@TempDir Path folder) throws Exception {
+        Administration spare = upgraded(folder, List.of(List.of(), List.of()));
+        spare.renew(35, 30);
+        Roster.Terms terms = spare.roster().terms();
+        List<Address> staying = terms.hosts().subList(0, 1);
+        // As an earlier program signed it, which listed nothing of version 2.
+        Roster stick = sign(folder, terms.with(5, terms.expires(), staying, List.of(), Changes.noneSince(2)));
+
+        assertThat(stick.merge(spare.roster()).terms().hosts()).isEqualTo(staying);
+    }
+
+    @Test
+    void aFolderListsTheHostsThatItsRostersOfVersion2Removed(@TempDir Path folder) throws Exception {
+        Administration stick = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        Roster first = stick.roster();
+        stick.addHost();
+        List<Address> three = stick.roster().terms().hosts();
+        List<Address> two = first.terms().hosts();
+        new RosterHistory(List.of(ofVersion2(folder, 3, two), ofVersion2(folder, 2, three), first), List.of())
+                .write(stick.rosterFile());
+        stick = Administration.open(folder, TODAY);
+        for (int renewals = 0; renewals < 2; renewals++) stick.renew(35, 30);
+
+        for (int spare = 2; spare <= 6; spare++) {
+            Roster merged = stick.roster().merge(ofVersion2(folder, spare, three));
+            assertThat(merged.terms().hosts()).isEqualTo(two);
+        }
+    }
+
+    @Test
+    void andAdoptStillRemovesThemOneAtATime(@TempDir Path folder) throws Exception {
+        Administration stick = Administration.create(folder, "The Courier", 3, 30, TODAY);
+        Roster first = stick.roster();
+        new RosterHistory(List.of(ofVersion2(folder, 3, first.terms().hosts().subList(0, 1)), first), List.of())
+                .write(stick.rosterFile());
+        stick = Administration.open(folder, TODAY);
+        for (int renewals = 0; renewals < 2; renewals++) stick.renew(35, 30);
+        Roster own = stick.roster();
+        stick.adopt(first);
+
+        assertThat(stick.history().newestFirst().stream()
+                        .map(roster -> roster.terms().hosts().size())
+                        .distinct())
+                .containsExactly(1, 2, 3);
+        assertThat(stick.roster().merge(own).isSameAs(stick.roster())).isTrue();
+    }
+
+    @Test
     void anUpgradedFolderCanBeForcedHoweverManyChangesItHasListed(@TempDir Path folder) throws Exception {
         Administration admin = upgraded(folder, List.of(List.of(ADA, BEN)));
         for (int renewals = 0; renewals < 132; renewals++) {
@@ -471,9 +519,12 @@ class AdministrationTest {
 
     private static Roster ofVersion2(Path folder, int number, List<Address> hosts, List<Journalist> journalists)
             throws Exception {
-        var root = new Seed(FileFormat.ROOT_KEY.unwrap(Files.readAllBytes(folder.resolve("root.key"))));
         Roster.Terms old = Administration.open(folder, TODAY).roster().terms();
-        return Roster.sign(root, old.with(number, old.expires(), hosts, journalists, Changes.noneSince(number)));
+        return sign(folder, old.with(number, old.expires(), hosts, journalists, Changes.noneSince(number)));
+    }
+
+    private static Roster sign(Path folder, Roster.Terms terms) throws Exception {
+        return Roster.sign(new Seed(FileFormat.ROOT_KEY.unwrap(Files.readAllBytes(folder.resolve("root.key")))), terms);
     }
 
     private static Administration copy(Path root) throws Exception {

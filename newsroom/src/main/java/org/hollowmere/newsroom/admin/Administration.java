@@ -327,7 +327,9 @@ public final class Administration {
                     || isReplacedAndUnlisted(step.terms().changes(), own.terms().changes())) continue;
             Roster.Terms all = terms.withChangesOf(withHostsOf(terms, step.terms()));
             // The last host outlasts its removal. It must not leave with the roster that adds its successor.
-            List<Address> hosts = Stream.concat(removedButNamed(terms).stream(), all.hosts().stream())
+            // Nor may those whose removals were listed afterwards, since one roster lists them all.
+            List<Address> hosts = Stream.of(removedButNamed(terms), removedUnlisted(terms, all), all.hosts())
+                    .flatMap(List::stream)
                     .distinct()
                     .limit(Roster.MAX_HOSTS)
                     .toList();
@@ -371,6 +373,15 @@ public final class Administration {
                 .of(Kind.HOST_REMOVED)
                 .map(removal -> (Address) removal.subject())
                 .filter(terms.hosts()::contains)
+                .toList();
+    }
+
+    private static List<Address> removedUnlisted(Roster.Terms before, Roster.Terms after) {
+        return after.changes()
+                .of(Kind.HOST_REMOVED)
+                .filter(removal -> removal.at() == 0)
+                .map(removal -> (Address) removal.subject())
+                .filter(before.hosts()::contains)
                 .toList();
     }
 

@@ -5,10 +5,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Changes;
@@ -82,7 +85,7 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
     }
 
     /**
-     * The newest's, with the hirings that rosters of version 2 did not list, and the first hosts. Once a roster lists them, one of
+     * The newest's, with the hirings that rosters of version 2 did not list, the hosts that they removed, and the first hosts. Once a roster lists them, one of
      * version 2 that lacks such a journalist or host can be told from an ancestor.
      */
     Changes completedChanges() {
@@ -101,7 +104,23 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
             if (!listed && namedSince <= terms.changes().since())
                 hirings.add(new Change(Kind.JOURNALIST_ADDED, each.id(), namedSince, 0));
         }
-        return withFirstHosts(terms.changes().and(hirings));
+        return withFirstHosts(terms.changes().and(hirings).and(unlistedRemovals()));
+    }
+
+    /** Only the folder that removed a host can tell that from never having known it. */
+    private List<Change> unlistedRemovals() {
+        Roster.Terms terms = newest().terms();
+        var accountedFor = new HashSet<Id>(terms.hosts());
+        terms.changes().of(Kind.HOST_REMOVED).forEach(removal -> accountedFor.add(removal.subject()));
+        var removals = new ArrayList<Change>();
+        for (int i = 1; i < newestFirst.size(); i++) {
+            int next = newestFirst.get(i - 1).signed().number();
+            for (Address host : newestFirst.get(i).terms().hosts()) {
+                if (accountedFor.add(host) && next <= terms.changes().since())
+                    removals.add(new Change(Kind.HOST_REMOVED, host, next, 0));
+            }
+        }
+        return removals;
     }
 
     /** Whether the newest lists those, unless its list is full and has forgotten them. */

@@ -38,9 +38,9 @@ final class UnlistedChanges {
                 changes.add(Kind.JOURNALIST_REMOVED, each.id());
         }
         for (Address host : winner.hosts()) {
-            boolean isFirst = lists(winner, Kind.FIRST_HOST, host) || lists(fork, Kind.FIRST_HOST, host);
             // The last host is still named after its removal.
-            if (isFirst && !fork.hosts().contains(host)) changes.infer(Kind.HOST_REMOVED, host, Kind.HOST_REMOVED);
+            if (changes.isFirst(host) && !fork.hosts().contains(host))
+                changes.infer(Kind.HOST_REMOVED, host, Kind.HOST_REMOVED);
         }
         if (fork.changes().since() <= winner.changes().since()) return List.copyOf(changes.inferred);
         for (Journalist each : winner.journalists()) {
@@ -50,7 +50,8 @@ final class UnlistedChanges {
             if (!winner.names(each.id())) changes.infer(Kind.JOURNALIST_ADDED, each.id(), Kind.JOURNALIST_REMOVED);
         }
         for (Address host : fork.hosts()) {
-            if (!winner.hosts().contains(host)) changes.infer(Kind.HOST_ADDED, host, Kind.HOST_REMOVED);
+            if (!winner.hosts().contains(host) && !changes.isFirst(host))
+                changes.infer(Kind.HOST_ADDED, host, Kind.HOST_REMOVED);
         }
         // Otherwise the winner's side may have added the host, unlisted too, and it may have the only copy of some
         // mail.
@@ -67,6 +68,10 @@ final class UnlistedChanges {
     /** Unless the fork lists it, or the winner's own change explains the difference. */
     private void infer(Kind kind, Id subject, Kind opposite) {
         if (!lists(fork, kind, subject) && !lists(winner, opposite, subject)) add(kind, subject);
+    }
+
+    private boolean isFirst(Address host) {
+        return lists(winner, Kind.FIRST_HOST, host) || lists(fork, Kind.FIRST_HOST, host);
     }
 
     /** Only for a hiring that was listed afterwards. A fork whose list begins later need never have known of any other. */
