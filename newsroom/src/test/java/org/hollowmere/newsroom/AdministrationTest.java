@@ -392,6 +392,28 @@ class AdministrationTest {
     }
 
     @Test
+    void anAddedHostThatAnOutnumberedCopyLacksIsDoubtedUntilItIsReplaced(@TempDir Path folder) throws Exception {
+        Administration spare = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        Roster first = spare.roster();
+        spare.addHost();
+        List<Address> three = spare.roster().terms().hosts();
+        List<Address> two = first.terms().hosts();
+        new RosterHistory(List.of(ofVersion2(folder, 5, three), ofVersion2(folder, 3, three), first), List.of())
+                .write(spare.rosterFile());
+        spare = Administration.open(folder, TODAY);
+        spare.renew(35, 30);
+        Roster ancestor = ofVersion2(folder, 2, two);
+        assertThat(spare.roster().merge(ancestor).isSameAs(spare.roster())).isTrue();
+
+        Roster stick = ofVersion2(folder, 4, two);
+        spare.adopt(spare.roster().merge(stick));
+        assertThat(spare.roster().merge(stick).isSameAs(spare.roster())).isTrue();
+        assertThat(spare.roster().terms().doubtedHosts()).containsExactly(three.getLast());
+        spare.removeHost(3);
+        assertThat(spare.roster().merge(stick).terms().doubtedHosts()).isEmpty();
+    }
+
+    @Test
     void anUpgradedFolderCanBeForcedHoweverManyChangesItHasListed(@TempDir Path folder) throws Exception {
         Administration admin = upgraded(folder, List.of(List.of(ADA, BEN)));
         for (int renewals = 0; renewals < 132; renewals++) {

@@ -3,12 +3,15 @@ package org.hollowmere.newsroom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.Waiver;
+import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.KeyDirectory;
@@ -17,6 +20,7 @@ import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -77,6 +81,30 @@ class SpareFolderTest {
 
             assertThat(newsroom.dial().directory(0).roster().forks()).isNotEmpty();
             assertThat(adopt(newsroom, spare)).extracting(Journalist::name).containsExactly("Dee");
+        }
+    }
+
+    @Test
+    void aHostThatMayHaveBeenRemovedIsNotTheSecondCopy(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            Roster.Terms old = newsroom.admin.roster().terms();
+            var doubt = new Changes.Change(
+                    Changes.Kind.HOST_DOUBTED, newsroom.key(1).address(), 2, 0);
+            var key = new Seed(FileFormat.ROOT_KEY.unwrap(Files.readAllBytes(root.resolve("admin/root.key"))));
+            Changes changes = old.changes().and(List.of(doubt));
+            Publication.give(
+                    Roster.sign(key, old.with(3, old.expires(), old.hosts(), old.journalists(), changes)),
+                    newsroom.dial());
+            Polling.await(
+                    "the warning", () -> newsroom.host(2).warnings().toString().contains("do not count"));
+
+            assertThat(newsroom.send(newsroom.newSource(), "first", FakeNewsroom.InMemory.random("file", 200_000)))
+                    .isEqualTo(2);
+            newsroom.stop(3);
+            assertThat(newsroom.send(newsroom.newSource(), "second")).isEqualTo(1);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("first", "second");
         }
     }
 

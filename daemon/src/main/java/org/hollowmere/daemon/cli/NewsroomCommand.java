@@ -301,6 +301,11 @@ final class NewsroomCommand {
         for (int number : admin.hosts().keySet())
             System.out.printf("  host %-7d %s%n", number, admin.describeHost(number));
         for (Journalist journalist : terms.journalists()) System.out.println("  journalist   " + journalist.name());
+        admin.hosts().forEach((number, host) -> {
+            if (!terms.doubtedHosts().contains(host)) return;
+            System.out.println("\nAnother copy of the folder may have removed host " + number
+                    + ", so its receipts do not count. Replace it, with `add-host` and `remove-host`.");
+        });
         if (terms.hosts().size() == 1) {
             System.out.println(
                     "\nWith one host, nobody can read after it restarts until you run `hollowmere newsroom publish` again. Add a second.");

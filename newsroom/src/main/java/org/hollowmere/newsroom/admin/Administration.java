@@ -352,13 +352,14 @@ public final class Administration {
             adopted = adopted.then(next(terms, number++, staying, terms.journalists()));
             terms = adopted.newest().terms();
         }
-        // The folder is about to forget its first roster.
+        // The folder is about to forget its first roster. And its own must not become a fork again over a doubt.
         terms = terms.with(
                 terms.number(),
                 terms.expires(),
                 terms.hosts(),
                 terms.journalists(),
-                history.withFirstHosts(terms.changes()));
+                history.withFirstHosts(terms.changes())
+                        .and(retained.changes().of(Kind.HOST_DOUBTED).toList()));
         Roster last = next(terms, number, terms.hosts(), without(terms.journalists(), dismissedUnlisted(terms)));
         history = adopted;
         save(last);

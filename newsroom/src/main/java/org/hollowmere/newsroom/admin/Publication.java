@@ -95,7 +95,7 @@ public final class Publication {
         checkInDate(newest, hosts);
         if (waiver != Waiver.NONE && !history.listsAllItCan()) {
             throw new Problem(
-                    "This roster does not say when its journalists were added, or which hosts were the first or were removed, so it could bring back one that another copy of the folder has removed. Earlier versions did not record that.",
+                    "This roster does not say when its journalists were added, or which hosts it has had, so it could bring back one that another copy of the folder has removed. Earlier versions did not record that.",
                     "Run `hollowmere newsroom renew` on the computer that signs, and publish the file `roster` from there.");
         }
         checkFormerRetention();

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
@@ -85,26 +86,34 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
     }
 
     /**
-     * The newest's, with the hirings that rosters of version 2 did not list, the hosts that they removed, and the first hosts. Once a roster lists them, one of
-     * version 2 that lacks such a journalist or host can be told from an ancestor.
+     * The newest's, with what rosters of version 2 did not list: since when each journalist and host has been named, and which
+     * hosts were removed. Then one of version 2 that lacks such a journalist or host can be told from an ancestor.
      */
     Changes completedChanges() {
         Roster.Terms terms = newest().terms();
-        var hirings = new ArrayList<Change>();
+        Changes listed = withFirstHosts(terms.changes());
+        var more = new ArrayList<>(unlistedRemovals());
         for (Journalist each : terms.journalists()) {
-            int namedSince = newestFirst.stream()
-                    .map(Roster::terms)
-                    .takeWhile(earlier -> earlier.names(each.id()))
-                    .toList()
-                    .getLast()
-                    .number();
-            boolean listed = terms.changes()
-                    .of(Kind.JOURNALIST_ADDED)
-                    .anyMatch(hiring -> hiring.subject().equals(each.id()));
-            if (!listed && namedSince <= terms.changes().since())
-                hirings.add(new Change(Kind.JOURNALIST_ADDED, each.id(), namedSince, 0));
+            if (!listed.has(Kind.JOURNALIST_ADDED, each.id()))
+                more.add(new Change(Kind.JOURNALIST_ADDED, each.id(), since(it -> it.names(each.id())), 0));
         }
-        return withFirstHosts(terms.changes().and(hirings).and(unlistedRemovals()));
+        for (Address host : terms.hosts()) {
+            if (listed.since() > 1 && !listed.has(Kind.HOST_ADDED, host) && !listed.has(Kind.HOST_NAMED, host))
+                more.add(
+                        new Change(Kind.HOST_NAMED, host, since(it -> it.hosts().contains(host)), 0));
+        }
+        more.removeIf(change -> change.roster() > listed.since());
+        return listed.and(more);
+    }
+
+    /** The number from which this is true of every roster. It must be true of the newest. */
+    private int since(Predicate<Roster.Terms> holds) {
+        return newestFirst.stream()
+                .map(Roster::terms)
+                .takeWhile(holds)
+                .toList()
+                .getLast()
+                .number();
     }
 
     /** Only the folder that removed a host can tell that from never having known it. */
@@ -116,8 +125,7 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
         for (int i = 1; i < newestFirst.size(); i++) {
             int next = newestFirst.get(i - 1).signed().number();
             for (Address host : newestFirst.get(i).terms().hosts()) {
-                if (accountedFor.add(host) && next <= terms.changes().since())
-                    removals.add(new Change(Kind.HOST_REMOVED, host, next, 0));
+                if (accountedFor.add(host)) removals.add(new Change(Kind.HOST_REMOVED, host, next, 0));
             }
         }
         return removals;
@@ -132,7 +140,7 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
         Roster.Terms oldest = newestFirst.getLast().signed();
         if (oldest.number() > 1 || changes.since() == 1) return changes;
         return changes.and(oldest.hosts().stream()
-                .map(host -> new Change(Kind.FIRST_HOST, host, 1, 0))
+                .map(host -> new Change(Kind.HOST_NAMED, host, 1, 0))
                 .toList());
     }
 

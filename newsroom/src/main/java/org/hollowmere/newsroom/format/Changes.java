@@ -28,8 +28,10 @@ public record Changes(int since, List<Change> oldestFirst) {
         RETENTION_CHANGED,
         /** Listed by a roster that changes nothing else, since mail may be sealed under it. Its subject is the newsroom. */
         RENEWED,
-        /** Named by roster 1. Listed only if the list begins later, since it is otherwise any host that was not added. */
-        FIRST_HOST
+        /** Says since which roster a host has been named, if the list begins too late to show it. That is 1 for a first host. */
+        HOST_NAMED,
+        /** Another copy of the folder lacked the host, and may have removed it or never known it. */
+        HOST_DOUBTED
     }
 
     /**
@@ -53,7 +55,7 @@ public record Changes(int since, List<Change> oldestFirst) {
             Kind kind = numbered ? Kind.HOST_ADDED : Kind.values()[code];
             byte[] id = in.bytes(Id.SIZE);
             Id subject = switch (kind) {
-                case HOST_ADDED, HOST_REMOVED, FIRST_HOST -> new Address(id);
+                case HOST_ADDED, HOST_REMOVED, HOST_NAMED, HOST_DOUBTED -> new Address(id);
                 case JOURNALIST_REMOVED, JOURNALIST_ADDED -> new JournalistId(id);
                 case RETENTION_CHANGED, RENEWED -> new NewsroomId(id);
             };
@@ -89,6 +91,10 @@ public record Changes(int since, List<Change> oldestFirst) {
         return other.oldestFirst.stream()
                 .filter(change -> !oldestFirst.contains(change) && (oldestFirst.size() < MAX || change.roster > since))
                 .toList();
+    }
+
+    public boolean has(Kind kind, Id subject) {
+        return of(kind).anyMatch(change -> change.subject.equals(subject));
     }
 
     public Stream<Change> of(Kind kind) {

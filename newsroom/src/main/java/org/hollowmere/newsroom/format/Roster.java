@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
@@ -91,6 +92,19 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
             return journalists.stream().anyMatch(each -> each.id().equals(journalist));
         }
 
+        /** Those that may have been removed, and whose receipts do not count. They stay, since they may have been in use. */
+        public List<Address> doubtedHosts() {
+            return hosts.stream()
+                    .filter(host -> changes.has(Changes.Kind.HOST_DOUBTED, host))
+                    .toList();
+        }
+
+        public List<Address> countedHosts() {
+            return hosts.stream()
+                    .filter(Predicate.not(doubtedHosts()::contains))
+                    .toList();
+        }
+
         /**
          * When the last of the hosts was added, by the signer's clock, or 0. It must not come into use earlier, since a
          * peer that started before that time takes it that they have lost nothing.
@@ -125,7 +139,8 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
 
         private int version() {
             if (isPlain()) return PLAIN_VERSION;
-            if (changes.of(Changes.Kind.FIRST_HOST).findAny().isPresent()) return VERSION;
+            if (changes.of(Changes.Kind.HOST_NAMED).findAny().isPresent()
+                    || changes.of(Changes.Kind.HOST_DOUBTED).findAny().isPresent()) return VERSION;
             boolean hasNewKinds = changes.oldestFirst().stream()
                     .anyMatch(change -> change.kind() == Changes.Kind.RENEWED || change.hostNumber() > 0);
             return hasNewKinds ? RENEWALS_VERSION : CHANGES_VERSION;

@@ -11,7 +11,8 @@ import org.hollowmere.newsroom.format.Changes.Kind;
  * A roster of version 2 lists no changes, and a full list forgets some. No successor's list begins earlier than theirs. So
  * a winner whose list does has missed something, and what that is must be inferred from how the two differ. So
  * has a winner that says since when it has named a journalist, whom a roster from after that lacks. And every
- * copy of the folder began with the first hosts, so a roster that lacks one has removed it.
+ * copy of the folder began with the first hosts, so a roster that lacks one has removed it. Of a host that was
+ * added later that cannot be told, so it is only doubted.
  */
 final class UnlistedChanges {
     /** The subject of changes that have none. The signed terms do not name their newsroom. */
@@ -38,9 +39,10 @@ final class UnlistedChanges {
                 changes.add(Kind.JOURNALIST_REMOVED, each.id());
         }
         for (Address host : winner.hosts()) {
+            if (fork.hosts().contains(host)) continue;
             // The last host is still named after its removal.
-            if (changes.isFirst(host) && !fork.hosts().contains(host))
-                changes.infer(Kind.HOST_REMOVED, host, Kind.HOST_REMOVED);
+            if (changes.isFirst(host)) changes.infer(Kind.HOST_REMOVED, host, Kind.HOST_REMOVED);
+            else if (changes.mayHaveBeenRemoved(host)) changes.infer(Kind.HOST_DOUBTED, host, Kind.HOST_DOUBTED);
         }
         if (fork.changes().since() <= winner.changes().since()) return List.copyOf(changes.inferred);
         for (Journalist each : winner.journalists()) {
@@ -71,7 +73,23 @@ final class UnlistedChanges {
     }
 
     private boolean isFirst(Address host) {
-        return lists(winner, Kind.FIRST_HOST, host) || lists(fork, Kind.FIRST_HOST, host);
+        return isNamedBy(FIRST_ROSTER, winner, host) || isNamedBy(FIRST_ROSTER, fork, host);
+    }
+
+    /** Whether the winner's side had the host while the fork's was not yet listing its changes. */
+    private boolean mayHaveBeenRemoved(Address host) {
+        int winnerSince = winner.changes().since();
+        int forkSince = fork.changes().since();
+        return winnerSince > FIRST_ROSTER
+                && !lists(winner, Kind.HOST_ADDED, host)
+                && !lists(fork, Kind.HOST_REMOVED, host)
+                && (forkSince > winnerSince || isNamedBy(forkSince, winner, host));
+    }
+
+    private static boolean isNamedBy(int roster, Roster.Terms terms, Address host) {
+        return terms.changes()
+                .of(Kind.HOST_NAMED)
+                .anyMatch(named -> named.subject().equals(host) && named.roster() <= roster);
     }
 
     /** Only for a hiring that was listed afterwards. A fork whose list begins later need never have known of any other. */
@@ -85,7 +103,7 @@ final class UnlistedChanges {
     }
 
     private static boolean lists(Roster.Terms terms, Kind kind, Id subject) {
-        return terms.changes().of(kind).anyMatch(listed -> listed.subject().equals(subject));
+        return terms.changes().has(kind, subject);
     }
 
     private void add(Kind kind, Id subject) {

@@ -90,6 +90,10 @@ final class OperatorWarnings {
             now.add(
                     "Two copies of the newsroom's folder have signed different rosters. Whoever either has removed stays removed. Run `hollowmere newsroom publish`, and follow its advice.");
         }
+        if (!roster.doubtedHosts().isEmpty()) {
+            now.add(
+                    "Another copy of the newsroom's folder may have removed one of the hosts, so its receipts do not count. Replace that host. Once `publish` has succeeded, `hollowmere newsroom show` says which it is.");
+        }
         if (removed) {
             now.add("This host is no longer in its newsroom's roster. "
                     + (forwarder.isDone()

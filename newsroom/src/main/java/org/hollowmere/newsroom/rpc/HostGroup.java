@@ -20,6 +20,7 @@ import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Freshness;
@@ -51,6 +52,7 @@ public final class HostGroup {
     private final Set<Address> suspected = ConcurrentHashMap.newKeySet();
 
     private volatile List<Address> addresses;
+    private volatile List<Address> doubted = List.of();
     private volatile @Nullable KeyDirectory newest;
 
     public HostGroup(RpcTransport network, Invitation invitation) {
@@ -109,7 +111,9 @@ public final class HostGroup {
     public synchronized KeyDirectory learn(KeyDirectory directory) {
         KeyDirectory known = newest;
         KeyDirectory merged = known == null ? directory : directory.merge(known);
-        addresses = merged.roster().terms().hosts();
+        Roster.Terms terms = merged.roster().terms();
+        doubted = terms.doubtedHosts();
+        addresses = terms.hosts();
         newest = new KeyDirectory(merged.roster(), List.of());
         return merged;
     }
@@ -223,6 +227,11 @@ public final class HostGroup {
 
     public int copiesWanted() {
         return Math.min(2, addresses.size());
+    }
+
+    /** A host that may have been removed is not one of the two copies. */
+    boolean counts(Address host) {
+        return !doubted.contains(host);
     }
 
     /** The results of the hosts that answer in time. Fails if none does. */

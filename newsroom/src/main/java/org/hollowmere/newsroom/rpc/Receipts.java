@@ -53,7 +53,7 @@ public record Receipts(HostGroup hosts, List<ItemId> items, List<ItemId> unless)
                     host -> rosters.add(rosterOf(host)));
             List<Address> members = rosters.stream()
                     .reduce(Roster::merge)
-                    .map(roster -> roster.terms().hosts())
+                    .map(roster -> roster.terms().countedHosts())
                     .orElse(List.of());
             long same = last.entrySet().stream()
                     .filter(before.entrySet()::contains)

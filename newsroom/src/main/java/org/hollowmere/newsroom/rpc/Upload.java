@@ -295,7 +295,8 @@ public final class Upload {
 
     private synchronized boolean isOver(ProgressListener listener) throws Problem {
         if (unreadable != null) throw unreadable;
-        if (copies() >= hosts.copiesWanted() || replicas.values().stream().allMatch(this::isSettled)) return true;
+        if (signers().keySet().stream().filter(hosts::counts).count() >= hosts.copiesWanted()
+                || replicas.values().stream().allMatch(this::isSettled)) return true;
         Collection<Replica> all = replicas.values();
         int sent = all.stream().mapToInt(each -> each.furthest).max().orElse(0);
         boolean proving = all.stream().noneMatch(each -> each.holds && !each.proving)

@@ -118,11 +118,24 @@ class ForksTest {
 
     /** The same bytes as above, but here the lower was signed on top of roster 2, and removed the host. */
     @Test
-    @ExpectedToFail("journal/bug-version-2-forks-unseen.md")
-    void aHostThatVersion2RemovedStaysRemovedByALaterCopy() throws Malformed {
+    void aHostThatVersion2RemovedDoesNotCountAgainThroughALaterCopy() throws Malformed {
         Roster spare = next(next(Example.roster(2, ada), ada), ada);
-        assertThat(spare.merge(withOneHost(Example.roster(3, ada))).terms().hosts())
-                .hasSize(1);
+        assertOnlyItsHostsCount(withOneHost(Example.roster(3, ada)), spare);
+    }
+
+    /** The higher says nothing of since when it has named the host, so the lower looks like its ancestor. */
+    @Test
+    @ExpectedToFail("journal/bug-version-2-forks-unseen.md")
+    void norThroughAHigherRosterThatAnEarlierProgramSigned() throws Malformed {
+        assertOnlyItsHostsCount(withOneHost(Example.roster(3, ada)), Example.roster(4, ada));
+    }
+
+    private static void assertOnlyItsHostsCount(Roster removal, Roster spare) throws Malformed {
+        Roster.Terms merged = Encoding.whole(Encoding.bytesOf(spare.merge(removal)::write), Roster::read)
+                .terms();
+        assertThat(merged.hosts())
+                .filteredOn(host -> !merged.doubtedHosts().contains(host))
+                .isEqualTo(removal.terms().hosts());
     }
 
     private static Roster withOneHost(Roster roster) throws Malformed {
