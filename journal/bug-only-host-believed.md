@@ -26,7 +26,7 @@ The wait of 90 s stays, so that a spare folder is not published before a forgott
 A second reader rebooted a `--hosts 1` newsroom on real processes. For 90 s it refuses everyone. After that a tip is taken with consent, and reaches the desk after `publish`. `testnet up` makes two hosts, and is not affected.
 That reader found that [an empty disk was still believed](bug-only-host-with-empty-disk.md), and that [`publish` failed just after a restart](bug-publish-fails-after-only-host-restarts.md).
 
-**Is the cost too high?** The host can be reached throughout, so promise 4 holds. T17 does not hold for such a newsroom until a person has acted. But T13 and T17 cannot both hold here: after a reboot and after a restored snapshot, the host has the same disk and gets the same packets.
+**Is the cost too high?** The host can be reached throughout, so promise 4 holds. [T17 does not hold](bug-only-host-waits-for-a-person.md) for such a newsroom until a person has acted. But T13 and T17 cannot both hold here: after a reboot and after a restored snapshot, the host has the same disk and gets the same packets.
 A right answer ranks above time, so the cure stays. [The mailbox's witness](bug-rollback-unnoticed.md) would not narrow it safely, since it misses a snapshot of the whole disk, which is how a rented server is restored. Nor would the word of every desk, since none need have fetched since the newer roster.
 
 The same reader checked the changed tests. `theOnlyHostStopsSayingThatItHasNotCaughtUp` no longer requires recovery without `publish`, which is the cost above. The others require all that they did and that can be known.

@@ -14,3 +14,6 @@ A source was told "None of the newsroom's journalists is ready to receive messag
 **Cost.** Until then, a source is told that the only host cannot tell whether it is up to date, and not that it has no journalist.
 
 **Rerun.** The test, which fails without the cure, and the same case on real processes.
+
+**Attacked.** By a second reader, on real processes. The empty host was not believed, before or after `publish` gave it the newest roster. A roster that dropped the silent host was refused, and the reply was read once that host was back. Nothing was found.
+`FakeNewsroom` no longer waits for a new only host to catch up. Only this cure's two tests make one, so no other test is weaker.

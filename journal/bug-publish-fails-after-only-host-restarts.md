@@ -9,8 +9,11 @@ For its first 100 s the host's `status` did not ask for `publish`, and `init --h
 
 **Cause.** Such a host refuses readers for 90 s, and `publish` gave up after 60 s.
 
-**Fix.** `publish` waits twice as long while every host that answers says that it is catching up. The host asks for it from its start, and each command that shows a roster of one host says so too.
+**Fix.** `publish` waits twice as long while a host says that it is catching up. The host asks for it from its start, and each command that shows a roster of one host says so too.
 
-**Cost.** A `publish` that finds only such hosts fails a minute later.
+**Cost.** A `publish` that finds such a host, and cannot succeed, fails a minute later.
 
 **Rerun.** The test, which fails without the cure. On real processes, a `publish` that began 12 s after the restart succeeded at 94 s.
+
+**Attacked.** By a second reader, on real processes. It still failed after a minute, and advised `--abandon`, if a host that had been removed was running: that one answers. With that host off it succeeded.
+`publish` now waits the longer time while any host says that it is catching up (`alsoWhileAHostThatWasRemovedStillAnswers`, which fails without that). The case then passed on real processes.

@@ -17,3 +17,7 @@
 **A wrong guess.** The check before `--abandon` compared two lists for equality. While a full list was forgetting the first hosts, it refused a roster that had just been signed.
 
 **Rerun.** Four tests, which fail without the cure, and the case on real processes.
+
+**Attacked.** By a second reader, on real processes. A newsroom with rosters of version 2 ran ecfcc2d8, and was upgraded: the stick first, then one host at a time, then the desk. No tip was lost, an old source and desk worked through the old host, and a spare took over with `adopt`.
+While no host was upgraded, `publish` blamed full disks. It now also says that their program may be too old. A folder of 557cbaf4 has formats of version 1, and is refused as such.
+Found: [a lower spare still brought a first host back](bug-version-2-lower-spare-adds-host.md). There was no test vector of version 5, and now there is. The kind *first host* has become [*host named*](bug-version-2-added-host-counts.md), with the same bytes.

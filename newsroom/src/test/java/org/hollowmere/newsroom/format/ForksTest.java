@@ -118,7 +118,15 @@ class ForksTest {
 
     /** The same bytes as above, but here the lower was signed on top of roster 2, and removed the host. */
     @Test
-    void aHostThatVersion2RemovedDoesNotCountAgainThroughALaterCopy() throws Malformed {
+    @ExpectedToFail("journal/bug-version-2-forks-unseen.md")
+    void aHostThatVersion2RemovedStaysRemovedByALaterCopy() throws Malformed {
+        Roster spare = next(next(Example.roster(2, ada), ada), ada);
+        assertThat(spare.merge(withOneHost(Example.roster(3, ada))).terms().hosts())
+                .hasSize(1);
+    }
+
+    @Test
+    void atLeastThatHostDoesNotCount() throws Malformed {
         Roster spare = next(next(Example.roster(2, ada), ada), ada);
         assertOnlyItsHostsCount(withOneHost(Example.roster(3, ada)), spare);
     }

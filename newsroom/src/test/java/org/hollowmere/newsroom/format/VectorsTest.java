@@ -33,6 +33,9 @@ class VectorsTest {
         text("journalist card", Example.ada().card());
         hex("roster", Encoding.bytesOf(roster::write));
         hex("roster 2", Encoding.bytesOf(withAnAddedHost(roster.terms())::write));
+        hex(
+                "roster 5",
+                Encoding.bytesOf(afterVersion2(withAnAddedHost(roster.terms()).terms())::write));
         text("key of host 1", HostKey.ofFirstHost(Example.HOST, roster).revealText());
         text(
                 "key of host 3",
@@ -83,6 +86,18 @@ class VectorsTest {
                         hosts,
                         first.journalists(),
                         first.changes().and(List.of(added))));
+    }
+
+    private static Roster afterVersion2(Roster.Terms old) throws Malformed {
+        List<Address> hosts = old.hosts();
+        var changes = new Changes(
+                3,
+                List.of(
+                        new Changes.Change(Changes.Kind.HOST_NAMED, hosts.get(0), 1, 0),
+                        new Changes.Change(Changes.Kind.HOST_NAMED, hosts.get(1), 1, 0),
+                        new Changes.Change(Changes.Kind.HOST_NAMED, hosts.get(2), 2, 0),
+                        new Changes.Change(Changes.Kind.HOST_DOUBTED, hosts.get(2), 3, 0)));
+        return Roster.sign(Example.ROOT, old.with(5, old.expires(), hosts, old.journalists(), changes));
     }
 
     private void item(String name, Item item) {
