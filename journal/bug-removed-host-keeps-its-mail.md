@@ -28,3 +28,8 @@ A second reader ran these on real processes:
 
 By reading: a hostile removed host sends only requests that any stranger may, and is told only the roster, which anyone may ask for. Whoever floods a removed host makes it pay the present hosts' price for them, so switch it off once it says that you can.
 `whatTheyConfirmedUntilThenIsForwardedWithItsFiles` waits for the forwarding, which its forerunner did not, and is otherwise stricter. The lab's judge now excuses a subset of the losses that it did.
+
+A third reader ran two more, once each, and found nothing:
+
+- Two abandoned hosts took 30 tips with 1 MB of files each. They forwarded them in 54 s while another source wrote, and the desk showed each tip once. A flood that is large enough to matter has still only been read.
+- A host ran the altered program, and was removed with `--force`, as was a journalist. It showed old answers, signed falsely and denied mail, with a restart before each. Sources with the old invitation reached only the remaining journalist, its receipt did not count, and an erased tip stayed erased. The altered program tells no lies while it forwards.

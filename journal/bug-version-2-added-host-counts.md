@@ -26,7 +26,7 @@ If T is not lost, [it lists the removal](bug-version-2-lower-spare-adds-host.md)
 **Cost.** In the second world a good host must be replaced. Until then a newsroom of two hosts has every letter confirmed by one, as if the other were down. That needs both copies to have signed under version 2.
 The second world is the likelier: in 500 random histories of two such folders, 77 good hosts were doubted, and one that had been removed. In the first world, [B is still sent mail](bug-version-2-forks-unseen.md) until it is replaced.
 
-**Rerun.** Three tests, and the case on real processes: with host 2 down, the source was told of one server.
+**Rerun.** Three tests, which fail without the cure, and the case on real processes: with host 2 down, the source was told of one server.
 
 **Attacked.** Only by its author. In those 500 histories the spare had always signed after the upgrade. No removed host counted, before or after `adopt`, unless all had been removed. No ancestor became a fork, and no step of `adopt` removed two hosts.
 Before these two cures a removed host counted after 14 of the merges.
