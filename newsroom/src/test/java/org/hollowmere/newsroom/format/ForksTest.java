@@ -141,9 +141,7 @@ class ForksTest {
     private static void assertOnlyItsHostsCount(Roster removal, Roster spare) throws Malformed {
         Roster.Terms merged = Encoding.whole(Encoding.bytesOf(spare.merge(removal)::write), Roster::read)
                 .terms();
-        assertThat(merged.hosts())
-                .filteredOn(host -> !merged.doubtedHosts().contains(host))
-                .isEqualTo(removal.terms().hosts());
+        assertThat(merged.countedHosts()).isEqualTo(removal.terms().hosts());
     }
 
     private static Roster withOneHost(Roster roster) throws Malformed {
