@@ -20,7 +20,8 @@ import org.sqlite.SQLiteException;
 /** Makes and opens a mailbox's database, and tells damage from other trouble. */
 final class MailFile {
     private static final String NEEDS_ROOM = "Check that the disk has free space.";
-    private static final long VERSION = 1;
+    private static final long FIRST_VERSION = 1;
+    private static final long CHECKED_KEYS_VERSION = 2;
     private static final String[] SCHEMA = {
         // AUTOINCREMENT, because a reader's cursor is an id, and it would skip a message with a reused id.
         """
@@ -29,7 +30,7 @@ final class MailFile {
             sender BLOB NOT NULL, checksum INTEGER NOT NULL, data BLOB NOT NULL)""",
         "CREATE INDEX letters_by_stream ON letters (stream, seq)",
         "CREATE TABLE keys (digest BLOB PRIMARY KEY, stored_at INTEGER NOT NULL) WITHOUT ROWID",
-        "PRAGMA user_version = " + VERSION
+        "PRAGMA user_version = " + FIRST_VERSION
     };
     private static final String[] SETTINGS = {
         // Not a write-ahead log, which would hold confirmed mail: SQLite takes damage there for a torn write, and drops
@@ -68,6 +69,11 @@ final class MailFile {
         } catch (SQLException e) {
             throw explain(e, file);
         }
+    }
+
+    /** With each new key. An earlier program would not know it, and would store its message again, so it must keep out. */
+    static void markCheckedKeys(Connection database) throws SQLException {
+        execute(database, "PRAGMA user_version = " + CHECKED_KEYS_VERSION);
     }
 
     static SQLException damage(String what) {
@@ -130,10 +136,14 @@ final class MailFile {
      * A connection that can write undoes what a crash left half done. But as it closes, it would checkpoint a log into a
      * damaged file.
      */
-    private static void check(Path file) throws SQLException {
+    private static void check(Path file) throws SQLException, Problem {
         try (Connection database = connect(file, Files.exists(logOf(file)) ? "?mode=ro" : "")) {
-            if (!ask(database, "PRAGMA user_version").equals(Long.toString(VERSION))) {
-                throw damage("it is not a mailbox of this version");
+            long version = Long.parseLong(ask(database, "PRAGMA user_version"));
+            if (version < FIRST_VERSION) throw damage("it is not a mailbox");
+            if (version > CHECKED_KEYS_VERSION) {
+                throw new Problem(
+                        "A later version of Hollowmere has written to the mail in " + file + ".",
+                        "It has been left as it is. Run that version. If there has been none, the file is damaged.");
             }
             if (!ask(database, "PRAGMA quick_check(1)").equals("ok")) throw damage("it fails SQLite's check");
         }

@@ -546,6 +546,27 @@ class MailStoreTest {
         assertThat(texts()).containsExactly("another sender's", "after nine days");
     }
 
+    /** Programs that do not know such a key open only files of version 1. */
+    @Test
+    void aKeyWithAChecksumRaisesTheFilesVersion() throws Exception {
+        store(stored("a", 0, "no key"));
+        assertThat(askFile("PRAGMA user_version")).isEqualTo("1");
+
+        store(keyed(1, "first"));
+        assertThat(askFile("PRAGMA user_version")).isEqualTo("2");
+    }
+
+    @Test
+    void aFileOfALaterVersionIsLeftAloneAndNotCalledDamaged() throws Exception {
+        try (var disk = MailFile.open(file)) {
+            MailFile.execute(disk, "PRAGMA user_version = 3");
+        }
+        byte[] before = Files.readAllBytes(file);
+
+        assertThatThrownBy(this::reopen).hasMessageContaining("A later version");
+        assertThat(file).hasBinaryContent(before);
+    }
+
     @Test
     void confirmedMailDoesNotDependOnTheLog(@TempDir Path afterACrash) throws Exception {
         store(stored("a", 0, "one"));
