@@ -394,7 +394,7 @@ public final class HostStore implements Closeable {
             if (directory == null && hasOnlyForeignBodies()) throw new NotOurs();
         } catch (IOException e) {
             // With no room for a salvage, what is intact can still be read. The scrubber tries again.
-            if (!needsSalvage || e instanceof NotOurs) throw e;
+            if (!needsSalvage || e instanceof NotOurs || e instanceof Database.OtherVersion) throw e;
             countBytes();
         }
         position = database.number("SELECT max(position) FROM items");

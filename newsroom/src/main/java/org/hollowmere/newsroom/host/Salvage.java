@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
@@ -20,6 +21,7 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.ProofOfWork;
+import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.newsroom.sql.Database;
@@ -106,10 +108,36 @@ final class Salvage {
                     || hints.containsKey(item.id())
                     || resembles(item.id(), row.bytes(ID));
             if (isIntact && !tombstones.containsKey(item.id()) && items.add(item.id())) insert(item);
-        } else if (parse(row.bytes(VALUE), in -> KeyDirectory.read(in, newsroom))
-                .isPresent()) {
+        } else if (isDirectory(row.bytes(VALUE))) {
             HostTables.saveDirectory(fresh, row.bytes(VALUE));
             hasDirectory = true;
+        } else if (row.isListed() && isDirectoryOfOtherVersion(row.bytes(VALUE))) {
+            throw new Database.OtherVersion();
+        }
+    }
+
+    private boolean isDirectory(byte[] bytes) {
+        return parse(bytes, in -> KeyDirectory.read(in, newsroom)).isPresent();
+    }
+
+    /**
+     * For bytes that are no directory of this version. A roster begins with its version and its newsroom, and is written in
+     * the oldest version that can hold it. So if it can be read under another number, only the number is damaged.
+     */
+    private boolean isDirectoryOfOtherVersion(byte[] bytes) {
+        try {
+            var in = new WireReader(bytes);
+            var _ = in.u8();
+            if (!newsroom.equals(new NewsroomId(in.bytes(Id.SIZE)))) return false;
+            var _ = Roster.read(new WireReader(bytes));
+            return false;
+        } catch (Malformed e) {
+            return Encoding.isOtherVersion(e)
+                    && IntStream.range(0, 1 << Byte.SIZE).noneMatch(version -> {
+                        byte[] renumbered = bytes.clone();
+                        renumbered[0] = (byte) version;
+                        return isDirectory(renumbered);
+                    });
         }
     }
 

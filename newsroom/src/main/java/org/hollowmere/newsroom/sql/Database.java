@@ -53,7 +53,7 @@ public final class Database implements Closeable {
     public static final class OtherVersion extends IOException {
         private static final long serialVersionUID = 1;
 
-        OtherVersion() {
+        public OtherVersion() {
             super("another version of Hollowmere made it");
         }
     }

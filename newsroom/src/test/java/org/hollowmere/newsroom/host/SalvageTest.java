@@ -3,6 +3,7 @@ package org.hollowmere.newsroom.host;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hollowmere.newsroom.FaultyDisk.failing;
 import static org.hollowmere.newsroom.format.SampleMail.DAY;
 import static org.hollowmere.newsroom.format.SampleMail.NEWSROOM;
@@ -14,10 +15,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SampleMail;
+import org.hollowmere.newsroom.sql.Database;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +52,34 @@ class SalvageTest {
         assertThat(file()).hasBinaryContent(before);
         try (var store = new HostStore(folder, NEWSROOM)) {
             assertThat(store.chunk(files.id(), 0)).isPresent();
+        }
+    }
+
+    @Test
+    void theDirectoryOfALaterVersionIsNotErased() throws Exception {
+        try (HostStore store = filledStore()) {
+            store.saveDirectory(new WireWriter()
+                    .u8(99)
+                    .bytes(NEWSROOM.reveal())
+                    .bytes(new byte[200])
+                    .toBytes());
+        }
+        byte[] before = Files.readAllBytes(file());
+
+        assertThatThrownBy(() -> new HostStore(folder, NEWSROOM).close()).isInstanceOf(Database.OtherVersion.class);
+        assertThat(file()).hasBinaryContent(before);
+    }
+
+    @Test
+    void aDamagedVersionNumberDoesNotPassForALaterVersion() throws Exception {
+        byte[] directory = Encoding.bytesOf(SampleMail.directory()::write);
+        directory[0] ^= 64;
+        try (HostStore store = filledStore()) {
+            store.saveDirectory(directory);
+        }
+
+        try (var store = new HostStore(folder, NEWSROOM)) {
+            assertThat(store.get(SampleMail.letter("tip").id())).isPresent();
         }
     }
 
