@@ -21,9 +21,9 @@ final class PageFile {
     private static final int AUTO_VACUUM = 52;
     private static final int VERSION_VALID_FOR = 92;
 
-    private static final int INDEX_INTERIOR = 2;
+    static final int INDEX_INTERIOR = 2;
     private static final int TABLE_INTERIOR = 5;
-    private static final int INDEX_LEAF = 10;
+    static final int INDEX_LEAF = 10;
     private static final int TABLE_LEAF = 13;
     private static final int FIRST_FREEBLOCK = 1;
     static final int CELL_COUNT = 3;

@@ -76,6 +76,7 @@ public final class RowScanner {
     private void scanPage(ByteBuffer page, int columns, Visitor visitor) throws IOException {
         // Overflow pages and free ones begin with the number of a page, or with 0.
         if (Integer.toUnsignedLong(page.getInt(0)) <= fileLength / pageSize) return;
+        if (isOfIndex(page)) return; // A sender may have chosen a key that looks like the start of a row.
         var listed = new BitSet();
         int pointersEnd = Math.min(pageSize, LEAF_HEADER + Character.BYTES * page.getChar(PageFile.CELL_COUNT));
         for (int at = LEAF_HEADER; at < pointersEnd; at += Character.BYTES) listed.set(page.getChar(at));
@@ -86,6 +87,14 @@ public final class RowScanner {
             // What a sender has put inside a row is not searched for more rows.
             at = cell != null && cell.row.isListed ? cell.end : at + 1;
         }
+    }
+
+    /** Its type alone does not show that, since it may be what is damaged. */
+    private boolean isOfIndex(ByteBuffer page) throws IOException {
+        int type = page.get(0);
+        if (type != PageFile.INDEX_LEAF && type != PageFile.INDEX_INTERIOR) return false;
+        int firstCell = page.getChar(LEAF_HEADER);
+        return firstCell >= pageSize || cellAt(page.position(firstCell), true) == null;
     }
 
     /** Null unless the length of the row is the sum of those of its columns. */
