@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.platform.Interrupts;
 import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.sqlite.Scrubber;
@@ -147,7 +148,7 @@ public final class Database implements Closeable {
                 }
             }
             Platform.current().disk().publish(draft, file);
-            if (!hasOtherName) overwrite(old, file);
+            if (!hasOtherName) Interrupts.deferDuring(() -> overwrite(old, file));
         } finally {
             eraseDraft(file);
         }
@@ -257,8 +258,12 @@ public final class Database implements Closeable {
     private static void eraseDraft(Path file) throws IOException {
         Path draft = PrivateFiles.draftOf(file);
         if (Files.notExists(draft)) return;
-        try (var channel = FileChannel.open(draft, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
-            if (!hasOtherName(draft)) overwrite(channel, draft);
+        try {
+            Interrupts.deferDuring(() -> {
+                try (var channel = FileChannel.open(draft, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
+                    if (!hasOtherName(draft)) overwrite(channel, draft);
+                }
+            });
         } catch (IOException _) {
             // A full disk may refuse even that. It is removed all the same.
         }
@@ -285,7 +290,7 @@ public final class Database implements Closeable {
             try {
                 scrubber.scrub();
             } finally {
-                if (hasDeletedRows) overwriteJournal();
+                if (hasDeletedRows) Interrupts.deferDuring(this::overwriteJournal);
             }
             hasDeletedRows = false;
             erasureFailed = false;

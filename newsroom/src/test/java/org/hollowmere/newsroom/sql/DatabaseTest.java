@@ -49,6 +49,42 @@ class DatabaseTest {
     }
 
     @Test
+    void anInterruptLeavesNoDeletedRowInTheJournal(@TempDir Path folder) throws IOException {
+        try (Database database = Database.open(folder.resolve("a.db"), 1, List.of("CREATE TABLE t (value TEXT)"))) {
+            database.update("INSERT INTO t VALUES ('secret')");
+            Thread.currentThread().interrupt();
+            database.update("DELETE FROM t WHERE value = 'secret'");
+
+            assertThat(Thread.interrupted()).isTrue();
+            assertThat(folder.resolve("a.db-journal")).isEmptyFile();
+        }
+    }
+
+    @Test
+    void anInterruptDoesNotKeepAReplacedFileFromBeingOverwritten(@TempDir Path folder) throws Exception {
+        Path file = folder.resolve("a.db");
+        Database.open(file, 1, List.of()).close();
+        Platform real = Platform.current();
+        Disk disk = proxy(Disk.class, (_, method, arguments) -> {
+            Object result = method.invoke(real.disk(), arguments);
+            if (method.getName().equals("publish")) Thread.currentThread().interrupt();
+            return result;
+        });
+        Platform interrupting = proxy(
+                Platform.class,
+                (_, method, arguments) -> method.getName().equals("disk") ? disk : method.invoke(real, arguments));
+
+        try (var blocks = Files.newInputStream(file)) {
+            ScopedValue.where(Platform.SIMULATED, interrupting).call(() -> {
+                Database.replace(file, 1, List.of(), _ -> {});
+                return true;
+            });
+            assertThat(Thread.interrupted()).isTrue();
+            assertThat(blocks.readAllBytes()).containsOnly(0);
+        }
+    }
+
+    @Test
     void aDraftThatACrashLeftIsOverwrittenAtTheNextOpening(@TempDir Path folder) throws IOException {
         Database.open(folder.resolve("a.db"), 1, List.of()).close();
         Path draft = Files.writeString(folder.resolve("a.db.draft"), "secret");
