@@ -26,3 +26,5 @@
 **A wrong guess.** The first runs of 1 and 2 left too much room: the opening frees the journal's blocks, and the salvage succeeded.
 
 **Rerun.** Cases 1, 2, 3 and 5, and the kills of 4 on a host, on real processes.
+
+**Attacked.** Cases 1, 2 and 3 held on real processes. Cases 4 and 5 were only read. Found: [an interrupt stopped an erasure](bug-interrupt-stops-erasure.md).

@@ -18,7 +18,10 @@ Either kind of damage takes the mailbox offline, and the file is left as it is.
 
 **What failed.** The first form also compared after a transaction that wrote nothing. It then read the journal that a crash had left, and took a sound mailbox for damaged.
 
-**Cost.** A digest has 24 bytes and the checksum, where it had 32. Older keys still count, unchecked, until they expire. An earlier version does not recognise the new ones.
+**Cost.** A digest has 24 bytes and the checksum, where it had 32. Older keys still count, unchecked, until they expire. An earlier version does not recognise the new ones, so it [must refuse the file](bug-downgrade-forgets-keys.md).
 A new key takes two lookups. No slowing showed: 10,000 keyed messages of 200 bytes were confirmed at 2,278 to 2,748 a second, and before at 2,342 to 2,767 (real, three alternate runs, on a busy machine).
 
 **Rerun.** All three cases, on real processes: the mailbox went offline, no message was doubled, and none was overwritten.
+
+**Attacked.** On real processes the three cases held, and so did upgrades from two earlier versions, also after a kill. So did a full disk, and one on which 45,000 keys had expired. False alarms of the pages' check were looked for only by reading.
+Found: [a downgrade let a message in twice](bug-downgrade-forgets-keys.md).

@@ -14,3 +14,6 @@ Every letter and file was gone, and the old database had been overwritten. With 
 **Cost.** A host whose only record is damaged, such as the directory of an empty store, does not start until its folder is moved away.
 
 **Rerun.** The same case: both hosts refused the key, nothing was erased, and the tip arrived.
+
+**Attacked.** On real processes the case held. Nothing was erased when two hosts swapped keys or shared one, when another program held a lock on the database, or after its `ANALYZE` and `VACUUM`. Those last make a desk warn of a damaged record, though it has lost none.
+A wrong clock was only read: a salvage uses none. Found: [a later version's roster was erased](bug-downgrade-erases-roster.md), and [a sender could forge rows](bug-salvage-reads-forged-rows.md).
