@@ -20,6 +20,8 @@ The simulator and the tests of links send packets in order, and loopback has no 
 | before | mostly 3,000 to 4,000 | 1,647 | 24 timeouts, 30 refusals | broken |
 | after | mostly 1,000 to 1,300 | 2,538 | 2 timeouts, 1 refusal | kept |
 
-The load is more than these lines carry. After the fix 2 of 55 visits through SAM were reset, which the check counts against R53; before it, none of 36. The cause was not traced.
+The load is more than these lines carry. After the fix 2 of 55 visits through SAM were reset, which the check counts against R53; before it, none of 36. That was [an older bug](bug-shorter-frame-resets-visit.md).
 
 **Cost.** A run now ends at any ack between its packets. What that takes from a busy relay was not measured.
+
+**Attacked.** The second reader ran narrow lines twice more on real processes, with more visitors, and traced the resets. The batching was only read, and nothing was found in it. The estimates were not measured again.

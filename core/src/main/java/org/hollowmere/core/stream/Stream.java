@@ -12,7 +12,7 @@ public interface Stream {
     /**
      * Whether a message with that much data would be accepted now. False while a new stream waits for admission, the
      * window is full, or a congested network could not carry so much in time. {@link StreamListener#onRoom} then
-     * follows, unless the stream closes.
+     * follows, unless the stream closes. Room for one long message says nothing of another, even a shorter one.
      */
     boolean hasRoomFor(int dataBytes);
 

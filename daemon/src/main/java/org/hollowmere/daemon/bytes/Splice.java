@@ -96,19 +96,22 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
     }
 
     private void pumpToPeer() throws IOException {
-        for (int room = stream.room(); room > 0; room = stream.room()) {
-            byte[] data = socket.take(room);
-            if (data.length > 0) {
+        int room;
+        while ((room = stream.room()) > 0) {
+            int waiting = socket.peek(room).length;
+            if (waiting > 0) {
                 clientSpoke = true;
                 pause.cancel();
-                stream.write(data);
+                room = stream.roomFor(waiting);
+                if (room == 0) break;
+                stream.write(socket.take(room));
             } else if (socket.hasInputEnded()) {
                 stream.finish();
             } else {
                 break;
             }
         }
-        socket.watchInput(stream.room() > 0);
+        socket.watchInput(room > 0);
     }
 
     private void pumpToSocket() throws IOException {

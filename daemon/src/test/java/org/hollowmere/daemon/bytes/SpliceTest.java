@@ -142,7 +142,7 @@ class SpliceTest {
 
     @Test
     void withNoRoomForLongMessagesOneShortOneGoesInEachRoundTrip() throws IOException {
-        bench.network.longestMessage = 4_000;
+        bench.network.admitsLength = bytes -> bytes <= 4_000;
         TcpApp client = bench.connect(port).write("question\n");
         TcpApp service = server.accept();
         assertThat(service.readLine()).isEqualTo("question");
@@ -152,6 +152,20 @@ class SpliceTest {
 
         assertThat(client.readLine()).isEqualTo(answer);
         assertThat((reactor.now() - start) / (2 * ONE_WAY_MILLIS)).isBetween(9L, 12L);
+    }
+
+    /** A congested router favours a long message that shorter ones have overtaken. */
+    @Test
+    void roomForAFullFrameIsNotTakenForRoomForAShorterOne() throws IOException {
+        bench.network.admitsLength = bytes -> bytes <= 4_000 || bytes > 8_100;
+        TcpApp client = bench.connect(port).write("question\n");
+        TcpApp service = server.accept();
+        assertThat(service.readLine()).isEqualTo("question");
+        String answer = "a".repeat(8_000);
+        service.write(answer + "\n").close();
+
+        assertThat(client.ending()).isEqualTo(CLOSED);
+        assertThat(client.readLine()).isEqualTo(answer);
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Crypto;
@@ -42,8 +43,8 @@ public final class FakeRouter implements Opener {
 
     public int maxDestinations = Integer.MAX_VALUE;
 
-    /** As in a congested network, streams have no room for a longer one. */
-    public int longestMessage = Integer.MAX_VALUE;
+    /** As in a congested network, streams have room only for messages of some lengths. */
+    public IntPredicate admitsLength = _ -> true;
 
     public long buildMillis = BUILD_MILLIS;
     public boolean storesAliases = true;
@@ -209,7 +210,7 @@ public final class FakeRouter implements Opener {
 
         @Override
         public boolean hasRoomFor(int dataBytes) {
-            return !closing && !dead && sent - delivered < WINDOW_MESSAGES && dataBytes <= longestMessage;
+            return !closing && !dead && sent - delivered < WINDOW_MESSAGES && admitsLength.test(dataBytes);
         }
 
         @Override
