@@ -17,3 +17,5 @@ A router whose answers come within a second waits no longer than before.
 A limit of 4 s would have left half of that, and was rejected.
 
 **What remains** is [a line that is slower still](bug-line-too-slow-to-join.md).
+
+**Attacked.** By reading and unit tests only. A time that is *set* is within 1.5 s of an honest peer's, plus drift, as said above. One that was [*confirmed* after a doubt](bug-slow-answers-confirm-a-wrong-time.md) could be 3 s off. It is now within 2.5 s, as it was before, which leaves half a second for peers' errors and drift together.

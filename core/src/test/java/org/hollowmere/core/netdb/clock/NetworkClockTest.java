@@ -166,6 +166,21 @@ class NetworkClockTest {
         assertThat(clock.isSynchronised()).isTrue();
     }
 
+    /** The peers' clocks are half a second slow, and all of the delay is on the way back. */
+    @Test
+    void slowAnswersDoNotConfirmATimeThatIsOverThreeSecondsOff() {
+        hear(15, 0);
+        timers.advance(100);
+        clock.doubt();
+        long pause = 3_400;
+        timers.advance(3_100);
+        for (int i = 0; i < 9; i++) clock.addSample(subnets++, 100, TRUE_TIME + pause + 100 - 500);
+        long before = clock.now();
+        clock.settle(NetworkClock.QUORUM);
+        assertThat(clock.isSynchronised()).isTrue();
+        assertThat(clock.now()).isEqualTo(before + 1_400);
+    }
+
     @Test
     void onePeerNeverConfirmsIt() {
         hear(15, 0);
