@@ -11,3 +11,5 @@
 **Fix.** Every search tries the same peers first, in the same order. It reaches new ones only in a longer outage than any before, or when earlier ones may no longer stand in. The same outages now show it to 16. The order is not saved, so a restart draws a new one.
 
 **Cost.** Those few see every outage, as its guards do. If they have died, each search spends 2.5 s on each two of them.
+
+**Attacked.** On real processes, among 24 relays, eight stalls of an uplink, of 5 to 12 s, took those who had seen a router from 14 or 15 to 17 or 18, where the number stayed. Outages in both directions were not run. Nothing was found by reading.

@@ -9,8 +9,12 @@ ten stalls of 12 s took its guards from 4 to 19, among 75 relays. Each new guard
 
 **Cause.** [No guard is drawn while the line may be down](bug-cards-and-new-guards-see-restarts.md), but any packet that arrived counted as proof that it was up. When only the uplink fails, the guards' own probes go on arriving.
 
-**Fix.** Only an answer counts: an ack, or the response to a dial. The same ten stalls now leave 4 guards. Not rerun on real processes.
+**Fix.** Only an answer counts: an ack, or the response to a dial. The same ten stalls now leave 4 guards.
 
-**Cost.** None was measured. A stall of 5 to 6 s ends some of the links to guards and not others, and such a guard is stood in for as if it had died, until its next probe. Ten of those brought one or two new guards, as against one to three before.
+A stall of 5 to 6 s ends some of the links to guards and not others, so no outage is suspected. A guard whose working link fails is therefore dialled again at once, and nobody is drawn for its place until that dial has failed.
+
+**Cost.** An unlisted router replaces a guard that has died 2.5 s later.
+
+**Attacked.** The second reader added the redial, which only virtual time shows to help (in a small network only a little: twelve servers gained 16 guards, and 21 without it), and found [the same fault among the holders](bug-stalled-uplink-draws-holders.md). On real processes, among 24 relays, stalls drew guards both with the redial and without it, [for another reason](bug-stalls-shift-the-roles.md), which is open.
 
 **The 104 links** were not the fault. While its time is in doubt, a router sends each ping on a new link to one of its proxies, and an idle link is kept for 25 s.

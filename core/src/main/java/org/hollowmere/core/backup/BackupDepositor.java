@@ -46,7 +46,7 @@ final class BackupDepositor {
     /** It outlasts a dial. */
     private static final long REVIEW_AFTER_DEATH_MILLIS = 5_000;
 
-    /** A dial is repeated after this time too, so a holder that is up answers if anyone is heard within it. */
+    /** A dial is repeated after this time too, so a holder that is up answers if anyone does within it. */
     private static final long LINE_CHECK_MILLIS = 500;
 
     private static final int MAX_GONE = 128;
@@ -73,7 +73,7 @@ final class BackupDepositor {
     /** Whether the router has had guards, or been a relay. It stays true when all guards have just died. */
     private boolean established;
 
-    /** The last review just after which our own line was seen to work. */
+    /** The last review just after which our own line was seen to work both ways. */
     private long connectedAt = Long.MIN_VALUE;
 
     private long fetchAt = Long.MIN_VALUE;
@@ -154,7 +154,7 @@ final class BackupDepositor {
 
     private void checkLine(long from) {
         env.timers().after(LINE_CHECK_MILLIS, () -> {
-            if (links.heardAt() > from) connectedAt = from;
+            if (links.answeredAt() > from) connectedAt = from;
         });
     }
 

@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.tunnel.relay.Relay;
 import org.hollowmere.core.wire.Endpoint;
 import org.junit.jupiter.api.Tag;
@@ -125,6 +127,47 @@ class HiddenServerTest {
         added.removeAll(before);
         server.guards().forEach(guard -> added.remove(guard.endpoint()));
         assertThat(added).isEmpty();
+    }
+
+    /** It still hears others, and its dials fail. */
+    @Test
+    void orOnlyItsUplink() {
+        var network = new VirtualNetwork(8, 40);
+        Machine server = hiddenServer(network, network.relays.subList(0, 3));
+        server.host();
+        network.run(120_000);
+        Set<Endpoint> before = holdersOf(server, network);
+
+        for (int stall = 0; stall < 30; stall++) {
+            network.stallUplink(server.endpoint, 12_000);
+            network.run(4_000);
+        }
+        network.run(90_000);
+
+        Set<Endpoint> added = holdersOf(server, network);
+        assertThat(added).hasSizeGreaterThanOrEqualTo(10);
+        added.removeAll(before);
+        assertThat(added.size()).as("one for each guard that was down, once").isLessThanOrEqualTo(4);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-stalls-shift-the-roles.md")
+    void stallsOfItsUplinkCostItNoGuardInASmallNetwork() throws Refused {
+        var network = new VirtualNetwork(5, 19);
+        App peer = network.relays.getLast().host();
+        for (int start = 0; start < 4; start++) {
+            Machine server = hiddenServer(network, network.floodfills);
+            App caller = server.hostUnpublished();
+            network.run(15_000);
+            int before = server.guards().size();
+            for (int millis = 5_000; millis <= 12_000; millis += 1_000) {
+                caller.connect(peer).send(new Message(new byte[1]));
+                network.stallUplink(server.endpoint, millis);
+                network.run(22_000 - millis);
+            }
+            assertThat(server.guards().size()).isEqualTo(before);
+            network.evict(server.endpoint);
+        }
     }
 
     @Test

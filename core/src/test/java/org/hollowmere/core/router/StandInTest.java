@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.LyingFloodfill;
@@ -99,21 +100,14 @@ class StandInTest {
     /** Its guards' probes still arrive, until they give up. */
     @Test
     void norDoesAnUplinkThatStalls() throws Refused {
-        Machine desk = desk();
-        App caller = desk.hostUnpublished();
-        App peer = network.relays.getLast().host();
-        List<Contact> before = desk.guards();
-        for (int stall = 0; stall < 5; stall++) {
-            caller.tell(peer, new byte[1]);
-            for (int left = 12_000; left > 0; left -= 100) {
-                network.uplinkDelays.put(desk.endpoint, left);
-                network.run(100);
-            }
-            network.uplinkDelays.clear();
-            network.run(20_000);
-        }
+        assertNoNewGuardsAfterStalls(12_000, 12_000, 12_000, 12_000, 12_000);
+    }
 
-        assertThat(desk.guards()).isEqualTo(before);
+    /** Their links then fail while others already answer again. */
+    @Test
+    void evenIfOnlySomeOfItsGuardsGiveUp() throws Refused {
+        assertNoNewGuardsAfterStalls(
+                IntStream.range(0, 30).map(step -> 4_000 + 200 * step).toArray());
     }
 
     @Test
@@ -215,6 +209,20 @@ class StandInTest {
 
         network.run(120_000);
         network.runUntil(() -> desk.router().status().knownFloodfills() == 9);
+    }
+
+    private void assertNoNewGuardsAfterStalls(int... stallsMillis) throws Refused {
+        Machine desk = desk();
+        App caller = desk.hostUnpublished();
+        App peer = network.relays.getLast().host();
+        List<Contact> before = desk.guards();
+        for (int millis : stallsMillis) {
+            caller.tell(peer, new byte[1]);
+            network.stallUplink(desk.endpoint, millis);
+            network.run(20_000);
+        }
+
+        assertThat(desk.guards()).isEqualTo(before);
     }
 
     private Machine desk() {

@@ -141,6 +141,15 @@ public final class VirtualNetwork {
                     .add(packet);
     }
 
+    /** Runs for so long, while all that one machine sends is held back until the end. */
+    void stallUplink(Endpoint machine, int millis) {
+        for (int left = millis; left > 0; left -= 100) {
+            uplinkDelays.put(machine, left);
+            run(100);
+        }
+        uplinkDelays.remove(machine);
+    }
+
     /** The source address with which a driver sends this packet. */
     public static Endpoint sourceOf(Endpoint router, byte[] bytes, int length) {
         return DialBack.is(bytes, length) ? new Endpoint(router.high(), router.low(), NEW_PORT) : router;

@@ -36,6 +36,7 @@ public final class Guard {
     private @Nullable Link link;
     private boolean down;
     private long downSince;
+    private boolean redialling;
     /** On the network's clock. */
     private long failingSince = SavedGuards.NOT;
 
@@ -179,10 +180,21 @@ public final class Guard {
         return true;
     }
 
+    /** It may have given up on us while our own line stalled, which one new dial shows. */
+    void redial() {
+        redialling = true;
+        retry.after(0);
+    }
+
+    boolean isBeingRedialled() {
+        return redialling && isDown();
+    }
+
     /** Returns the time until the next probe, which grows with the time that it has been down. */
     private long markDown(boolean hadAnswered) {
         if (!down || hadAnswered) downSince = env.now();
         down = true;
+        redialling = false;
         link = null;
         long backoff = env.jitter(Math.clamp(env.now() - downSince, FIRST_RETRY_MILLIS, LONGEST_RETRY_MILLIS));
         retry.after(backoff);
