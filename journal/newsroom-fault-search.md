@@ -102,3 +102,17 @@ a tip was sealed to one journalist although three others were ready. The receipt
 | `InboxTest`, `SealedLetterTest`, `VectorsTest` | Yes. Every assertion remains, and the notice must now outlast a failed download. The vectors were generated again by the code, so they only detect later changes. |
 | `GuidesIT` | Yes. Each port is replaced by the same free one throughout a guide, so a guide that names two different ports for one service still fails. |
 | `newsroom_pages.py` | Yes. The check of the inbox's title moved to the first unlock. The slower upload has no time limit on it, and the test now also requires the time left. |
+
+## After the changes to storage and rosters
+
+2027-01-06, at `400765e1` and two commits shortly before it.
+
+| check | how much | result |
+| --- | --- | --- |
+| `lab newsroom` | 6,000 seeds from 10300000, and five that had once failed | one failed, by the judge's fault |
+| `verify/newsroom/run` | seeds 301 and 302, and 303 scripted | no promise broken |
+| `verify/powercut/newsroom` | 37 cuts, 60 confirmed tips | none lost; the control lost 3 of 6 |
+| `verify/powercut/run`, on ext4 images that were shut down | 35 cuts, 107,956 confirmed messages | none lost or stored twice; the control lost over 170,000 |
+
+Seed 10305685 broke `RECEIPT`. A wrong clock made the administrator remove a second host before the first removal was published, and a tip was confirmed while both still ran.
+The judge counts no copy on a removed host, but discounted only one receipt for all of them. It now discounts one for each. That is less strict only while two removed hosts run, and no second reader has checked it.

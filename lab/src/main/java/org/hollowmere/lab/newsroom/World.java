@@ -72,8 +72,8 @@ final class World {
 
     /** How many hosts that a person may have heard are hostile, or were running after their removal. */
     int untrustedHosts(Person person) {
-        boolean removed = hosts.stream().anyMatch(host -> host.removed) || switchedOffAt >= person.startedAt;
-        return (hasHostileHost() ? 1 : 0) + (removed ? 1 : 0);
+        int removed = (int) hosts.stream().filter(host -> host.removed).count();
+        return (hasHostileHost() ? 1 : 0) + Math.max(removed, switchedOffAt >= person.startedAt ? 1 : 0);
     }
 
     boolean hasHostileHost() {
