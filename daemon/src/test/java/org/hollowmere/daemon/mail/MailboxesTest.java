@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.Arrays;
@@ -199,6 +200,22 @@ class MailboxesTest {
                 () -> !daemon.loop().submit(mailboxes::problems).get().isEmpty());
 
         Files.write(file, backup);
+
+        Run.await(
+                "the mailbox",
+                () -> daemon.loop().submit(mailboxes::names).get().contains("box"));
+    }
+
+    @Test
+    void orIfTheBackupHasTheSizeAndDateOfTheDamagedFile() throws Exception {
+        new MailStore(file, QUOTA).close();
+        byte[] backup = Files.readAllBytes(file);
+        FileTime modified = Files.getLastModifiedTime(file);
+        Files.setLastModifiedTime(Files.write(file, new byte[backup.length]), modified);
+        restoreNow();
+        Thread.sleep(Duration.ofSeconds(13)); // Past its second look, which it takes whatever the file is like.
+
+        Files.setLastModifiedTime(Files.write(file, backup), modified);
 
         Run.await(
                 "the mailbox",
