@@ -12,3 +12,5 @@ The new message was `delivered` and never stored. So was its repeat once there w
 **Fix.** The lookup ignores a key that has expired, and the new one replaces it. `aKeyThatCouldNotExpireDoesNotSwallowANewMessage` failed before. It costs nothing.
 
 **Rerun.** On real processes, it no longer shows.
+
+**Attacked.** The script passes on a real full disk. By reading, the lookup and the sweep go by the same clock and the same age, so no key is ignored that the sweep would have kept. Nothing was found.

@@ -22,3 +22,6 @@ That needs the two to share no more mail after the removal, and so [a removed ho
 A [replaced or damaged disk](bug-false-warning-after-removal-and-new-disk.md) still raises the warning.
 
 **Rerun.** The tester's story passes on real processes, with a restart of either host. The newsroom search passes 200 seeds.
+
+**Attacked.** On real processes, restarting both hosts that stay raised no warning. With a tip on the removed host and one other, the desk was warned when that one came back with an old disk or without its files, though it restarted once more.
+A damaged row of handovers, and a failed write of it, were only read. Nothing was found. The test that the cure changed is as strict.

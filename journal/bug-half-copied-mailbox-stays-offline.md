@@ -9,8 +9,10 @@ Until a reader came, it refused all mail, and `status` advised moving the sound 
 
 **Cause.** Damage was taken to be final.
 
-**Fix.** A mailbox that has failed to open is tried again when the size of its file differs. `evenIfItWasFirstSeenHalfCopied` failed before.
+**Fix.** A mailbox that has failed to open is tried again when its file has changed. `evenIfItWasFirstSeenHalfCopied` failed before.
 
-**Cost.** A damaged file is checked twice at a start, and its size is then read every 10 s.
+**Cost.** A damaged file is checked twice at a start, and is then looked at every 10 s.
 
 **Rerun.** On real processes, it no longer shows.
+
+**Attacked.** The slow copy passes on real processes. But only the size was watched, so [a backup of the same size](bug-same-size-backup-stays-offline.md) was missed. That is mended.

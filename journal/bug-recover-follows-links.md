@@ -13,3 +13,5 @@
 **Cost.** Someone who keeps attachments on another disk must copy `desk.db` out first.
 
 **Rerun.** On real processes, it no longer shows.
+
+**Attacked.** On real processes the folder with a link was refused, and the desk that stays was intact. By reading, a link further down is removed and not followed. Hard links were not tried. Nothing was found.

@@ -11,3 +11,5 @@
 **Fix.** `recover` fetches those again. If the desk's own keys open one, it was deleted, and stays so. `soIsOneThatAnEarlierVersionPassedOverButNotOneThatWasDeleted` failed before. It costs nothing.
 
 **Rerun.** On real processes, it no longer shows.
+
+**Attacked.** By reading only. A prekey outlasts its letters, so a deleted letter is not taken for one that failed to open. Nothing was found.

@@ -12,3 +12,6 @@ The source is told of two copies, one of them on the removed host. If the other 
 **Fix.** With the second receipt each host is asked for its roster, and only hosts of the newest count. `aHostThatWasRemovedDuringAnUploadIsNotASecondCopy` failed before.
 
 **Cost.** One more round trip, with a roster, for each confirmation. A host that has just restarted, and does not yet show its roster, is waited for briefly and then not counted.
+
+**Attacked.** On real processes, 12 of 12 tips had two receipts though a host restarted just before or during each, 9 of them while a third host was dead or paused. Such a tip took up to 29 s, against 9 s without the restart.
+By reading, the margin is thin: that host withholds its roster for up to 20 s, and a sender that had already given up on it waits about 16 s. It would then report one receipt, which errs on the safe side. That was not seen.

@@ -15,3 +15,5 @@ For as long as that was away, a source was not shown a confirmed reply. The auth
 **Cost.** Hosts that were removed under the wrong date need one more trip to the computer that signs, and another if a new host is first started after that `adopt`.
 
 **Rerun.** On real processes, with the removals under the right date and under the wrong one.
+
+**Attacked.** On real processes the confirmed reply was still shown after a step. The way through `adopt` was only read. Nothing was found.
