@@ -17,3 +17,5 @@ and sent "Yes" with the file again. They were told that it had already arrived, 
 **Cost.** One more tombstone when such a reply is deleted, and one more request when a stored tip is resumed. Hosts need no change.
 
 **Rerun.** The same story, on real processes.
+
+**Attacked.** Another reader reran the story on real processes, and it held. Deleting during an upload, and a second kill after the notice, were only read. Nothing was found.

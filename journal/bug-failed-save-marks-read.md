@@ -14,3 +14,5 @@ The link to the old file was asked for once more, and the new tip was no longer 
 **Cost.** None.
 
 **Rerun.** The same story, on real processes.
+
+**Attacked.** Another reader reran the story on real processes, and the tip stayed unread. The source's side was only read. Nothing was found.

@@ -14,3 +14,5 @@ The desk had it twice, against T53.
 **What failed.** Going back only when the same text is sent again. A reply that was read in between then settled the wrong tip, and an equal answer to it would not have been sent: `butAReplySettlesItThoughAnotherWasRefusedInBetween` guards that.
 
 **Cost.** None.
+
+**Attacked.** Another reader only read this cure, and found no fault in it. Beside it, on real processes, [a tip without a receipt was shown after the next one](bug-unconfirmed-tip-shown-last.md).

@@ -14,3 +14,6 @@ The upload ended with "A file could no longer be read". Nothing was lost, but th
 **Cost.** None. A browser that refuses locks behaves as before.
 
 **Rerun.** The same story in Chromium and in a private window of Firefox, and a reload, which still fails at once.
+
+**Attacked.** In Chromium on real processes, another reader had a second tab watch an upload, which went on, and then closed the first. The second said within a second that a file could no longer be read, and kept the text.
+By reading, another browser or profile does not see the lock, so it still fails the upload, with that error.

@@ -14,3 +14,5 @@ Send gave the source the reply twice, against T53. Lock in place of the kill lef
 **Cost.** None.
 
 **Rerun.** The same story, on real processes.
+
+**Attacked.** Another reader killed a real desk while it sent a reply of several lines, with spaces at both ends. No draft was left, and the source got it once. Lock and a failing disk were only read. Nothing was found.

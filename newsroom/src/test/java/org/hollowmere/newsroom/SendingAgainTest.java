@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source who does as a failure advises has the tip arrive once, with its files. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -877,6 +878,39 @@ class SendingAgainTest {
     }
 
     @Test
+    void aTipWithoutAReceiptStaysBeforeTheNextThoughItArrivesLater(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            visit.allowProvisional(true);
+            cutOff(newsroom, 2);
+            sendWithoutReceipts(newsroom, visit, "publish");
+            cutOff(newsroom, 1);
+            sendWithoutReceipts(newsroom, visit, "wait");
+            visit.send("stop", List.of(), QUIET);
+
+            syncBeforeAndAfterTheCutHeals(newsroom, ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("publish", "wait", "stop");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-unseen-tip-shown-last.md")
+    void soDoesATipThatALaterVisitCouldNotSee(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            cutOff(newsroom, 2);
+            newsroom.send(source, "publish");
+            cutOff(newsroom, 1);
+            newsroom.send(source, "stop");
+
+            syncBeforeAndAfterTheCutHeals(newsroom, ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("publish", "stop");
+        }
+    }
+
+    @Test
     void aFileThatChangesBeforeItIsEncryptedIsNotSentAsWhatItWas(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
@@ -978,6 +1012,13 @@ class SendingAgainTest {
         newsroom.network.tap = (from, to, _) -> {
             if (from.equals(silent) || to.equals(silent)) throw new IOException("cut");
         };
+    }
+
+    private static void syncBeforeAndAfterTheCutHeals(FakeNewsroom newsroom, JournalistStore desk) throws Exception {
+        newsroom.sync(desk);
+        newsroom.network.tap = (_, _, _) -> {};
+        newsroom.awaitCaughtUp();
+        newsroom.sync(desk);
     }
 
     private static void loseDiskAndCopyFromTheThird(FakeNewsroom newsroom, int host) throws Exception {

@@ -10,7 +10,8 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
 /**
- * A tip's causal history: the recent tips with files that its source knew to have arrived. So it is no repeat of those.
+ * A tip's causal history: the recent tips with files that its source knew to have arrived, and the different ones that
+ * its program had just offered without getting a receipt. So it follows those, and is no repeat of them.
  * Each is named by the start of its id. A collision can show a repeat twice, but hides nothing.
  */
 public final class SeenTips {

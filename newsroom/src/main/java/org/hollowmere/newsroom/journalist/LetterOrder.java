@@ -1,12 +1,18 @@
 package org.hollowmere.newsroom.journalist;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 
@@ -22,8 +28,7 @@ final class LetterOrder {
 
     private static final Comparator<Placed> WITHIN_A_PERIOD = Comparator.comparingInt(Placed::tipsBefore)
             .thenComparing(placed -> !placed.entry.reply())
-            .thenComparingInt(placed -> placed.entry.number())
-            .thenComparingLong(placed -> placed.entry.arrival());
+            .thenComparingInt(placed -> placed.entry.number());
 
     private LetterOrder() {}
 
@@ -32,7 +37,7 @@ final class LetterOrder {
         var ordered = new ArrayList<Entry>();
         int numbersUsed = 0;
         for (List<Entry> period : periodsOf(thread).values()) {
-            ordered.addAll(sort(period, numbersUsed));
+            ordered.addAll(sort(inCausalOrder(period), numbersUsed));
             for (Entry entry : period) {
                 if (!entry.reply()) numbersUsed = Math.max(numbersUsed, Letter.after(entry.number()));
             }
@@ -60,8 +65,39 @@ final class LetterOrder {
     }
 
     /**
+     * As they arrived, except that a tip follows those of its own number that it names. This is a depth-first
+     * topological sort, without recursion since a stranger chooses the depth.
+     */
+    private static List<Entry> inCausalOrder(List<Entry> period) {
+        var tips = new HashMap<Integer, Entry>();
+        var numbers = new HashSet<Integer>();
+        for (Entry entry : period) {
+            if (!entry.reply() && !numbers.add(entry.number())) tips.put(SeenTips.tagOf(entry.id()), entry);
+        }
+        // Only a tip that arrived after another of its number can be out of place.
+        if (tips.isEmpty()) return period;
+        // Boxing every tag would let a stranger's lists churn the memory.
+        int[] late = tips.keySet().stream().mapToInt(tag -> tag).sorted().toArray();
+        var visited = new HashSet<ItemId>();
+        var ordered = new LinkedHashMap<ItemId, Entry>();
+        var stack = new ArrayDeque<Entry>(period);
+        while (!stack.isEmpty()) {
+            Entry top = stack.getFirst();
+            visited.add(top.id());
+            top.seen()
+                    .tags()
+                    .filter(tag -> Arrays.binarySearch(late, tag) >= 0)
+                    .mapToObj(tips::get)
+                    .filter(tip -> tip.number() == top.number() && !visited.contains(tip.id()))
+                    .findFirst()
+                    .ifPresentOrElse(stack::push, () -> ordered.putIfAbsent(top.id(), stack.pop()));
+        }
+        return List.copyOf(ordered.values());
+    }
+
+    /**
      * A source whose tips have left the hosts uses their numbers again. A reply's count does not show which of those
-     * tips its author knew, so it follows the ones that arrived before it.
+     * tips its author knew, so it follows the ones that arrived before it. The sort is stable.
      */
     private static List<Entry> sort(List<Entry> period, int numbersUsed) {
         var placed = new ArrayList<Placed>();
