@@ -12,6 +12,6 @@ A refusal ends the stream. The rule applies only once the rate is limited again 
 
 **Fix.** It asks about the exact length before it takes the bytes from its socket. Without room it sends one short frame in each round trip, as it already did when there was no room for a full one.
 
-**Rerun.** The same load: none of 81 visits was reset. Both runs shared four cores with other work, and both broke R13, with about 9% of messages failed or refused. The second also broke R14 twice in its first 25 s. Neither was traced.
+**Rerun.** The same load: none of 81 visits was reset. Both runs shared four cores with other work, and both broke R13, with about 9% of messages failed or refused. The second also broke R14 twice in its first 25 s. [Runs side by side](bug-transfers-overtaken-by-congestion.md#on-narrow-relays) gave no sign that this fix is to blame.
 
 **Cost.** A stream looks at its socket once more whenever all that it sent has been confirmed. Not measured.

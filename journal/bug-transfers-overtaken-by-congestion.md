@@ -22,3 +22,25 @@
   On 64 kbit/s a tip with a file of 700 KiB ended after 72 s with "It may have arrived"; probably no chunk can arrive in time there. It was no better before admission.
 
 **What could make it rarer.** An accepted message could keep the rate that it needs, up to its tunnels' reservations. A crowd's floors add up, though, which is how [surges stalled conversations](bug-surge-stalls-conversations.md). It was not tried.
+
+## On narrow relays
+
+Found by the second reader of another cure, and repeated by a tester, on real processes. `verify/promises/router/record --delay 20 --nemesis none --load 0.6 --visitors 3 --seconds 100` ran with its network altered to hold eight of the twelve routers to 1 Mbit/s each way.
+Each run had four cores of a busy machine. The question was whether [the cure for reset visits](bug-shorter-frame-resets-visit.md) had made timeouts more common.
+
+| run | that cure | failed or refused, as R13 counts | of those, `timeout` | streams that broke R14 | visits reset |
+| --- | --- | --- | --- | --- | --- |
+| the first two, one after the other | without | 111 of 1,168 | 19 | 0 | 20 of 77 |
+| | with | 127 of 1,511 | 78 | 2 | 0 of 81 |
+| seed 1, side by side | without | 158 of 1,446 | 87 | 0 | 10 of 69 |
+| | with | 22 of 1,802 | 3 | 0 | 0 of 97 |
+| seed 2, side by side, cores swapped | without | 185 of 1,043 | 92 | 1 | 25 of 106 |
+| | with | R13 was kept | at most 8 | 0 | 0 of 93 |
+
+So there is no sign that it did. Three pairs do not show that it helps either: one timeout fails all that follows on its stream, so the 78 came from only nine streams.
+
+No answer was wrong. No message that failed as `not_delivered` had arrived, and every outcome came within 52 s.
+
+All but one of the streams that timed out held at least 78 KB, and most held a message of 150 KB or more. That fits this bug, but the routers' rates were not traced, and starved cores were not ruled out.
+Two of the three breaches of R14 were such streams. In one, 18 messages with 300 KB were confirmed within about 20 s, and the next, of 20 KB, was not all sent in the 30 s that it had left.
+The third was an empty message, which is [another bug](bug-new-streams-starve-older.md).
