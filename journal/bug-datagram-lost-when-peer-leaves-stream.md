@@ -20,3 +20,5 @@ A stream that the peer has left, and on which datagrams are unconfirmed, waits 2
 **Cost.** A peer that restarts and calls again is answered up to 2 s later, if datagrams to it were unconfirmed. An END that is later than that counts as a failure.
 
 **Rerun.** The same run lost none of 6,642, and none came twice or out of order. Nor did any through five pauses and four restarts. A late and a sparse sender still reach a restarted peer after 30 and 27 s.
+
+**Attacked.** On real processes the same case lost none of 5,904. Nor did it when the two routers were paused or cut off in turn, for up to 2.6 s, during the bursts. None came twice or out of order. Nothing was found by reading.

@@ -14,3 +14,5 @@ The removed desk connected first, and gave them its old roster. The next tip was
 **Cost.** None was measured. Only a program that has this cure refuses: the unreleased commits between the first salvage and this cure do not.
 
 **Rerun.** With the cure applied to the program that reads up to version 4, both hosts refused to start, nothing was erased, and the next tip was sealed to the right journalist.
+
+**Attacked.** Only read, and nothing was found.

@@ -14,3 +14,5 @@ A keyed message was stored, read and acknowledged. The earlier program was start
 **Cost.** Such a mailbox is offline after a downgrade. Earlier programs say that it is damaged, and advise moving it away, but leave it as it is.
 
 **Rerun.** Both earlier versions refused the file. After the upgrade no message was doubled.
+
+**Attacked.** On real processes, a mailbox went from `ecfcc2d8` to this program, was killed, and went back and forth again. The earlier program refused the file, and each of five keyed messages was shown once, though all were sent again at each step.

@@ -11,3 +11,5 @@
 **Fix.** An interrupt is put off while these are overwritten. If one cuts short the overwriting of a journal or a draft, that is begun again. A replaced file has no name by which to open it again, so an interrupt in the midst of that step acts as a kill there does.
 
 **Rerun.** The case of a damaged host on a full disk no longer logged the line.
+
+**Attacked.** Only read. Nothing was found beyond the interrupt in the midst of replacing a file, which is described above.

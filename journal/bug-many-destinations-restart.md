@@ -111,3 +111,5 @@ Each was reached in the end, and no other promise was broken. Two things are wea
 
 - The first draw always fails, so the thirty never run, and a cure for a 25th of a core alone would go unnoticed. Run them by hand before judging one. The first eight took 22 to 25 s, rounded.
 - The old and the new test both passed a destination that was *never* reached, since adding the cold start to `Long.MAX_VALUE` overflowed. They also passed a run with no timed restart. Both are mended.
+
+Another reader checked that last change. It is stricter: the bound is the same 25 s, nothing is added to the time, and an empty list fails. Without its annotation the test fails on restarts of over 60 s, and not on an empty list.

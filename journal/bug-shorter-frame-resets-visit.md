@@ -15,3 +15,7 @@ A refusal ends the stream. The rule applies only once the rate is limited again 
 **Rerun.** The same load: none of 81 visits was reset. Both runs shared four cores with other work, and both broke R13, with about 9% of messages failed or refused. The second also broke R14 twice in its first 25 s. [Runs side by side](bug-transfers-overtaken-by-congestion.md#on-narrow-relays) gave no sign that this fix is to blame.
 
 **Cost.** A stream looks at its socket once more whenever all that it sent has been confirmed. Not measured.
+
+**Attacked.** On real processes, 348 connections through SAM carried 44 MB in writes of many lengths, with half-closes, slow readers, and nine pauses or cuts of 2 s. Every byte arrived once and in order. Those lines were wide.
+On the narrow lines above, two more runs had 193 visits, with none reset and no wrong bytes. The first shared its cores, and broke R53 all the same: two visits were refused as they connected, after 30 s and 4 s, which are the waits of the backlog of new streams.
+Both broke R13, with 8% and 2% of messages failed or refused, and R14 once. Those were not traced. By reading, a frame's header has a fixed length, so the length that is asked about is the one that is sent.

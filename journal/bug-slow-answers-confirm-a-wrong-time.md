@@ -11,3 +11,5 @@
 **Fix.** The difference and half the round trip must together be at most 2.5 s. Nothing changes for round trips of up to 2 s.
 
 **Cost.** On a line that delays one direction by over 2.5 s, a right time is no longer confirmed, and a quorum has to replace it.
+
+**Attacked.** Only read, and nothing was found. The margin is never below 1 s, since no round trip of over 3 s counts.

@@ -28,5 +28,8 @@ The second world is the likelier: in 500 random histories of two such folders, 7
 
 **Rerun.** Three tests, which fail without the cure, and the case on real processes: with host 2 down, the source was told of one server.
 
-**Attacked.** Only by its author. In those 500 histories the spare had always signed after the upgrade. No removed host counted, before or after `adopt`, unless all had been removed. No ancestor became a fork, and no step of `adopt` removed two hosts.
+**Attacked.** By its author: in those 500 histories the spare had always signed after the upgrade. No removed host counted, before or after `adopt`, unless all had been removed. No ancestor became a fork, and no step of `adopt` removed two hosts.
 Before these two cures a removed host counted after 14 of the merges.
+
+A second reader found on real processes that [`adopt` raises no doubt unless the hosts have already merged the two rosters](bug-adopt-forgets-to-doubt.md), which is open. The other rules of the merge were only read.
+By reading, `publish` does not ask about doubts either, so it lets the operator remove the last host that is not doubted.

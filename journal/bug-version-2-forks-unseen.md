@@ -17,6 +17,6 @@ On real processes, inferring the removal of first hosts once [put several remova
 **What remains.** All but one of those cures need the spare's roster to say since when it has named each host and journalist. Without that, the lower roster has the same bytes as one of its ancestors might, and no merge can tell them apart.
 `--abandon` and `--force` refuse a roster that could say so and does not. But an earlier program may have published it already, and a plain `publish` gives it to a removed host that was cut off and has not restarted.
 
-A doubted host is still sent the sealed mail until it is replaced, and a removed host that forwards its mail counts it as a holder. `aHostThatVersion2RemovedStaysRemovedByALaterCopy` shows that it stays, and cannot pass beside its twin.
+A doubted host is still sent the sealed mail until it is replaced, and a removed host that forwards its mail counts it as a holder, as `norIsItForTheMailOfAHostThatHasLeft` shows. `aHostThatVersion2RemovedStaysRemovedByALaterCopy` shows that it stays, and cannot pass beside its twin.
 
 **Left to try.** A plain `publish` could refuse such a roster too, while any host is silent. The test would then have to publish it. That does nothing for a roster which is out already.

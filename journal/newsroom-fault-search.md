@@ -115,4 +115,10 @@ a tip was sealed to one journalist although three others were ready. The receipt
 | `verify/powercut/run`, on ext4 images that were shut down | 35 cuts, 107,956 confirmed messages | none lost or stored twice; the control lost over 170,000 |
 
 Seed 10305685 broke `RECEIPT`. A wrong clock made the administrator remove a second host before the first removal was published, and a tip was confirmed while both still ran.
-The judge counts no copy on a removed host, but discounted only one receipt for all of them. It now discounts one for each. That is less strict only while two removed hosts run, and no second reader has checked it.
+The judge counts no copy on a removed host, but discounted only one receipt for all of them. It now discounts one for each. That is less strict only while two removed hosts run.
+
+**A second reader** agrees that the judge was wrong. In that seed three hosts had been removed, but the roster in use still named two of them. Each time that a letter had three receipts, it was on those two and on host 2, so every receipt was true.
+
+The judge is not as strict as it could be. It discounts every removed host that runs, whether or not that holds the letter or could know of its removal. So with two of them, two receipts prove nothing.
+A trial judge that discounted only those that hold the letter passed this seed and seeds 1 to 400. There it was stricter in 28 of the 102 confirmations beside a removed host, and none had two of them, so the change weakened none of those seeds.
+By reading, hosts that are switched off during a command still count as one, which could be a false alarm. Neither was changed.

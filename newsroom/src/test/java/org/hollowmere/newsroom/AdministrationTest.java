@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdministrationTest {
     private static final int TODAY = 20_000;
@@ -411,6 +412,24 @@ class AdministrationTest {
         assertThat(spare.roster().terms().doubtedHosts()).containsExactly(three.getLast());
         spare.removeHost(3);
         assertThat(spare.roster().merge(stick).terms().doubtedHosts()).isEmpty();
+    }
+
+    /** Hosts that have never seen the spare's roster show the other copy's alone. */
+    @Test
+    @ExpectedToFail("journal/bug-adopt-forgets-to-doubt.md")
+    void evenIfItsRosterIsAdoptedBeforeAnyMerge(@TempDir Path folder) throws Exception {
+        Administration spare = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        Roster first = spare.roster();
+        spare.addHost();
+        List<Address> three = spare.roster().terms().hosts();
+        List<Address> two = first.terms().hosts();
+        new RosterHistory(List.of(ofVersion2(folder, 5, three), ofVersion2(folder, 3, three), first), List.of())
+                .write(spare.rosterFile());
+        spare = Administration.open(folder, TODAY);
+        spare.renew(35, 30);
+
+        spare.adopt(ofVersion2(folder, 4, two));
+        assertThat(spare.roster().terms().countedHosts()).isEqualTo(two);
     }
 
     @Test

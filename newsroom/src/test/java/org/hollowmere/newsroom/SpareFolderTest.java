@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When two copies of the folder have signed rosters, nothing that either did is dropped unnoticed. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -105,6 +106,34 @@ class SpareFolderTest {
             assertThat(newsroom.send(newsroom.newSource(), "second")).isEqualTo(1);
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("first", "second");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-version-2-forks-unseen.md")
+    void norIsItForTheMailOfAHostThatHasLeft(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 4)) {
+            newsroom.hire("Ada");
+            newsroom.awaitCaughtUp();
+            newsroom.stop(4);
+            newsroom.send(newsroom.newSource(), "tip");
+            Polling.await("the copies", () -> !newsroom.itemsAt(3).isEmpty());
+            newsroom.admin.removeHost(3);
+            Roster.Terms old = newsroom.admin.roster().terms();
+            var doubt = new Changes.Change(
+                    Changes.Kind.HOST_DOUBTED, newsroom.key(1).address(), 2, 0);
+            var key = new Seed(FileFormat.ROOT_KEY.unwrap(Files.readAllBytes(root.resolve("admin/root.key"))));
+            Changes changes = old.changes().and(List.of(doubt));
+            Publication.give(
+                    Roster.sign(key, old.with(4, old.expires(), old.hosts(), old.journalists(), changes)),
+                    newsroom.dial());
+
+            // Long enough for several tries on a busy machine, so that this cannot pass by chance.
+            for (int second = 0; second < 90; second++) {
+                assertThat(newsroom.host(3).warnings()).noneMatch(warning -> warning.contains("can be switched off"));
+                Thread.sleep(1_000);
+            }
+            assertThat(newsroom.host(3).warnings()).anyMatch(warning -> warning.contains("Keep it running"));
         }
     }
 
