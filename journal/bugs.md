@@ -6,6 +6,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 
 | bug | findings |
 | --- | --- |
+| [`adopt` brings back a host that version 2 had added and removed, and it counts](bug-adopt-forgets-to-doubt.md) | new |
 | [A flood that the application answers can end a stream without notice](bug-answered-flood-ends-transfers.md) | new |
 | [A card of one visit can see the call of the next](bug-earlier-visit-dates-a-call.md) | new |
 | [A desk is warned of a loss when one host is replaced and one then gets a new disk](bug-false-warning-after-removal-and-new-disk.md) | new |
@@ -18,12 +19,14 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
 | [A PDF that is malformed on purpose can lose a cover when it is cleaned](bug-malformed-pdf-hides-a-cover.md) | new |
 | [A restart takes too long when routers are starved of CPU](bug-many-destinations-restart.md) | A7 |
+| [A short message times out while newer streams to the same peer pass it](bug-new-streams-starve-older.md) | new |
 | [A restart among overloaded relays can take over 45 s](bug-restart-among-overloaded-relays.md) | K1 |
 | [Failures that were seen once, and not explained](bug-seen-once.md) | K18 |
 | [An attacker behind a router's own NAT can slow its link to a relay](bug-shared-address.md) | new |
 | [In a small network, an uplink that stalls still draws new guards](bug-stalls-shift-the-roles.md) | new |
 | [A relay that has only two others cannot be reached](bug-three-relays.md) | new |
 | [A long message times out if congestion grows after it was accepted](bug-transfers-overtaken-by-congestion.md) | new |
+| [A tip that a later visit could not see can be shown after that visit's tip](bug-unseen-tip-shown-last.md) | new |
 | [A spare folder's roster that an earlier program signed can undo a removal of version 2](bug-version-2-forks-unseen.md) | new |
 | [Filling two unpublished destinations shows whether a third shares their router](bug-visitors-share-memory.md) | new |
 | [The pace of proofs of work shows that many destinations share a machine](bug-work-shows-shared-cores.md) | new |
@@ -290,6 +293,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [SAM called a name unknown when the lookup had only failed](bug-sam-denies-on-timeout.md) | new |
 | [A SAM datagram session with an IPv6 host stopped the router](bug-sam-ipv6-host.md) | H10 |
 | [A SAM client that was run again destroyed what its last run had written](bug-sam-session-cuts-its-predecessor.md) | new |
+| [A mailbox stayed offline if its backup had the size of the damaged file](bug-same-size-backup-stays-offline.md) | new |
 | [A scanner found unlisted routers by their port, and saw them restart](bug-scanner-sees-restarts.md) | new |
 | [A second tab made an upload fail](bug-second-tab-fails-upload.md) | new |
 | [`send` did not say that its message might have arrived](bug-send-hides-unknown-outcome.md) | new |
@@ -352,6 +356,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Two programs that sent one upload at once shared its files](bug-two-programs-share-files.md) | new |
 | [A send that was never accepted was answered with `timeout`](bug-unaccepted-send-timed-out.md) | new |
 | [A personal router said "not found" without asking its cards](bug-unasked-cards-false-denial.md) | new |
+| [A tip without a receipt was shown after the next one](bug-unconfirmed-tip-shown-last.md) | new |
 | [Strangers captured a router whose bootstrap peers were silent](bug-uninvited-peers.md) | K4 |
 | [`desk delete` erased a tip that nobody had seen](bug-unseen-tip-deleted.md) | B1, K6 |
 | [A tip that was sent again arrived twice if its upload was only on a silent host](bug-upload-on-silent-host-doubles.md) | new |
