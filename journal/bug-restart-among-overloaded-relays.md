@@ -91,7 +91,7 @@ The guess is that one lookup a second is far too few where relays are swamped on
 
 ## The fourth attempt
 
-All simulated. It is the branch `overload-pacing`.
+All simulated. Its code is not merged.
 
 **Why the third broke `1420`.** There were two causes.
 
@@ -107,10 +107,10 @@ The rate of lookups doubles every 3 s while the best tunnel has no queue. So hos
 | the third attempt | 12 | 3 | 52 | 56, in 1 |
 | rates grow with time | 12 | 4 | 56 | 28 to 69, in 4 |
 | and requests are not charged | 12 | 3 | 75 | 23 to 31, in 4 |
-| **and data's rate grows with use: the branch** | 24 | 4 | 49 | 24 to 36, in 8 |
+| **and data's rate grows with use: the whole cure** | 24 | 4 | 49 | 24 to 36, in 8 |
 | the same, but a tunnel does not pause again for a long queue | 24 | 8 | never | 26 to 32, in 4 |
 
-The branch's median is 35 s. These sketches of it each had 20 draws, and the sketch alone missed 4. Only large differences mean anything.
+The whole cure's median is 35 s. These sketches of it each had 20 draws, and the sketch alone missed 4. Only large differences mean anything.
 
 | | miss | |
 | --- | --- | --- |
