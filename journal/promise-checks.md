@@ -1,7 +1,7 @@
 # Checks of every promise, on real processes
 
-Each run of [the two checkers](../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit. The section of 2027-01-06 has the exceptions.
-*Kept* means only that no run broke a row. The checkers had 3 to 22 of the machine's 32 cores. **The rest of it was mostly busy**, so none of this shows what an idle machine does.
+Each run of [the two checkers](../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit. The sections of 2027-01-06 have the exceptions.
+*Kept* means only that no run broke a row. The checkers had 3 to 23 of the machine's 32 cores. **The rest of it was mostly busy**, so none of this shows what an idle machine does.
 
 Power cuts (R31, T55) were [checked apart](#power-cuts). The checks up to 15a2d0e4 lacked hostile routers and hosts (R60, T54) and hot keys (R37), which [now have plans](#hostile-routers-and-hosts-and-a-popular-address).
 R44 is judged only by the routers' own counters, and R57 only by searching relays' memory and disks.
@@ -42,6 +42,50 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 9f1fb9af | newsroom | 9702 | none |
 | 338c7f5d | router: `unlisted`, `hot-key`, `all-clocks` | 9703 | R30 |
 | 338c7f5d | router: `quota` and `freeze-at-write` alone, with the checker mended | 9704 | none |
+| ecfcc2d8 | router, the 18 default plans | 10101 | R30; R38, R42, R45 and R60, while the machine stalled |
+| ecfcc2d8 | newsroom | 10102 | none |
+| ecfcc2d8 | router: `two-cores`, `hostile`, `surge`, `hot-key` | 10103 | R30 |
+| bd784813, or soon after | newsroom | 10201 | none |
+| e2cf4db8 | router: `unlisted` | 10400 | R30 |
+| 460ea61b | router, the 18 default plans | 10401 | R30 |
+| 6748fa95 | newsroom | 10402 | none |
+| 6748fa95 | router: `mail`, `manners`, `full-disk` | 10403 | none |
+
+## ecfcc2d8 to 6748fa95, 2027-01-06
+
+No run was void. The last checks, seeds 10400 to 10403, broke one row:
+
+- **R30**, in six plans, after a mailbox was given an old or empty disk. Confirmed mail was gone, or mail was shown or stored again. [It has one copy](bug-mailbox-one-copy.md).
+
+The slowest restart took 40.3 s in `two-cores`, and 12.5 s in any other plan.
+The newsroom's loads confirmed 33 tips, 14 replies and 14 deletions, under 20 faults. One `publish` among their 353 commands [found no safe way](bug-needless-refusals.md), after 67 s. That breaks no rule, and was not traced.
+Seed 10400 had three cores, which it shared. Seed 10401 had ten, at a machine load of 10 to 63. Seeds 10402 and 10403 overlapped, on 23 cores and seven of those, at a load of 8 to 134.
+
+Seed 10101 broke R30 too, and four more rows. All eight plans that were then running recorded a stall of the checker itself, for about 55 s at once and 68 to 97 s in all. Nobody had injected it, and **its cause is not known**. The load was 110 just after.
+The ten later plans stalled for under 1 s each, and broke only R30. Because of the stall, three plans were run once more on the same commit, with seed 10103. Both results stand.
+
+| row | seed 10101 | the stall | seed 10103 |
+| --- | --- | --- | --- |
+| R38, in `hostile` | one restart took 84.7 s | about 62 s of that | at most 2.6 s |
+| R60, in `hostile` | six silences; those printed lasted 65 to 86 s | those printed span it | kept |
+| R42, in `surge` | up to 87.4 s | about 63 s of that | at most 10.9 s |
+| R45, in `surge` | 160 of 5,007 ordinary messages failed | it fell in the surge, but the failures were not traced one by one | kept |
+| R42, in `two-cores` | up to 121.8 s | about 73 s of that | at most 32.7 s |
+
+The first four are put down to the stall. The last **leaves about 49 s**, so it may also be [the open bug](bug-many-destinations-restart.md).
+In `hot-key` all 1,440 lookups were answered, and the eight busiest floodfills served 21% of the requests. Seeds 10101 to 10103 had eight cores, and the newsroom's shared them with other tests.
+
+The newsroom's loads confirmed 38 tips, 8 replies and 15 deletions under 17 faults with seed 10102, and 26, 5 and 4 under 18 with seed 10201.
+Seed 10201 was run before the cures of e2cf4db8, by their author, and five of its commands found no safe way. Since 53c94306 the checker gives sources and desks [every relay's card](bug-card-cannot-be-spared.md), so it no longer tries a short list. It has also gained three stories.
+
+At ecfcc2d8, separate scripts broke R22, R23, R26, R29 and R38, by six bugs that no plan provokes. All are fixed: [a damaged index](bug-damaged-index-erases-mailbox-mail.md), [a damaged letter](bug-damaged-mailbox-comes-back.md), [a spoilt restore](bug-reader-spoils-a-restore.md),
+[keys](bug-full-disk-cannot-expire-keys.md) and [short mail](bug-full-disk-cannot-delete-short-mail.md) on a full disk, and [a slow line](bug-slow-line-has-no-time.md).
+Runs with the checker's network altered to have [narrow relays](bug-transfers-overtaken-by-congestion.md#on-narrow-relays) broke R13, R14 and R53, [also after the cure for reset visits](bug-shorter-frame-resets-visit.md). They are not in the table above, and the default plans do not show those bugs.
+
+**Not run** on 460ea61b or later: `one-core`, `isolated` and `half-nat`, which would be expected to break R42 and R41 again, `hot-key` (R37), `unlisted`, `all-clocks`, `crowd`, `suspend-all`, `long-cut`, `long-partition`, `narrow`, `twin`, `mtu`, `calm`, and the power cuts (R31, T55).
+
+**Changes to the product since.** After 460ea61b the router changed only in [a mailbox's restore](bug-same-size-backup-stays-offline.md), which is why seed 10403 was run. The newsroom changed in [the order of tips](bug-unconfirmed-tip-shown-last.md), and 6748fa95 has both.
+From there to 8713bbc2, nothing under any `src/main` changed.
 
 ## 7894c4fb to 9f1fb9af, 2027-01-06
 
