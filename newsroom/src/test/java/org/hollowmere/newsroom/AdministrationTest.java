@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdministrationTest {
     private static final int TODAY = 20_000;
@@ -416,7 +415,6 @@ class AdministrationTest {
 
     /** Hosts that have never seen the spare's roster show the other copy's alone. */
     @Test
-    @ExpectedToFail("journal/bug-adopt-forgets-to-doubt.md")
     void evenIfItsRosterIsAdoptedBeforeAnyMerge(@TempDir Path folder) throws Exception {
         Administration spare = Administration.create(folder, "The Courier", 2, 30, TODAY);
         Roster first = spare.roster();
@@ -430,6 +428,47 @@ class AdministrationTest {
 
         spare.adopt(ofVersion2(folder, 4, two));
         assertThat(spare.roster().terms().countedHosts()).isEqualTo(two);
+    }
+
+    /** Any of them can be published as a step. */
+    @Test
+    void andInEveryRosterThatAdoptSigns(@TempDir Path folder) throws Exception {
+        Administration spare = withThirdHostFrom(folder, 3);
+        List<Address> two = spare.roster().terms().hosts().subList(0, 2);
+        spare.adopt(ofVersion2(folder, 4, two));
+
+        assertThat(spare.history().newestFirst())
+                .allMatch(roster -> roster.terms().countedHosts().equals(two));
+    }
+
+    @Test
+    void andIfTheCopyThatLacksItIsTheHigher(@TempDir Path folder) throws Exception {
+        Administration spare = withThirdHostFrom(folder, 3);
+        Roster.Terms terms = spare.roster().terms();
+        List<Address> two = terms.hosts().subList(0, 2);
+        // As an earlier program signed it, which listed nothing of version 2.
+        Roster stick = sign(folder, terms.with(9, terms.expires(), two, List.of(), Changes.noneSince(4)));
+
+        assertThat(stick.merge(spare.roster()).terms().countedHosts()).isEqualTo(two);
+    }
+
+    @Test
+    void butNotIfItWasAddedTooLateForThatCopyToHaveRemovedIt(@TempDir Path folder) throws Exception {
+        Administration spare = withThirdHostFrom(folder, 4);
+        spare.adopt(ofVersion2(folder, 3, spare.roster().terms().hosts().subList(0, 2)));
+
+        assertThat(spare.roster().terms().countedHosts()).hasSize(3);
+    }
+
+    @Test
+    void adoptKeepsWhatTheRostersThatItForgetsHaveShown(@TempDir Path folder) throws Exception {
+        Administration spare = withThirdHostFrom(folder, 3);
+        List<Address> three = spare.roster().terms().hosts();
+        spare.adopt(ofVersion2(folder, 6, three));
+        spare.renew(35, 30);
+
+        Roster removal = ofVersion2(folder, 4, three.subList(0, 2));
+        assertThat(spare.roster().merge(removal).terms().doubtedHosts()).containsExactly(three.getLast());
     }
 
     @Test
@@ -551,6 +590,17 @@ class AdministrationTest {
             rosters.addFirst(ofVersion2(
                     folder, rosters.size() + 1, admin.roster().terms().hosts(), each));
         new RosterHistory(rosters, List.of()).write(admin.rosterFile());
+        return Administration.open(folder, TODAY);
+    }
+
+    /** A folder whose rosters of version 2 name a third host, from this number to 5. It has not signed since. */
+    private static Administration withThirdHostFrom(Path folder, int number) throws Exception {
+        Administration admin = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        Roster first = admin.roster();
+        admin.addHost();
+        List<Address> three = admin.roster().terms().hosts();
+        new RosterHistory(List.of(ofVersion2(folder, 5, three), ofVersion2(folder, number, three), first), List.of())
+                .write(admin.rosterFile());
         return Administration.open(folder, TODAY);
     }
 

@@ -316,11 +316,19 @@ public final class Administration {
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
+        // The folder is about to forget the rosters that show what version 2 did not list.
+        if (!history.listsAllItCan())
+            history =
+                    history.then(next(roster().terms().hosts(), roster().terms().journalists()));
         Roster own = roster();
         int number = Math.max(terms.number(), own.terms().number()) + 1;
         RosterHistory adopted = RosterHistory.of(theirs);
         // The retention comes from the two newest rosters. An earlier one may have had a shorter, or expired sooner.
         Roster.Terms retained = terms.withChangesOf(own.terms());
+        // So do the doubts, for every step: an earlier roster says less of since when it has named a host.
+        List<Change> doubts = Stream.of(retained, own.merge(theirs).terms())
+                .flatMap(each -> each.changes().of(Kind.HOST_DOUBTED))
+                .toList();
         // One roster for each, so that `publish` can remove hosts one at a time.
         for (Roster step : history.newestFirst().reversed()) {
             if (terms.follows(step.terms())
@@ -333,7 +341,8 @@ public final class Administration {
                     .distinct()
                     .limit(Roster.MAX_HOSTS)
                     .toList();
-            terms = retained.with(all.number(), all.expires(), hosts, all.journalists(), all.changes());
+            terms = retained.with(
+                    all.number(), all.expires(), hosts, all.journalists(), withDoubts(all.changes(), doubts));
             adopted = adopted.then(next(terms, number++, terms.hosts(), terms.journalists()));
             terms = adopted.newest().terms();
         }
@@ -358,8 +367,7 @@ public final class Administration {
                 terms.expires(),
                 terms.hosts(),
                 terms.journalists(),
-                history.withFirstHosts(terms.changes())
-                        .and(retained.changes().of(Kind.HOST_DOUBTED).toList()));
+                withDoubts(history.withFirstHosts(terms.changes()), doubts));
         Roster last = next(terms, number, terms.hosts(), without(terms.journalists(), dismissedUnlisted(terms)));
         history = adopted;
         save(last);
@@ -367,6 +375,12 @@ public final class Administration {
                 .flatMap(fork -> hiresLeftOut(fork.terms()))
                 .distinct()
                 .toList();
+    }
+
+    private static Changes withDoubts(Changes changes, List<Change> doubts) {
+        List<Change> others =
+                without(changes.oldestFirst(), changes.of(Kind.HOST_DOUBTED).toList());
+        return new Changes(changes.since(), others).and(doubts);
     }
 
     private static List<Address> removedButNamed(Roster.Terms terms) {

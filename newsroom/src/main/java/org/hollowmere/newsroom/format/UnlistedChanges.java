@@ -52,8 +52,9 @@ final class UnlistedChanges {
             if (!winner.names(each.id())) changes.infer(Kind.JOURNALIST_ADDED, each.id(), Kind.JOURNALIST_REMOVED);
         }
         for (Address host : fork.hosts()) {
-            if (!winner.hosts().contains(host) && !changes.isFirst(host))
-                changes.infer(Kind.HOST_ADDED, host, Kind.HOST_REMOVED);
+            if (winner.hosts().contains(host) || changes.isFirst(host)) continue;
+            changes.infer(Kind.HOST_ADDED, host, Kind.HOST_REMOVED);
+            if (changes.winnerMayHaveRemoved(host)) changes.infer(Kind.HOST_DOUBTED, host, Kind.HOST_DOUBTED);
         }
         // Otherwise the winner's side may have added the host, unlisted too, and it may have the only copy of some
         // mail.
@@ -84,6 +85,15 @@ final class UnlistedChanges {
                 && !lists(winner, Kind.HOST_ADDED, host)
                 && !lists(fork, Kind.HOST_REMOVED, host)
                 && (forkSince > winnerSince || isNamedBy(forkSince, winner, host));
+    }
+
+    /** Unless the fork shows that it took the host on only when the winner's side was listing its changes. */
+    private boolean winnerMayHaveRemoved(Address host) {
+        int winnerSince = winner.changes().since();
+        return winnerSince > FIRST_ROSTER
+                && !lists(fork, Kind.HOST_ADDED, host)
+                && !lists(winner, Kind.HOST_REMOVED, host)
+                && (!lists(fork, Kind.HOST_NAMED, host) || isNamedBy(winnerSince, fork, host));
     }
 
     private static boolean isNamedBy(int roster, Roster.Terms terms, Address host) {
