@@ -31,5 +31,5 @@ The second world is the likelier: in 500 random histories of two such folders, 7
 **Attacked.** By its author: in those 500 histories the spare had always signed after the upgrade. No removed host counted, before or after `adopt`, unless all had been removed. No ancestor became a fork, and no step of `adopt` removed two hosts.
 Before these two cures a removed host counted after 14 of the merges.
 
-A second reader found on real processes that [`adopt` raises no doubt unless the hosts have already merged the two rosters](bug-adopt-forgets-to-doubt.md), which is open. The other rules of the merge were only read.
-By reading, `publish` does not ask about doubts either, so it lets the operator remove the last host that is not doubted.
+A second reader found on real processes that [`adopt` raised no doubt unless the hosts had already merged the two rosters](bug-adopt-forgets-to-doubt.md). The other rules of the merge were only read.
+[`publish` and a removed host did not ask about doubts either](bug-doubted-host-takes-over.md). Both are mended.

@@ -7,14 +7,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.admin.RosterHistory;
 import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.JournalistStore;
@@ -27,7 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** When two copies of the folder have signed rosters, nothing that either did is dropped unnoticed. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -110,7 +115,6 @@ class SpareFolderTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-version-2-forks-unseen.md")
     void norIsItForTheMailOfAHostThatHasLeft(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 4)) {
             newsroom.hire("Ada");
@@ -134,6 +138,74 @@ class SpareFolderTest {
                 Thread.sleep(1_000);
             }
             assertThat(newsroom.host(3).warnings()).anyMatch(warning -> warning.contains("Keep it running"));
+        }
+    }
+
+    @Test
+    void theLastHostThatCountsIsRemovedOnlyAfterAnotherIsAdded(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Administration folder = doubtFirstHost(newsroom, root);
+            assertThatThrownBy(() -> folder.removeHost(2)).hasMessageContaining("add-host");
+
+            newsroom.start(folder.addHost());
+            folder.removeHost(2);
+            assertThat(publish(newsroom, folder.history(), Waiver.NONE)).hasSize(2);
+        }
+    }
+
+    /** As an earlier program or an adoption can sign it. */
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "SILENT_HOSTS"})
+    void norDoesPublishLeaveItsMailToADoubtedOne(Waiver waiver, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Roster doubting = doubtFirstHost(newsroom, root).roster();
+            Address second = newsroom.key(2).address();
+            var change = new Changes.Change(Changes.Kind.HOST_REMOVED, second, 3, 1);
+            Roster removal = sign(
+                    root,
+                    doubting,
+                    doubting.terms().doubtedHosts(),
+                    doubting.terms().changes().and(List.of(change)));
+            var history = new RosterHistory(List.of(removal, doubting), List.of(Permit.sign(rootKey(root), 3)));
+
+            assertThatThrownBy(() -> publish(newsroom, history, waiver)).hasMessageContaining("receipts do not count");
+            assertThat(newsroom.dial().directory(0).roster().terms().hosts()).contains(second);
+        }
+    }
+
+    /** Host 1 cannot tell whether the silent host knows of its removal. */
+    @Test
+    void aRosterThatCouldHideAForkWaitsForEveryHost(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            RosterHistory history = renewUnderVersion2(newsroom, root).history();
+            newsroom.stop(2);
+            assertThatThrownBy(() -> publish(newsroom, history, Waiver.NONE)).hasMessageContaining("renew");
+            assertThat(newsroom.dial().directory(0).roster().terms().number()).isOne();
+
+            newsroom.start(2);
+            assertThat(publish(newsroom, history, Waiver.NONE)).hasSize(2);
+        }
+    }
+
+    @Test
+    void andIsNotPublishedAsAStepEither(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Administration folder = renewUnderVersion2(newsroom, root);
+            newsroom.stop(2);
+            folder.removeHost(2);
+            assertThatThrownBy(() -> publish(newsroom, folder.history(), Waiver.NONE))
+                    .hasMessageContaining("was not published");
+            assertThat(newsroom.dial().directory(0).roster().terms().number()).isOne();
+        }
+    }
+
+    @Test
+    void butItsRenewalWaitsForNobody(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Administration folder = renewUnderVersion2(newsroom, root);
+            newsroom.stop(2);
+            folder.renew(35, 30);
+            assertThat(publish(newsroom, folder.history(), Waiver.NONE)).hasSize(1);
         }
     }
 
@@ -310,6 +382,39 @@ class SpareFolderTest {
             newsroom.network.daysAhead = 90;
             return newsroom.replies(source);
         }
+    }
+
+    private static Administration doubtFirstHost(FakeNewsroom newsroom, Path root) throws Exception {
+        Roster first = newsroom.admin.roster();
+        var doubt =
+                new Changes.Change(Changes.Kind.HOST_DOUBTED, newsroom.key(1).address(), 2, 0);
+        Roster doubting =
+                sign(root, first, first.terms().hosts(), Changes.noneSince(1).and(List.of(doubt)));
+        Publication.give(doubting, newsroom.dial());
+        return folderWith(doubting, newsroom, root);
+    }
+
+    private static Administration renewUnderVersion2(FakeNewsroom newsroom, Path root) throws Exception {
+        Roster first = newsroom.admin.roster();
+        return folderWith(sign(root, first, first.terms().hosts(), Changes.noneSince(2)), newsroom, root);
+    }
+
+    private static Administration folderWith(Roster second, FakeNewsroom newsroom, Path root) throws Exception {
+        new RosterHistory(List.of(second, newsroom.admin.roster()), List.of()).write(newsroom.admin.rosterFile());
+        return Administration.open(root.resolve("admin"), Days.of(newsroom.network.now()));
+    }
+
+    private static Roster sign(Path root, Roster before, List<Address> hosts, Changes changes) throws Exception {
+        Roster.Terms old = before.terms();
+        return Roster.sign(rootKey(root), old.with(old.number() + 1, old.expires(), hosts, old.journalists(), changes));
+    }
+
+    private static Seed rootKey(Path root) throws Exception {
+        return new Seed(FileFormat.ROOT_KEY.unwrap(Files.readAllBytes(root.resolve("admin/root.key"))));
+    }
+
+    private static Set<Address> publish(FakeNewsroom newsroom, RosterHistory history, Waiver waiver) throws Problem {
+        return new Publication(history, newsroom.network.join(), waiver, _ -> "").run();
     }
 
     private static Administration spare(FakeNewsroom newsroom, Path root) throws Exception {

@@ -240,9 +240,15 @@ public final class Administration {
     }
 
     public void removeHost(int number) throws Problem {
-        var hosts = new ArrayList<>(roster().terms().hosts());
+        Roster.Terms terms = roster().terms();
+        var hosts = new ArrayList<>(terms.hosts());
         if (!hosts.remove(hostFiles.all().get(number))) {
             throw new Problem("There is no host " + number + ".", "`hollowmere newsroom show` lists them.");
+        }
+        if (terms.leavesMailToDoubted(without(terms.hosts(), hosts), hosts)) {
+            throw new Problem(
+                    "Host " + number + " is the last whose receipts count, so no other can take over its mail.",
+                    "Nothing was changed. Run `hollowmere newsroom add-host` first.");
         }
         save(next(hosts, roster().terms().journalists()));
     }

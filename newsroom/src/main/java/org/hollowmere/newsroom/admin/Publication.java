@@ -93,11 +93,7 @@ public final class Publication {
 
     private Set<Address> publish() throws Problem {
         checkInDate(newest, hosts);
-        if (waiver != Waiver.NONE && !history.listsAllItCan()) {
-            throw new Problem(
-                    "This roster does not say when its journalists were added, or which hosts it has had, so it could bring back one that another copy of the folder has removed. Earlier versions did not record that.",
-                    "Run `hollowmere newsroom renew` on the computer that signs, and publish the file `roster` from there.");
-        }
+        if (waiver != Waiver.NONE && !history.listsAllItCan()) throw listsTooLittle();
         checkFormerRetention();
         Duration patience = hosts.network().timeouts().response();
         long startedAt = Platform.current().nanoTime();
@@ -110,11 +106,11 @@ public final class Publication {
             if (rule instanceof Salvage salvage
                     && salvage.dropsSilentHost(newest.terms())
                     && !Futures.hasPassed(patience.dividedBy(2), startedAt)) continue;
-            Optional<Roster> next = rule.allows(newest.terms()) ? Optional.of(newest) : nextStep(rule);
+            Optional<Roster> next = allows(rule, newest) ? Optional.of(newest) : nextStep(rule);
             if (next.isEmpty()) {
                 // An only host refuses for longer than that after a restart, which is just when it needs this.
                 Duration limit = survey.answers().keySet().containsAll(alive) ? patience : patience.multipliedBy(2);
-                if (Futures.hasPassed(limit, movedAt)) throw refusal(survey);
+                if (Futures.hasPassed(limit, movedAt)) throw refusal(survey, rule);
                 continue;
             }
             if (!askToCatchUp(rule, next.get())) {
@@ -125,6 +121,30 @@ public final class Publication {
             }
             movedAt = Platform.current().nanoTime();
         }
+    }
+
+    private boolean allows(RemovalRule rule, Roster next) {
+        return rule.allows(next.terms()) && !leavesMailToDoubted(rule, next) && !mayHideFork(rule, next);
+    }
+
+    /** A doubted host may be in other hands, and so its word that it has caught up is not enough. */
+    private static boolean leavesMailToDoubted(RemovalRule rule, Roster next) {
+        List<Address> now = rule.inUse().map(roster -> roster.terms().hosts()).orElse(List.of());
+        Roster.Terms terms = next.terms();
+        return terms.leavesMailToDoubted(without(now, terms.hosts()), rule.successors(terms));
+    }
+
+    /** A silent host may have another copy's roster of version 2, which no merge could tell from this one's ancestor. */
+    private boolean mayHideFork(RemovalRule rule, Roster next) {
+        return rule instanceof Survey survey
+                && !survey.hasHeardAll()
+                && !history.upTo(next).listsAllItCan();
+    }
+
+    private static Problem listsTooLittle() {
+        return new Problem(
+                "This roster does not say when its journalists were added, or which hosts it has had, so it could bring back one that another copy of the folder has removed. Earlier versions did not record that.",
+                "Run `hollowmere newsroom renew` on the computer that signs, and publish the file `roster` from there.");
     }
 
     private Salvage salvage(Survey survey) throws Problem {
@@ -293,13 +313,13 @@ public final class Publication {
                 .filter(step ->
                         ours.journalists().containsAll(without(step.terms().journalists(), theirs.journalists())))
                 .filter(step -> ours.hosts().containsAll(without(step.terms().hosts(), theirs.hosts())))
-                .filter(step -> rule.allows(step.terms()))
+                .filter(step -> allows(rule, step))
                 .findFirst();
         if (next.isPresent()) checkFormerRetention(next.get(), rule.inUse().orElseThrow());
         return next;
     }
 
-    private Problem refusal(Survey survey) {
+    private Problem refusal(Survey survey, RemovalRule rule) {
         String refused = "Roster " + newest.terms().number() + " was not published";
         long addedAt = newest.terms().hostsAddedAt();
         if (addedAt > survey.time()) {
@@ -308,6 +328,12 @@ public final class Publication {
                             + Instant.ofEpochMilli(addedAt).truncatedTo(ChronoUnit.SECONDS)
                             + ", so the clock of the computer that signs is ahead.",
                     "Publish after that time. If that cannot wait, set the clock, remove that host and add another.");
+        }
+        if (leavesMailToDoubted(rule, newest)) {
+            return new Problem(
+                    refused + ": it removes a host whose mail only hosts whose receipts do not count could take over.",
+                    "Start any host that has been added, and publish again. If that does not help, add a host, start it, and publish"
+                            + " with --force. Then keep the removed host running until it says that it can be switched off.");
         }
         if (waiver == Waiver.SILENT_HOSTS) {
             return new Problem(
@@ -321,6 +347,7 @@ public final class Publication {
                     Text.of("problem_catching_up") + " " + refused + ".",
                     "Start the other hosts, and publish again." + RISKS);
         }
+        if (mayHideFork(rule, newest)) return listsTooLittle();
         long heard =
                 theirs.hosts().stream().filter(survey.answers()::containsKey).count();
         return new Problem(

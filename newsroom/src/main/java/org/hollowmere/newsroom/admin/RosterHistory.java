@@ -136,6 +136,11 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
         return newest().terms().changes().missedOf(completedChanges()).isEmpty();
     }
 
+    /** As it was when that roster was the newest. */
+    RosterHistory upTo(Roster roster) {
+        return new RosterHistory(newestFirst.subList(newestFirst.indexOf(roster), newestFirst.size()), permits);
+    }
+
     Changes withFirstHosts(Changes changes) {
         Roster.Terms oldest = newestFirst.getLast().signed();
         if (oldest.number() > 1 || changes.since() == 1) return changes;
@@ -154,9 +159,8 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
 
     /** Whether it lacks a former retention that still runs, and that one of those before it has. */
     boolean forgetsRetention(Roster roster, int today) {
-        var earlier = new RosterHistory(newestFirst.subList(newestFirst.indexOf(roster), newestFirst.size()), permits);
         Roster.FormerRetention listed = roster.terms().former();
-        return !listed.equals(listed.and(earlier.formerRetention(today)));
+        return !listed.equals(listed.and(upTo(roster).formerRetention(today)));
     }
 
     Optional<Permit> permitFor(Roster roster) {

@@ -27,6 +27,12 @@ record Survey(Map<Address, Response.Published> answers, long time) implements Re
                 .reduce(Roster::merge);
     }
 
+    boolean hasHeardAll() {
+        return inUse().filter(
+                        roster -> answers.keySet().containsAll(roster.terms().hosts()))
+                .isPresent();
+    }
+
     List<Roster> rosters() {
         return answers.values().stream()
                 .map(answer -> answer.directory().roster())

@@ -94,15 +94,24 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
 
         /** Those that may have been removed, and whose receipts do not count. They stay, since they may have been in use. */
         public List<Address> doubtedHosts() {
-            return hosts.stream()
-                    .filter(host -> changes.has(Changes.Kind.HOST_DOUBTED, host))
-                    .toList();
+            return hosts.stream().filter(this::doubts).toList();
         }
 
         public List<Address> countedHosts() {
             return hosts.stream()
                     .filter(Predicate.not(doubtedHosts()::contains))
                     .toList();
+        }
+
+        /** Whether the mail of a host that counts would be left to doubted ones, if only those hosts took it over. */
+        public boolean leavesMailToDoubted(List<Address> leaving, List<Address> successors) {
+            return !leaving.stream().allMatch(this::doubts)
+                    && !successors.isEmpty()
+                    && successors.stream().allMatch(this::doubts);
+        }
+
+        private boolean doubts(Address host) {
+            return changes.has(Changes.Kind.HOST_DOUBTED, host);
         }
 
         /**

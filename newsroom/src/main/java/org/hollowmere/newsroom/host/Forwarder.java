@@ -2,9 +2,10 @@ package org.hollowmere.newsroom.host;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
@@ -80,6 +81,7 @@ final class Forwarder {
         Roster roster = storage.directory().roster();
         var hosts = new HostGroup(
                 network, new Invitation(roster.newsroom(), roster.terms().hosts(), List.of()));
+        var _ = hosts.learn(storage.directory());
         boolean all = true;
         long end = Long.MAX_VALUE;
         for (boolean files : List.of(true, false)) {
@@ -101,21 +103,22 @@ final class Forwarder {
     /** Says whether enough hosts now have them all. */
     private boolean forward(List<HostStore.Change> rows, HostGroup hosts) throws IOException, Problem {
         if (rows.isEmpty()) return true;
-        Collection<List<Response>> answers = hosts.askAll(host -> {
-                    List<Response> progress = new ArrayList<>();
-                    host.askEach(rows, row -> new Request.GetProgress(row.item()), (_, each) -> progress.add(each));
-                    return progress;
-                })
-                .values();
-        boolean all = answers.size() >= hosts.copiesWanted();
+        Map<Address, List<Response>> answers = hosts.askAll(host -> {
+            List<Response> progress = new ArrayList<>();
+            host.askEach(rows, row -> new Request.GetProgress(row.item()), (_, each) -> progress.add(each));
+            return progress;
+        });
+        boolean all = hosts.areEnough(answers.keySet());
         var tombstones = new ArrayList<Tombstone>();
         for (int i = 0; i < rows.size(); i++) {
             Deletion deletion = rows.get(i).deletion();
-            int holders = 0;
-            for (List<Response> progress : answers) {
-                if (progress.get(i).equals(DELETED) || (deletion == null && hasReceipt(progress.get(i)))) holders++;
+            var holders = new ArrayList<Address>();
+            for (Map.Entry<Address, List<Response>> answer : answers.entrySet()) {
+                Response progress = answer.getValue().get(i);
+                if (progress.equals(DELETED) || (deletion == null && hasReceipt(progress)))
+                    holders.add(answer.getKey());
             }
-            if (holders >= Math.min(answers.size(), hosts.copiesWanted())) continue;
+            if (holders.size() == answers.size() || hosts.areEnough(holders)) continue;
             if (deletion == null) all &= upload(rows.get(i).item(), hosts);
             else tombstones.add(deletion.tombstone());
         }

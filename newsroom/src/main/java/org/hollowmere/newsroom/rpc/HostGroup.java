@@ -2,6 +2,7 @@ package org.hollowmere.newsroom.rpc;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -227,6 +228,10 @@ public final class HostGroup {
 
     public int copiesWanted() {
         return Math.min(2, addresses.size());
+    }
+
+    public boolean areEnough(Collection<Address> holders) {
+        return holders.stream().filter(this::counts).count() >= copiesWanted();
     }
 
     /** A host that may have been removed is not one of the two copies. */
