@@ -14,4 +14,4 @@ By reading, `publish` removed the last host that counts once a doubted one said 
 
 **Cost.** While only one of several hosts counts, a removed host keeps asking to be left running. If `adopt` or an earlier program has signed the removal of the last host that counts, it takes `--force`, and that host then forwards its mail.
 
-**Rerun.** Three tests, which fail without the cure, and both cases on real processes.
+**Rerun.** Three tests, which fail without the cure, and on real processes the forwarding and `remove-host`.

@@ -15,4 +15,8 @@ The removed desk connected first, and gave them its old roster. The next tip was
 
 **Rerun.** With the cure applied to the program that reads up to version 4, both hosts refused to start, nothing was erased, and the next tip was sealed to the right journalist.
 
+**Doubts.** The change of kind 7 was added without raising version 5. On real processes, the program at ecfcc2d8, which reads up to version 4, met such a roster as a source, as the administrator and as a host. Each time it said that another version had made it.
+It refused the desk's folder as having a record of an unknown form. After the upgrade the folder's roster was unchanged, the tip was read, and the doubt held.
+By reading, only the unreleased commits from 7f617190 up to 664a7232 read version 5 without kind 7. They lack this cure too, so a higher number would not have stopped them.
+
 **Attacked.** Only read, and nothing was found.

@@ -9,11 +9,24 @@ It is what remains of [the warning after a restart](bug-false-warning-after-remo
 
 **Cause.** Of the two hosts that signed for the mail, one is gone and the other has forgotten. Only a third host can say that it copied that mail in time.
 
-**Why it stays.** With handovers as they are, an honest third host and one that withholds the mail say exactly the same. So a desk that believed it would give up the rule that one hostile host cannot hide what two others have lost. A false warning is the lesser harm.
+**Believing the third host fails.** An honest one and one that withholds the mail say exactly the same. So a desk that believed it would give up the rule that one hostile host cannot hide what two others have lost.
 
-**A fix is possible,** in the view of the second reader, who did not build it. The two say the same only because a handover does not name its mail.
-The host that signs one is honest, and still has its disk. It could also sign the hash of a list of its items, with their days of expiry, and its peers would keep that list with the handover.
-Back with a new disk, it would take its own handover from any peer, but only once each listed item was whole on its disk, had a tombstone or had expired. A peer that withholds one then fails the test, and the warning is true.
-Damage to a stored list, or a peer that withholds it, would still raise the warning, but neither could alone. It takes a new version of the handover, and a request for the list in pages.
+**An inventory was built, and failed too.** A second reader had proposed it. The host signs a list of its whole items, with their days of expiry, for each of its handovers, and its peers keep that list.
+Back with a new disk, it takes its own handover from any peer, but only once each listed item is whole on its disk, has a tombstone or has expired. It needs one new request, and no new stored format, since a host can sign the list afresh for as long as it has the handover.
+The trial held up to 1,000 items, in one response. With it `norDoesReplacingADiskAfterThat` passed, and so did every other test that `LossWarningTest` then had.
+
+Its author then broke it with `butADiskThatSharedMailWithTheRemovedHostMeanwhileDoes`, which passes without it. A tip with two receipts was lost, and the desk was not warned. So it was not kept.
+The inventory shows that the host has what it had at the handover. It cannot show that the host has shared no mail with the removed one since, in a run that it has forgotten.
+
+**Why no fix seems possible.** This is yet to be checked by a second reader. Host 1 is removed, and host 2 signs a handover, which host 3 keeps. Host 1 was cut off, or later goes back to an earlier disk, so it does not know.
+
+- In world A, host 2 loses its disk, and catches up with host 3. Host 1 is never heard of again. Nothing is lost.
+- In world B, host 2 first runs for a while on another empty disk, and host 3 keeps silent. Hosts 1 and 2 know of no removal, and neither does a source with the old invitation, so they confirm a tip, [as they must](bug-host-cannot-know-its-successors.md). Both then lose their disks, and all goes on as in A.
+
+All that knew of the tip is gone, but for the source, who cannot reach the desk. Hosts 2 and 3, the desk and the administrator hold the same bytes in both worlds, whatever was signed or stored before. So a desk that is silent in A is silent in B, where host 3 has hidden what two others have lost.
+The warning says only that the desk cannot confirm that the mail was kept, and in A it cannot.
+
+The same argument holds if the desk checks after the removal, or host 2 comes back with a disk that has the handover. There the desk is silent in both worlds, which is [a bug of its own](bug-loss-beside-a-removed-host.md).
+The inventory would have widened that bug to end this one, and a false warning is the lesser harm.
 
 **To avoid it,** let the desks check after a removal, before a disk is replaced.

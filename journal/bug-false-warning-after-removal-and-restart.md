@@ -11,7 +11,7 @@ Found by a tester of the operator's tools, on real processes.
 
 **Fix.** A host stores its own handovers in its database, and takes them back into its lineage at a start. Any copy of that file which has one also has the mail that it speaks of, so even an old disk tells the truth.
 They are dropped before anything is given up as damaged. An only host stores none. `norDoesRestartingAHostAfterAnotherWasReplaced` failed before.
-That needs the two to share no more mail after the removal, and so [a removed host's receipt must not count](bug-removed-host-is-a-second-copy.md).
+That needs the two to share no more mail after the removal, and so [a removed host's receipt must not count](bug-removed-host-is-a-second-copy.md). [It still does if both have forgotten the removal](bug-loss-beside-a-removed-host.md).
 
 **Ideas that fail**, both by reasoning alone.
 

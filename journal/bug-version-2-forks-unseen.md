@@ -14,7 +14,7 @@ After upgrading, sign and publish a roster, and copy the spare anew.
 On real processes, inferring the removal of first hosts once [put several removals into one roster](bug-adopt-removes-hosts-at-once.md).
 
 Most of those cures need the spare's roster to say since when it has named each host and journalist. `--abandon` and `--force` refuse a roster that could say so and does not. A plain `publish` used to give it to a removed host that was cut off and had not restarted.
-It now refuses it while any host of the roster in use is silent, and does not use it as a step. `SpareFolderTest` has two tests of that, which fail without it. The cost is one `renew` after the upgrade, if a host is down.
+It now refuses it while any host of the roster in use is silent, and does not use it as a step. `SpareFolderTest` has two tests of that, which fail without it, and it held on real processes. The cost is one `renew` after the upgrade, if a host is down.
 
 ## What remains, and why no rule can mend it
 

@@ -86,6 +86,48 @@ class LossWarningTest {
         }
     }
 
+    /** Hosts 2 and 3 and the desk end up knowing just what they know above, but here a tip is lost. */
+    @Test
+    void butADiskThatSharedMailWithTheRemovedHostMeanwhileDoes(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            removeFirstHostUnawares(newsroom);
+            newsroom.stop(2);
+            loseATipSharedWithIt(newsroom);
+            newsroom.start(2);
+            assertWarnedOfLostTip(newsroom, ada);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-loss-beside-a-removed-host.md")
+    void evenIfTheDeskHasCheckedSinceTheRemoval(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            removeFirstHostUnawares(newsroom);
+            assertThat(newsroom.sync(ada)).doesNotContain(WARNING);
+            newsroom.stop(2);
+            loseATipSharedWithIt(newsroom);
+            newsroom.start(2);
+            assertWarnedOfLostTip(newsroom, ada);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-loss-beside-a-removed-host.md")
+    void orIfTheDiskBeforeItIsRestored(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            removeFirstHostUnawares(newsroom);
+            newsroom.stop(2);
+            Disks.copy(newsroom.disk(2), root.resolve("backup"));
+            loseATipSharedWithIt(newsroom);
+            Disks.copy(root.resolve("backup"), newsroom.disk(2));
+            newsroom.start(2);
+            assertWarnedOfLostTip(newsroom, ada);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aHostDoesNotVouchForARemovedOnesMailOnceItHasLostSome(boolean losesFile, @TempDir Path root) throws Exception {
@@ -520,6 +562,42 @@ class LossWarningTest {
         newsroom.publish();
         newsroom.stop(1);
         newsroom.awaitCaughtUp();
+    }
+
+    private static void removeFirstHostUnawares(FakeNewsroom newsroom) throws Exception {
+        newsroom.awaitCaughtUp();
+        cutOff(newsroom, 1);
+        newsroom.admin.removeHost(1);
+        newsroom.publish();
+        for (int host : List.of(2, 3))
+            Polling.await("host " + host, () -> newsroom.listingAt(host).freshness() == Freshness.CAUGHT_UP);
+    }
+
+    /** Host 3 keeps silent, so host 2 forgets the removal with its disk. It is left stopped, and has lost that disk too. */
+    private static void loseATipSharedWithIt(FakeNewsroom newsroom) throws Exception {
+        Disks.wipe(newsroom.disk(2));
+        cutOff(newsroom, 3);
+        newsroom.start(2);
+        Polling.await("host 2", () -> newsroom.listingAt(2).freshness() != Freshness.STALE);
+        assertThat(newsroom.send(newsroom.newSource(), "on hosts 1 and 2")).isEqualTo(2);
+        newsroom.stop(1);
+        newsroom.stop(2);
+        Disks.wipe(newsroom.disk(2));
+        newsroom.network.tap = (_, _, _) -> {};
+    }
+
+    private static void assertWarnedOfLostTip(FakeNewsroom newsroom, JournalistStore desk) throws Exception {
+        newsroom.awaitCaughtUp();
+        List<String> warnings = newsroom.sync(desk);
+        assertThat(FakeNewsroom.texts(desk)).isEmpty();
+        assertThat(warnings).contains(WARNING);
+    }
+
+    private static void cutOff(FakeNewsroom newsroom, int host) throws Exception {
+        Address address = newsroom.key(host).address();
+        newsroom.network.tap = (from, to, _) -> {
+            if (from.equals(address) || to.equals(address)) throw new IOException("it is cut off");
+        };
     }
 
     private static void damageBodies(Path file) throws Exception {
