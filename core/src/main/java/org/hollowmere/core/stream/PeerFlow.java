@@ -1,6 +1,5 @@
 package org.hollowmere.core.stream;
 
-import java.util.LinkedHashSet;
 import java.util.function.Consumer;
 import org.hollowmere.core.flow.FairQueue;
 import org.hollowmere.core.flow.RateController;
@@ -32,11 +31,7 @@ final class PeerFlow {
     /** Fires when the rate allows the next datagram. */
     final Timer paced;
 
-    /** The streams that have fragments to send, the next to be served first. */
-    final LinkedHashSet<StreamSender> ready = new LinkedHashSet<>(2);
-
-    /** When {@link #ready} was last empty. */
-    long queuingSince;
+    final ReadyQueue ready;
 
     /** When it last had a turn at a rate that the transfers to all peers share. */
     long lastTransferAt = Long.MIN_VALUE;
@@ -52,8 +47,9 @@ final class PeerFlow {
     private long foundVersion;
     private long nextReportAt = Long.MIN_VALUE;
 
-    PeerFlow(StreamEnvironment env, Consumer<PeerFlow> onSendable) {
+    PeerFlow(StreamEnvironment env, StreamRtt roundTrips, Consumer<PeerFlow> onSendable) {
         this.env = env;
+        this.ready = new ReadyQueue(env.timers(), roundTrips);
         this.rate = new RateController(env.timers(), MIN_RATE, FIRST_RATE, DOUBLING_MILLIS);
         this.window = new AdmissionWindow(env.timers());
         this.paced = env.timers().timer(() -> onSendable.accept(this));

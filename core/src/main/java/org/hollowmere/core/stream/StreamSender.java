@@ -141,6 +141,14 @@ final class StreamSender {
         return session.counter() > 0 || session.isEstablished();
     }
 
+    boolean hasData() {
+        return sendBuffer.hasFragment() && lossDetector.allowsData() && initPacer.maySend();
+    }
+
+    long oldestAcceptedAt() {
+        return sendBuffer.oldestAcceptedAt();
+    }
+
     boolean isPeerFull() {
         return lossDetector.isPeerFull() || env.now() >= initPacer.refusedAt();
     }
@@ -431,10 +439,6 @@ final class StreamSender {
         return env.now() >= pendingAcks.dueAt()
                 || writer.owesRenewal()
                 || (probeTimer.isDue() && !initPacer.isBarred());
-    }
-
-    private boolean hasData() {
-        return sendBuffer.hasFragment() && lossDetector.allowsData() && initPacer.maySend();
     }
 
     private Progress onNoRoute() {
