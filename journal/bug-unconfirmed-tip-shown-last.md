@@ -19,3 +19,9 @@ When the host came back, the thread ended with "publish", against T7. With a rec
 **Cost.** No request and no byte, since `seen` has a fixed size. Earlier desks read such tips, and order them as before.
 
 **Rerun.** The same story, on real processes, before the sort was made to allocate less.
+
+**Attacked.** Its second reader found three more ways to the same wrong order, each shown by a test in `SendingAgainTest` that failed before its cure.
+
+- Once a colleague had deleted the thread, the late tip was taken for a new start of the numbers, and went last again. The sort now comes before that division (`theOrderOfOneVisitsTipsIsNotDoubtedNorChangedByADeletion`).
+- The inbox showed the late tip as the thread's latest. It now follows the thread's order (`theInboxDoesNotShowATipThatArrivedLateAsTheLatest`).
+- A reply to "publish" was shown after "stop", so the thread counted as answered. A reply now follows only those tips of its number that arrived before it (`aReplyToATipWithoutAReceiptStaysBeforeTheNextTip`).

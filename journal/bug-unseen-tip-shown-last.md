@@ -4,12 +4,18 @@
     Status: open
     Test: SendingAgainTest
 
-If a tip is only on a host that is away, and its source writes again on another visit that day, both tips have one number. A desk that gets the second first shows it first, so "publish" can follow "stop", against T7.
+If a tip is only on a host that is away, and its source writes again on another visit that day, a desk may show "publish" after "stop", against T7. [It now says at both that their order is not known](bug-guessed-order-shown-as-known.md).
 Nothing is lost, and the source has been told that only one host, or none, confirmed the first. A source who takes something back should say what it was.
 
 **How it showed.** Found by the reader who mended [its sibling within one visit](bug-unconfirmed-tip-shown-last.md), on real processes, 2 times of 2. `soDoesATipThatALaterVisitCouldNotSee` shows it.
 
 **Cause.** A source keeps nothing but the phrase, so the second visit knows nothing of the first tip. Letters have no time finer than the day, since that could be matched with a network's logs.
 
-**Not tried.** A visit that could not hear from every host might skip numbers, but it cannot know how many, and the desk's gaps and the source's count would be untrue.
-Such a tip might instead carry a mark that puts it last among its number. That changes the format, and does not order two visits that each missed a host. A desk could at least say that the order of two such tips is unknown.
+**Only a clock could tell the true order.** Let one visit reach only host 1, and another only host 2. Whichever comes first, each sends the same requests, gets the same answers, and has heard from one host of two. Each host stores its own tip first, and copies the other later.
+So nothing that a source or a host holds differs between the two histories, except a time within the day. A desk can get the tips in either order in both. A second reader has yet to check this.
+
+**Options that lost.**
+
+- A mark on a tip whose visit missed a host, or the order of a host's log. Neither orders the case above, and a host can lie about its log.
+- A time with a secret offset for each source. A desk would still learn the intervals, which can be matched with logs.
+- A time under order-revealing encryption, such as Lewi and Wu's. A desk alone would learn only the order, but the phrase would open the time of each tip that it has. It was not built.

@@ -51,6 +51,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SendingAgainTest {
     private static final Upload.ProgressListener QUIET = Upload.ProgressListener.NONE;
     private static final InMemory FILE = InMemory.random("a", 300_000);
+    private static final String UNCERTAIN = Text.of("desk_order_unknown");
 
     @Test
     void aTipThatWasStoredBeforeTheProgramWasKilledIsNotDoubled(@TempDir Path root) throws Exception {
@@ -911,6 +912,70 @@ class SendingAgainTest {
     }
 
     @Test
+    void theOrderOfOneVisitsTipsIsNotDoubtedNorChangedByADeletion(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            SourceKeys source = newsroom.newSource();
+            SourceSession visit = overtakeATipWithoutAReceipt(newsroom, source, ada);
+            visit.send("thanks", List.of(), QUIET);
+            newsroom.sync(ada);
+            assertThat(transcript(ada, source, root.resolve("saved"))).doesNotContain(UNCERTAIN);
+
+            newsroom.sync(ben);
+            newsroom.connect(ben).delete(List.of(source.thread().id()));
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("publish", "stop", "thanks");
+        }
+    }
+
+    @Test
+    void theInboxDoesNotShowATipThatArrivedLateAsTheLatest(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            overtakeATipWithoutAReceipt(newsroom, newsroom.newSource(), ada);
+
+            assertThat(ada.inbox().threads().getFirst().preview()).isEqualTo("stop");
+        }
+    }
+
+    @Test
+    void aReplyToATipWithoutAReceiptStaysBeforeTheNextTip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceSession visit = newsroom.visit(source);
+            sendWithoutReceipts(newsroom, visit, "publish");
+            reply(newsroom, ada, source, "We will");
+            visit.send("stop", List.of(), QUIET);
+            newsroom.sync(ada);
+            assertThat(ada.inbox().threads().getFirst().answered()).isFalse();
+
+            reply(newsroom, ada, source, "We will not");
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("publish", "We will", "stop", "We will not");
+        }
+    }
+
+    @Test
+    void theOrderOfTipsFromVisitsThatCouldNotSeeEachOtherIsShownAsUnknown(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "hello");
+            cutOff(newsroom, 2);
+            newsroom.send(source, "publish");
+            newsroom.send(source, "today");
+            cutOff(newsroom, 1);
+            newsroom.send(source, "stop");
+
+            syncBeforeAndAfterTheCutHeals(newsroom, ada);
+            assertThat(transcript(ada, source, root.resolve("saved")))
+                    .contains("publish\n" + UNCERTAIN, "today\n" + UNCERTAIN, "stop\n" + UNCERTAIN)
+                    .doesNotContain("hello\n" + UNCERTAIN);
+        }
+    }
+
+    @Test
     void aFileThatChangesBeforeItIsEncryptedIsNotSentAsWhatItWas(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
@@ -1012,6 +1077,19 @@ class SendingAgainTest {
         newsroom.network.tap = (from, to, _) -> {
             if (from.equals(silent) || to.equals(silent)) throw new IOException("cut");
         };
+    }
+
+    /** The desk gets "stop" before "publish". */
+    private static SourceSession overtakeATipWithoutAReceipt(
+            FakeNewsroom newsroom, SourceKeys source, JournalistStore desk) throws Exception {
+        SourceSession visit = newsroom.visit(source);
+        visit.allowProvisional(true);
+        cutOff(newsroom, 2);
+        sendWithoutReceipts(newsroom, visit, "publish");
+        cutOff(newsroom, 1);
+        visit.send("stop", List.of(), QUIET);
+        syncBeforeAndAfterTheCutHeals(newsroom, desk);
+        return visit;
     }
 
     private static void syncBeforeAndAfterTheCutHeals(FakeNewsroom newsroom, JournalistStore desk) throws Exception {

@@ -10,8 +10,8 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
 /**
- * A tip's causal history: the recent tips with files that its source knew to have arrived, and the different ones that
- * its program had just offered without getting a receipt. So it follows those, and is no repeat of them.
+ * A tip's causal history: the recent tips with files that its source knew to have arrived, the last that its program got
+ * a receipt for, and the different ones that it had offered since. So it follows those, and is no repeat of them.
  * Each is named by the start of its id. A collision can show a repeat twice, but hides nothing.
  */
 public final class SeenTips {
@@ -54,6 +54,10 @@ public final class SeenTips {
 
     public boolean isKnown() {
         return known;
+    }
+
+    public boolean contains(ItemId tip) {
+        return Arrays.binarySearch(tags, tagOf(tip)) >= 0;
     }
 
     public IntStream tags() {

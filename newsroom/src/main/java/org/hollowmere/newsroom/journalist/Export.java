@@ -36,7 +36,12 @@ public final class Export {
      * @param byNumber the attachments that were written: not those that are damaged, or have not been fetched
      */
     public record Saved(
-            ItemId letter, boolean afterGap, boolean replyMissing, String repeated, SortedMap<Integer, Path> byNumber) {
+            ItemId letter,
+            boolean afterGap,
+            boolean replyMissing,
+            boolean orderUnknown,
+            String repeated,
+            SortedMap<Integer, Path> byNumber) {
         public List<Path> files() {
             return List.copyOf(byNumber.values());
         }
@@ -68,6 +73,7 @@ public final class Export {
                                 stored.id(),
                                 contents.hasGapBefore(entry),
                                 contents.copiesOf(entry).anyHas(Mark.REPLY_MISSING),
+                                contents.copiesOf(entry).orderUnknown(),
                                 contents.describeRepeats(entry).orElse(""),
                                 files));
                         transcript.write(describe(stored, saved.getLast()));
@@ -107,6 +113,7 @@ public final class Export {
         if (stored.marks().contains(Mark.NEVER_CONFIRMED))
             text.append(Text.of("desk_never_confirmed")).append('\n');
         if (!saved.repeated.isEmpty()) text.append(saved.repeated).append('\n');
+        if (saved.orderUnknown) text.append(Text.of("desk_order_unknown")).append('\n');
         if (saved.replyMissing) text.append(Text.of("desk_reply_missing")).append('\n');
         return text.toString();
     }

@@ -24,10 +24,16 @@ final class LetterOrder {
     /** A day, or the part of one before or after a colleague deleted the thread and its numbers started again. */
     private record Period(int day, int restarts) {}
 
-    private record Placed(Entry entry, int tipsBefore) {}
+    /**
+     * A letter's place: that of a tip, or of the last tip that a reply follows.
+     *
+     * @param use counts the tips of that number, from 1
+     */
+    private record Placed(Entry entry, int number, int use) {}
 
-    private static final Comparator<Placed> WITHIN_A_PERIOD = Comparator.comparingInt(Placed::tipsBefore)
-            .thenComparing(placed -> !placed.entry.reply())
+    private static final Comparator<Placed> WITHIN_A_PERIOD = Comparator.comparingInt(Placed::number)
+            .thenComparingInt(Placed::use)
+            .thenComparing(placed -> placed.entry.reply())
             .thenComparingInt(placed -> placed.entry.number());
 
     private LetterOrder() {}
@@ -37,7 +43,7 @@ final class LetterOrder {
         var ordered = new ArrayList<Entry>();
         int numbersUsed = 0;
         for (List<Entry> period : periodsOf(thread).values()) {
-            ordered.addAll(sort(inCausalOrder(period), numbersUsed));
+            ordered.addAll(sort(period, numbersUsed));
             for (Entry entry : period) {
                 if (!entry.reply()) numbersUsed = Math.max(numbersUsed, Letter.after(entry.number()));
             }
@@ -45,14 +51,15 @@ final class LetterOrder {
         return ordered;
     }
 
-    /** Each has its letters in the order of their arrival. */
+    /** Each has its letters {@link #inCausalOrder}. */
     private static SortedMap<Period, List<Entry>> periodsOf(List<Entry> thread) {
         var periods = new TreeMap<Period, List<Entry>>(
                 Comparator.comparingInt(Period::day).thenComparingInt(Period::restarts));
         var deleted = new HashSet<Integer>();
         int restarts = 0;
-        for (Entry entry :
-                thread.stream().sorted(Comparator.comparingLong(Entry::arrival)).toList()) {
+        List<Entry> arrived =
+                thread.stream().sorted(Comparator.comparingLong(Entry::arrival)).toList();
+        for (Entry entry : inCausalOrder(arrived)) {
             if (!entry.reply() && deleted.contains(entry.number())) {
                 restarts++;
                 deleted.clear();
@@ -68,19 +75,19 @@ final class LetterOrder {
      * As they arrived, except that a tip follows those of its own number that it names. This is a depth-first
      * topological sort, without recursion since a stranger chooses the depth.
      */
-    private static List<Entry> inCausalOrder(List<Entry> period) {
+    private static List<Entry> inCausalOrder(List<Entry> arrived) {
         var tips = new HashMap<Integer, Entry>();
         var numbers = new HashSet<Integer>();
-        for (Entry entry : period) {
+        for (Entry entry : arrived) {
             if (!entry.reply() && !numbers.add(entry.number())) tips.put(SeenTips.tagOf(entry.id()), entry);
         }
         // Only a tip that arrived after another of its number can be out of place.
-        if (tips.isEmpty()) return period;
+        if (tips.isEmpty()) return arrived;
         // Boxing every tag would let a stranger's lists churn the memory.
         int[] late = tips.keySet().stream().mapToInt(tag -> tag).sorted().toArray();
         var visited = new HashSet<ItemId>();
         var ordered = new LinkedHashMap<ItemId, Entry>();
-        var stack = new ArrayDeque<Entry>(period);
+        var stack = new ArrayDeque<Entry>(arrived);
         while (!stack.isEmpty()) {
             Entry top = stack.getFirst();
             visited.add(top.id());
@@ -96,17 +103,19 @@ final class LetterOrder {
     }
 
     /**
-     * A source whose tips have left the hosts uses their numbers again. A reply's count does not show which of those
-     * tips its author knew, so it follows the ones that arrived before it. The sort is stable.
+     * A source uses a number again if its tip got no receipt, cannot be seen or has left the hosts. A reply's count does
+     * not show which of those tips its author knew, so it follows the ones that arrived before it. The sort is stable.
      */
     private static List<Entry> sort(List<Entry> period, int numbersUsed) {
         var placed = new ArrayList<Placed>();
+        var uses = new HashMap<Integer, Integer>();
         int usedAgain = 0;
         for (Entry entry : period) {
             if (entry.reply()) {
-                placed.add(new Placed(entry, entry.answers() > numbersUsed ? entry.answers() : usedAgain));
+                int follows = (entry.answers() > numbersUsed ? entry.answers() : usedAgain) - 1;
+                placed.add(new Placed(entry, follows, uses.getOrDefault(follows, 1)));
             } else {
-                placed.add(new Placed(entry, entry.number()));
+                placed.add(new Placed(entry, entry.number(), uses.merge(entry.number(), 1, Integer::sum)));
                 if (entry.number() < numbersUsed) usedAgain = Math.max(usedAgain, Letter.after(entry.number()));
             }
         }

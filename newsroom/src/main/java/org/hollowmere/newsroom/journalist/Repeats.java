@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
@@ -20,8 +21,9 @@ final class Repeats {
      * A letter with its repeats, in the thread's order.
      *
      * @param lettersBetween how many other letters are shown between the places of the first and the last
+     * @param orderUnknown whether the place of the last is a guess
      */
-    record Copies(List<Entry> entries, int lettersBetween) {
+    record Copies(List<Entry> entries, int lettersBetween, boolean orderUnknown) {
         Entry last() {
             return entries.getLast();
         }
@@ -45,8 +47,7 @@ final class Repeats {
             // A tip nearly always follows those that it saw. Joining all the lists would let a stranger fill the
             // memory.
             Entry last = entries.getLast();
-            int tag = SeenTips.tagOf(tip.id());
-            if (last.seen().tags().anyMatch(seen -> seen == tag)) return false;
+            if (last.seen().contains(tip.id())) return false;
             // Without both lists, only a number that was used again shows that the other tip was not seen.
             return (last.seen().isKnown() && tip.seen().isKnown()) || last.number() == tip.number();
         }
@@ -63,13 +64,16 @@ final class Repeats {
     static List<Copies> in(List<Entry> thread) {
         List<Entry> ordered = LetterOrder.of(thread);
         List<Group> groups = groupOfEach(ordered);
+        Set<ItemId> guessed = UnknownOrder.among(ordered);
         var letters = new ArrayList<Copies>();
         for (int i = 0; i < ordered.size(); i++) {
             Group group = groups.get(i);
             if (ordered.get(i).id().equals(group.entries.getFirst().id())) group.lettersBefore = letters.size();
             if (ordered.get(i).id().equals(group.entries.getLast().id()))
-                letters.add(
-                        new Copies(Collections.unmodifiableList(group.entries), letters.size() - group.lettersBefore));
+                letters.add(new Copies(
+                        Collections.unmodifiableList(group.entries),
+                        letters.size() - group.lettersBefore,
+                        guessed.contains(ordered.get(i).id())));
         }
         return letters;
     }

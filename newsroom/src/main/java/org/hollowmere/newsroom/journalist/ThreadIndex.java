@@ -36,6 +36,7 @@ final class ThreadIndex {
             ItemId id,
             ThreadId thread,
             int day,
+            int expires,
             int number,
             int answers,
             long arrival,
@@ -54,6 +55,7 @@ final class ThreadIndex {
                     stored.id(),
                     letter.thread().id(),
                     letter.day(),
+                    stored.tombstone().header().expires(),
                     letter.number(),
                     letter.answers(),
                     stored.arrival(),
@@ -143,10 +145,7 @@ final class ThreadIndex {
         List<Entry> entries = shownOnce.stream().map(Copies::last).toList();
         Entry last = entries.getLast();
         List<Entry> tips = all.stream().filter(entry -> !entry.reply).toList();
-        // Not by their numbers, which start again once the hosts have none of the thread.
-        Entry shown = tips.stream()
-                .max(Comparator.comparingInt(Entry::day).thenComparingLong(Entry::arrival))
-                .orElse(last);
+        Entry shown = latestTip(shownOnce).orElse(last);
         boolean deleted = !tips.isEmpty() && tips.stream().allMatch(tip -> tip.has(Mark.DELETED_ELSEWHERE));
         long arrival = all.stream().mapToLong(Entry::arrival).max().orElseThrow();
         int unread = (int)
@@ -166,5 +165,16 @@ final class ThreadIndex {
                 arrival,
                 deleted,
                 labelsOf(id));
+    }
+
+    /** If that is not known, the last to arrive is the best guess. */
+    private static Optional<Entry> latestTip(List<Copies> letters) {
+        List<Copies> tips =
+                letters.stream().filter(letter -> !letter.last().reply).toList();
+        if (!tips.isEmpty() && !tips.getLast().orderUnknown())
+            return Optional.of(tips.getLast().last());
+        return tips.stream()
+                .flatMap(tip -> tip.entries().stream())
+                .max(Comparator.comparingInt(Entry::day).thenComparingLong(Entry::arrival));
     }
 }

@@ -41,7 +41,8 @@ class RepeatsTest {
     }
 
     private static Entry tip(int number, long fingerprint, SeenTips seen) {
-        return new Entry(id(number), THREAD, 0, number, 0, number, false, Set.of(), null, fingerprint, seen, 1, 0, "");
+        return new Entry(
+                id(number), THREAD, 0, 1, number, 0, number, false, Set.of(), null, fingerprint, seen, 1, 0, "");
     }
 
     private static ItemId id(int number) {

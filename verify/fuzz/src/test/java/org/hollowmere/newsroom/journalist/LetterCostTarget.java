@@ -63,7 +63,7 @@ public final class LetterCostTarget implements Target {
         var stored = new StoredLetter(
                 new ItemId(new byte[Id.SIZE]), "", Set.of(), FILES.tombstone(), letter, SeenTips.UNKNOWN);
         var _ = ThreadIndex.Entry.of(stored);
-        var _ = Export.describe(stored, new Export.Saved(stored.id(), false, false, "", new TreeMap<>()));
+        var _ = Export.describe(stored, new Export.Saved(stored.id(), false, false, false, "", new TreeMap<>()));
         for (int i = 0; i < letter.attachments().size(); i++) FileNames.forSaving(letter, i);
         int longest = Letter.MAX_TEXT_BYTES + Letter.MAX_ATTACHMENTS * (Letter.MAX_FILE_NAME_BYTES + 1);
         if (Search.wordsOf(letter).getBytes(UTF_8).length > MAX_GROWTH_ON_DISK * longest)
