@@ -879,6 +879,34 @@ class SendingAgainTest {
     }
 
     @Test
+    void aTipWithFilesAndOneReceiptIsNotDoubledAfterAnotherUploadFailed(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            visit.allowProvisional(true);
+            newsroom.stop(2);
+            assertThat(visit.send("tip", List.of(FILE), QUIET).copies()).isOne();
+            newsroom.start(2);
+            newsroom.awaitCaughtUp();
+            var full = new Response.Refused(Response.Refusal.FULL);
+            for (int host = 1; host <= 2; host++)
+                newsroom.tamper(
+                        host,
+                        (request, honest) -> request instanceof Request.Put put
+                                        && put.item().header().kind() == Item.Kind.FILES
+                                ? full
+                                : honest);
+            assertThatThrownBy(() -> visit.send("other", List.of(InMemory.random("b", 1_000)), QUIET))
+                    .hasMessageContaining("no room for these files");
+            for (int host = 1; host <= 2; host++) newsroom.tamper(host, (_, honest) -> honest);
+            assertThat(visit.send("tip", List.of(FILE), QUIET).copies()).isEqualTo(2);
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
     void aTipWithoutAReceiptStaysBeforeTheNextThoughItArrivesLater(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
