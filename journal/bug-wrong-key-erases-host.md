@@ -15,5 +15,5 @@ Every letter and file was gone, and the old database had been overwritten. With 
 
 **Rerun.** The same case: both hosts refused the key, nothing was erased, and the tip arrived.
 
-**Attacked.** On real processes the case held. Nothing was erased when two hosts swapped keys or shared one, when another program held a lock on the database, or after its `ANALYZE` and `VACUUM`. Those last make a desk warn of a damaged record, though it has lost none.
+**Attacked.** On real processes the case held. Nothing was erased when two hosts swapped keys or shared one, when another program held a lock on the database, or after its `ANALYZE` and `VACUUM`. Those last [made a desk warn](bug-maintenance-taken-for-damage.md), though it had lost nothing.
 A wrong clock was only read: a salvage uses none. Found: [a later version's roster was erased](bug-downgrade-erases-roster.md), and [a sender could forge rows](bug-salvage-reads-forged-rows.md).

@@ -392,6 +392,7 @@ public final class HostStore implements Closeable {
         try {
             checkStructure();
             if (directory == null && hasOnlyForeignBodies()) throw new NotOurs();
+            database.dropStatistics();
         } catch (IOException e) {
             // With no room for a salvage, what is intact can still be read. The scrubber tries again.
             if (!needsSalvage || e instanceof NotOurs || e instanceof Database.OtherVersion) throw e;

@@ -122,6 +122,7 @@ final class Vault implements Closeable {
             // Damage can hide records without an error, and writing to a damaged file can erase others.
             boolean isSound = database != null && database.isSound(SCHEMA);
             if (database == null || !isSound) database = salvage(file, database, master, key);
+            else database.dropStatistics();
             var vault = new Vault(database, master, key);
             if (!isSound) vault.damaged.add(new Place(Kind.LETTER, ""));
             return Optional.of(vault);

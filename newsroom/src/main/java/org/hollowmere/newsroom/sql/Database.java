@@ -81,6 +81,7 @@ public final class Database implements Closeable {
             SQLiteErrorCode.SQLITE_CONSTRAINT.code,
             SQLiteErrorCode.SQLITE_TOOBIG.code);
 
+    private static final String IS_STATISTICS = "name IN ('sqlite_stat1', 'sqlite_stat4')";
     private static final int WRITE_VERSION_AT = 18;
     private static final int LAST_WRITE_VERSION = 2;
     private static final int ZEROS = 64 << 10;
@@ -115,6 +116,7 @@ public final class Database implements Closeable {
             Platform.current().disk().publish(draft(file, version, schema, _ -> {}), file);
         }
         eraseDraft(file.toRealPath());
+        eraseReplaced(file.toRealPath());
         // What a killed process committed can be read at once, and will be vouched for, so it must be durable.
         if (Files.exists(journal)) Platform.current().disk().settle(journal);
         var database = new Database(file);
@@ -139,6 +141,7 @@ public final class Database implements Closeable {
         Path file = name.toRealPath();
         Path journal = RollbackJournal.of(file);
         if (RollbackJournal.isHot(journal)) throw new IOException("a change to it is half done");
+        eraseReplaced(file);
         Path draft = draft(file, version, schema, contents);
         try (var old = FileChannel.open(file, StandardOpenOption.WRITE)) {
             boolean hasOtherName = hasOtherName(file);
@@ -147,8 +150,10 @@ public final class Database implements Closeable {
                     overwrite(copies, journal);
                 }
             }
+            if (!hasOtherName) keepUntilErased(file);
             Platform.current().disk().publish(draft, file);
             if (!hasOtherName) Interrupts.deferDuring(() -> overwrite(old, file));
+            Files.deleteIfExists(replacedOf(file));
         } finally {
             eraseDraft(file);
         }
@@ -181,16 +186,34 @@ public final class Database implements Closeable {
         return first(sql, row -> row.getLong(1), values).orElse(0L);
     }
 
-    /** Whether it has exactly this schema, and SQLite's own structures are intact. It reads the whole file. */
+    /**
+     * Whether it has exactly this schema, and SQLite's own structures are intact. It reads the whole file. Another program's
+     * {@code VACUUM} reorders the schema, and its {@code ANALYZE} adds tables, but neither is damage.
+     */
     public boolean isSound(List<String> schema) throws IOException {
         try {
-            return query("SELECT sql FROM sqlite_schema WHERE sql IS NOT NULL", row -> row.getString(1))
-                            .equals(schema)
+            String commands =
+                    "SELECT sql FROM sqlite_schema WHERE sql IS NOT NULL AND NOT " + IS_STATISTICS + " ORDER BY sql";
+            return query(commands, row -> row.getString(1))
+                            .equals(schema.stream().sorted().toList())
                     && query("PRAGMA integrity_check(1)", row -> row.getString(1))
                             .equals(List.of("ok"))
                     && !hasUnknownWriteVersion();
         } catch (Damaged _) {
             return false;
+        }
+    }
+
+    /** Of a file that {@link #isSound}. They hold samples of its keys, which must not outlast their rows. */
+    public void dropStatistics() {
+        try {
+            for (String table :
+                    query("SELECT name FROM sqlite_schema WHERE " + IS_STATISTICS, row -> row.getString(1))) {
+                hasDeletedRows = true;
+                update("DROP TABLE " + table);
+            }
+        } catch (IOException _) {
+            // A full disk must not keep the file from being read. The next opening tries again.
         }
     }
 
@@ -256,18 +279,41 @@ public final class Database implements Closeable {
 
     /** One that a failure or a crash left has copies of rows, which must not outlast their deletion. */
     private static void eraseDraft(Path file) throws IOException {
-        Path draft = PrivateFiles.draftOf(file);
-        if (Files.notExists(draft)) return;
+        erase(PrivateFiles.draftOf(file));
+    }
+
+    /** A second name keeps a kill from freeing the file's blocks before they have been overwritten. */
+    private static void keepUntilErased(Path file) {
+        try {
+            Files.createLink(replacedOf(file), file);
+        } catch (IOException | UnsupportedOperationException _) {
+            // Some file systems have no links, which must not keep a file from being mended.
+        }
+    }
+
+    /** If the file was not replaced after all, this only takes its second name away. */
+    private static void eraseReplaced(Path file) throws IOException {
+        if (Files.notExists(replacedOf(file))) return;
+        Platform.current().disk().settle(file); // Or a power cut could bring the old one back, as zeros.
+        erase(replacedOf(file));
+    }
+
+    private static Path replacedOf(Path file) {
+        return file.resolveSibling(file.getFileName() + "-replaced");
+    }
+
+    private static void erase(Path leftover) throws IOException {
+        if (Files.notExists(leftover)) return;
         try {
             Interrupts.deferDuring(() -> {
-                try (var channel = FileChannel.open(draft, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
-                    if (!hasOtherName(draft)) overwrite(channel, draft);
+                try (var channel = FileChannel.open(leftover, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
+                    if (!hasOtherName(leftover)) overwrite(channel, leftover);
                 }
             });
         } catch (IOException _) {
             // A full disk may refuse even that. It is removed all the same.
         }
-        Files.delete(draft);
+        Files.delete(leftover);
     }
 
     /** Such as a backup's. */

@@ -20,6 +20,7 @@ import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SampleMail;
+import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.sql.Database;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +54,22 @@ class SalvageTest {
         try (var store = new HostStore(folder, NEWSROOM)) {
             assertThat(store.chunk(files.id(), 0)).isPresent();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"VACUUM", "ANALYZE"})
+    void anOperatorsMaintenanceIsNotTakenForDamage(String command) throws Exception {
+        filledStore().close();
+        try (var connection = Platform.current().disk().openSqlite(file());
+                var statement = connection.createStatement()) {
+            statement.execute(command);
+        }
+
+        try (var store = new HostStore(folder, NEWSROOM)) {
+            assertThat(store.hasFoundDamage()).isFalse();
+            assertThat(store.directory()).isPresent();
+        }
+        assertThat(file()).content(ISO_8859_1).doesNotContain("sqlite_stat");
     }
 
     @Test

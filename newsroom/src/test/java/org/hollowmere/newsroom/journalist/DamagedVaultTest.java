@@ -104,6 +104,20 @@ class DamagedVaultTest {
     }
 
     @Test
+    void anotherProgramsStatisticsAreNotTakenForDamage(@TempDir Path folder) throws Exception {
+        Path file = Files.write(folder.resolve("desk.db"), image);
+        try (var connection = REAL.disk().openSqlite(file);
+                var statement = connection.createStatement()) {
+            statement.execute("ANALYZE");
+        }
+
+        try (Vault vault = ScopedValue.where(Platform.SIMULATED, WITHOUT_STRETCHING)
+                .call(() -> Vault.unlock(file, "").orElseThrow())) {
+            assertThat(vault.countDamaged()).isZero();
+        }
+    }
+
+    @Test
     void aVaultThatCannotBeMendedYetIsReadButNotChanged(@TempDir Path folder) throws Exception {
         byte[] damaged = image.clone();
         int index = 3 * PAGE;

@@ -17,6 +17,8 @@ import org.hollowmere.newsroom.platform.Disk;
 import org.hollowmere.newsroom.platform.Platform;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DatabaseTest {
     @Test
@@ -81,6 +83,41 @@ class DatabaseTest {
             });
             assertThat(Thread.interrupted()).isTrue();
             assertThat(blocks.readAllBytes()).containsOnly(0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFileIsOverwrittenAfterAKillOnlyIfItHadBeenReplaced(boolean renamed, @TempDir Path root) throws Exception {
+        Path folder = Files.createDirectory(root.resolve("running"));
+        Path killed = Files.createDirectory(root.resolve("killed"));
+        Path file = folder.resolve("a.db");
+        Database.open(file, 1, List.of("CREATE TABLE secret (value)")).close();
+        Platform real = Platform.current();
+        // The files are taken away, so that nothing tidies them up after the kill.
+        Disk disk = proxy(Disk.class, (_, method, arguments) -> {
+            if (!method.getName().equals("publish")) return method.invoke(real.disk(), arguments);
+            if (renamed) method.invoke(real.disk(), arguments);
+            try (var left = Files.list(folder)) {
+                for (Path each : left.toList()) Files.move(each, killed.resolve(each.getFileName()));
+            }
+            throw new IOException("killed");
+        });
+        Platform killing = proxy(
+                Platform.class,
+                (_, method, arguments) -> method.getName().equals("disk") ? disk : method.invoke(real, arguments));
+
+        try (var blocks = Files.newInputStream(file)) {
+            assertThatThrownBy(() -> ScopedValue.where(Platform.SIMULATED, killing)
+                            .call(() -> {
+                                Database.replace(file, 1, List.of(), _ -> {});
+                                return true;
+                            }))
+                    .hasMessage("killed");
+            Database.open(killed.resolve("a.db"), 1, List.of()).close();
+            assertThat(new String(blocks.readAllBytes(), StandardCharsets.ISO_8859_1).contains("secret"))
+                    .isEqualTo(!renamed);
+            assertThat(killed.toFile().list()).isSubsetOf("a.db", "a.db-journal");
         }
     }
 
