@@ -9,11 +9,11 @@ The upload ended with "A file could no longer be read". Nothing was lost, but th
 
 **Cause.** Every page that follows a sending is asked for slices. One that lacks the file sends an empty slice, so that a reloaded page fails at once.
 
-**Fix.** The page that began the sending holds a Web Lock. While it does, the others only watch. The test is `another_tab_watches_the_upload` in `newsroom_pages.py`.
+**Fix.** The page that began the sending holds a Web Lock. While it does, the others only watch. The test is `others_watch_the_upload` in `newsroom_pages.py`.
 
 **Cost.** None. A browser that refuses locks behaves as before.
 
 **Rerun.** The same story in Chromium and in a private window of Firefox, and a reload, which still fails at once.
 
 **Attacked.** In Chromium on real processes, another reader had a second tab watch an upload, which went on, and then closed the first. The second said within a second that a file could no longer be read, and kept the text.
-By reading, another browser or profile does not see the lock, so it still fails the upload, with that error.
+By reading, another browser or profile does not see the lock, so it still failed the upload. [That cure](bug-second-browser-fails-upload.md) has replaced the lock.

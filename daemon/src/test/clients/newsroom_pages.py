@@ -17,7 +17,7 @@ import zipfile
 import cairo
 import docx
 import openpyxl
-from newsroom_browser import invitation, journalist, launcher, open_newsroom, program, saved, source, testnet, unlock, work
+from newsroom_browser import Page, browser, invitation, journalist, launcher, open_newsroom, program, saved, source, testnet, unlock, work
 from openpyxl.comments import Comment
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
@@ -173,7 +173,7 @@ def come_back(page, phrase):
     page.expect("Your message")
 
 
-def another_tab_watches_the_upload(page):
+def others_watch_the_upload(page):
     """This tab, which has the files, is slow to hand over the first slice."""
     page.browser.execute_script("""
         const real = fetch;
@@ -193,6 +193,10 @@ def another_tab_watches_the_upload(page):
     page.wait(lambda: page.find("#progress-text").text or page.find("#problem").is_displayed())
     page.browser.close()
     page.browser.switch_to.window(first)
+    with browser() as another:
+        another.get(page.url)
+        watcher = Page(another, page.process, page.url)
+        watcher.wait(lambda: watcher.find("#progress-text").text or watcher.find("#problem").is_displayed())
     page.browser.execute_script("resume()")
     page.wait(lambda: page.all("#receipt") or page.find("#problem").is_displayed())
     assert not page.find("#problem").is_displayed(), page.text()
@@ -213,7 +217,7 @@ def finish_upload(phrase, files):
         page.type("#text", TIP)
         page.press("#check")
         page.wait(lambda: not page.find("#problem").is_displayed() and "One moment" not in page.text())
-        another_tab_watches_the_upload(page)
+        others_watch_the_upload(page)
         page.expect("Two of the newsroom’s servers have confirmed it")
         assert re.search(r"file-1.png .*file-2.pdf .*file-3.xlsx .*file-4.db \(9.0 MB\)", page.text()), page.text()
         assert "You began to send" not in page.text()

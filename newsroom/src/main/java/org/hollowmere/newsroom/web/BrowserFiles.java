@@ -28,6 +28,7 @@ final class BrowserFiles {
     private long wants;
     private @Nullable Want last;
     private volatile @Nullable Want waiting;
+    private volatile boolean pageGone;
 
     Attachment file(int id, String name, long length) {
         return new Attachment() {
@@ -72,6 +73,12 @@ final class BrowserFiles {
         else want.bytes.completeExceptionally(new EOFException());
     }
 
+    /** The page that had the files has been left. */
+    void onPageGone() {
+        pageGone = true;
+        wanted().ifPresent(want -> want.bytes.completeExceptionally(new EOFException()));
+    }
+
     private Optional<Want> wanted() {
         return Optional.ofNullable(waiting).filter(want -> !want.bytes.isDone());
     }
@@ -84,6 +91,7 @@ final class BrowserFiles {
         int length = (int) Math.min(Math.max(SLICE, count), fileLength - offset);
         var want = new Want(++wants, file, offset, length, new CompletableFuture<>());
         waiting = want;
+        if (pageGone) want.bytes.completeExceptionally(new EOFException());
         news.release();
         Futures.await(want.bytes, TIMEOUT);
         last = want;

@@ -68,6 +68,11 @@ final class SendTask {
         return report;
     }
 
+    /** The sending goes on for as long as it needs nothing more from that page. */
+    void onPageGone() {
+        browser.onPageGone();
+    }
+
     String attempt() {
         return attempt;
     }
