@@ -1,19 +1,25 @@
-# A PDF that is malformed on purpose can lose a cover when it is cleaned
+# A PDF that is malformed on purpose could lose a cover when it is cleaned
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: CleanedCopyTest
-
-Whoever makes a PDF can cover a name in it with an annotation that the check does not see and a viewer does. The file is sent as cleaned, and the journalist's copy shows the name. A source who fears a marked copy should send screenshots, or retype it.
 
 **How it showed.** Found by the third reader of [the cure for links' borders](bug-thin-link-border-covers-a-name.md), on real processes, with five hand-made files. In each Poppler shows a link's black border over a name. All were sent as cleaned, and arrived with the name and no border, against T47. The same link, well formed, was held back.
 Four have a broken dictionary: a stray `]`, a `>>` in an array, a `>>` as a value, and a number after `/Subtype /Link`. In the fifth the link's object is inside a comment, to which the cross-reference table points.
 
 **Cause.** `PdfDictionaries` reads the file from start to end. A viewer goes where the table says, and recovers from errors in its own way.
 
-**Why it is open.** Refusing broken dictionaries would hold back the first four, but such a cover is unlikely to come about by accident, and whoever does it on purpose would use the fifth. An object can also lie in a string or in a stream's data.
-A cure has to read the annotations as a viewer does, with the viewer's own parser. That was not tried.
+**Fix.** A file is held back where it can be read in more than one way:
 
-[The threat model](../docs/threat-model.md) already says that nothing removes a mark that was hidden on purpose. A second reader may therefore judge that this is not a bug.
+- Its brackets do not match, a key has no value, or a hexadecimal string has other characters.
+- An annotation has a stray token, or two values for one key. Other dictionaries may, since some programs write a font's name with a space in it.
+- An object may begin inside a comment, a string or a stream (`HiddenObjects`). So a table of offsets cannot lead to a dictionary that was not read.
+- An object stream is not compressed, so that its end is in doubt. Any stream with `/First` counts as one, since Poppler does not ask for its type.
 
-`aCoverIsFoundInADictionaryThatIsMalformedOnPurpose` is expected to fail.
+`aCoverIsFoundInADictionaryThatIsMalformedOnPurpose` and the two tests after it failed before.
+
+**An option that lost.** Reading the annotations with a viewer's parser needs another program, and speaks only for that viewer.
+
+**Cost.** Some honest files are held back: one with an uncompressed PDF inside it, one with `<<` in a string of an object stream, and by calculation about one in 2,000 with 10 MB of compressed data. Ten real files, such as manuals and pages from Chromium and Cairo, pass as before.
+
+**Rerun.** Hand-made files of the five kinds, on real processes. None was sent.

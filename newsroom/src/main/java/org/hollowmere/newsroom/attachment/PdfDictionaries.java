@@ -15,20 +15,23 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every dictionary of a PDF in one pass, those in object streams and in earlier revisions too (ISO 32000, sections
  * 7.2 to 7.5). It follows no reference. A value is given as its first tokens, such as "/Link", "5 0 R", "[ ]" or
- * "<< /W 0 >>".
+ * "<< /W 0 >>". Viewers recover from errors in their own ways, so it fails where one of them could read something else.
  */
 final class PdfDictionaries {
     private static final int MAX_DEPTH = 100;
     private static final int MAX_TEXT = 128;
-    private static final String SPACES = "\0\t\n\f\r ";
+    private static final String SPACES = HiddenObjects.SPACES;
     private static final String DELIMITERS = SPACES + "()<>[]{}/%";
     private static final String END_OF_STREAM = "endstream";
     private static final Pattern ESCAPE = Pattern.compile("#(\\p{XDigit}{2})");
     private static final Pattern NUMBER = Pattern.compile("[\\d.]+");
+    private static final Pattern REFERENCE_SO_FAR = Pattern.compile("\\d+ \\d+( R)?");
+    private static final Pattern UNFINISHED_REFERENCE = Pattern.compile("\\d+ \\d+");
 
     /** One whose end has not been read yet. */
     private static final class Dictionary {
@@ -36,16 +39,38 @@ final class PdfDictionaries {
         String key = "";
         int openArrays;
 
-        void add(String token) {
+        @Nullable
+        String earlierValue;
+
+        /** Whether a token was neither a key nor part of a value, or a key had two values. */
+        boolean isIrregular;
+
+        void add(String token) throws IOException {
             String value = entries.getOrDefault(key, "none");
             if (token.startsWith("/") && openArrays == 0 && !value.isEmpty()) {
+                endValue();
                 key = token;
-                entries.put(key, "");
+                earlierValue = entries.put(key, "");
                 return;
             }
+            if (openArrays == 0 && !value.isEmpty())
+                isIrregular |= !REFERENCE_SO_FAR.matcher(value + " " + token).matches();
             if (token.equals("[")) openArrays++;
-            if (token.equals("]")) openArrays--;
+            if (token.equals("]") && --openArrays < 0) throw malformed();
             if (value.length() < MAX_TEXT) entries.put(key, value.isEmpty() ? token : value + " " + token);
+        }
+
+        /** Some programs write a font's name with a space in it, so only an annotation must be regular. */
+        void close() throws IOException {
+            endValue();
+            if (openArrays > 0 || "".equals(entries.get(key)) || (isIrregular && entries.containsKey("/Rect")))
+                throw malformed();
+        }
+
+        private void endValue() {
+            String value = entries.getOrDefault(key, "");
+            isIrregular |= UNFINISHED_REFERENCE.matcher(value).matches()
+                    || (earlierValue != null && !earlierValue.equals(value));
         }
 
         /** Only its numbers, so that no array can pass for more entries. A long one is given as empty. */
@@ -61,18 +86,22 @@ final class PdfDictionaries {
 
     private final PushbackInputStream in;
     private final Consumer<Map<String, String>> visitor;
+    private final boolean isObjectStream;
+    private final HiddenObjects hidden;
 
-    private PdfDictionaries(InputStream pdf, Consumer<Map<String, String>> visitor) {
+    private PdfDictionaries(InputStream pdf, Consumer<Map<String, String>> visitor, boolean isObjectStream) {
         in = new PushbackInputStream(new BufferedInputStream(pdf));
         this.visitor = visitor;
+        this.isObjectStream = isObjectStream;
+        hidden = new HiddenObjects(isObjectStream);
     }
 
     /** It fails if some may have been missed, as they would be in an encrypted object stream. */
     static void forEach(InputStream pdf, Consumer<Map<String, String>> visitor) throws IOException {
-        new PdfDictionaries(pdf, visitor).read(true);
+        new PdfDictionaries(pdf, visitor, false).read();
     }
 
-    private void read(boolean mayHaveStreams) throws IOException {
+    private void read() throws IOException {
         var open = new ArrayDeque<Dictionary>();
         Map<String, String> latest = Map.of();
         for (String token = nextToken(); !token.isEmpty(); token = nextToken()) {
@@ -80,9 +109,10 @@ final class PdfDictionaries {
                 if (open.size() == MAX_DEPTH) throw malformed();
                 open.push(new Dictionary());
             } else if (open.isEmpty()) {
-                if (mayHaveStreams && token.equals("stream")) readStream(latest);
+                if (!isObjectStream && token.equals("stream")) readStream(latest);
             } else if (token.equals(">>")) {
                 Dictionary closed = open.pop();
+                closed.close();
                 latest = closed.entries;
                 visitor.accept(latest);
                 if (!open.isEmpty()) open.element().add(closed.asValue());
@@ -94,18 +124,21 @@ final class PdfDictionaries {
     }
 
     private void readStream(Map<String, String> dictionary) throws IOException {
-        if (!"/ObjStm".equals(dictionary.get("/Type"))) {
+        // Poppler does not ask an object stream for its type.
+        if (!dictionary.containsKey("/First")) {
             copyStream(OutputStream.nullOutputStream());
             return;
         }
         String filter = dictionary.getOrDefault("/Filter", "").replaceAll("[\\[ \\]]", "");
-        if (!filter.matches("(/FlateDecode)?") || dictionary.containsKey("/DecodeParms")) throw malformed();
+        // Only compressed data shows where it ends.
+        if (!filter.equals("/FlateDecode") || dictionary.containsKey("/DecodeParms") || dictionary.containsKey("/DP"))
+            throw malformed();
         skipLine();
         var data = new ByteArrayOutputStream();
         copyStream(data);
         var raw = new ByteArrayInputStream(data.toByteArray());
-        try (InputStream objects = filter.isEmpty() ? raw : new InflaterInputStream(raw)) {
-            new PdfDictionaries(objects, visitor).read(false);
+        try (InputStream objects = new InflaterInputStream(raw)) {
+            new PdfDictionaries(objects, visitor, true).read();
         }
     }
 
@@ -160,13 +193,15 @@ final class PdfDictionaries {
     }
 
     private String skipHexString() throws IOException {
-        while (!take('>')) nextByte();
+        for (int next = nextByte(); next != '>'; next = nextByte()) {
+            if (Character.digit(next, 16) < 0 && SPACES.indexOf(next) < 0) throw malformed();
+        }
         return "()";
     }
 
     private void skipLine() throws IOException {
-        int next = in.read();
-        while (next >= 0 && next != '\n' && next != '\r') next = in.read();
+        int next = skipByte();
+        while (next >= 0 && next != '\n' && next != '\r') next = skipByte();
         if (next == '\r') take('\n');
     }
 
@@ -177,8 +212,15 @@ final class PdfDictionaries {
     }
 
     private int nextByte() throws IOException {
-        int next = in.read();
+        int next = skipByte();
         if (next < 0) throw malformed();
+        return next;
+    }
+
+    /** Of a comment, a string or a stream. It is -1 at the end. */
+    private int skipByte() throws IOException {
+        int next = in.read();
+        if (next >= 0 && hidden.oneBeginsAt(next)) throw malformed();
         return next;
     }
 
