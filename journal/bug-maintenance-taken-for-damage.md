@@ -13,3 +13,5 @@ Unit tests showed the same of `ANALYZE` on a desk's own database.
 `anOperatorsMaintenanceIsNotTakenForDamage` and `DamagedVaultTest.anotherProgramsStatisticsAreNotTakenForDamage` failed before.
 
 **Cost.** One query at each opening.
+
+**Rerun.** Both commands on a real host's and a real desk's database. The host kept its file, and the desk gave no warning.
