@@ -14,4 +14,4 @@
 
 **Rerun.** On real processes, it no longer shows.
 
-**Attacked.** On real processes the folder with a link was refused, and the desk that stays was intact. By reading, a link further down is removed and not followed. Hard links were not tried. Nothing was found.
+**Attacked.** On real processes the folder with a link was refused, and the desk that stays was intact. By reading, a link further down is removed and not followed. Hard links were not tried, and [a later tester found that they erase](bug-recover-follows-hard-links.md).

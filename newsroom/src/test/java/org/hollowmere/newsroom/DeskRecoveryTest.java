@@ -30,12 +30,14 @@ import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.node.problem.Problem;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A desk that is lost, copied or damaged. */
@@ -67,6 +69,36 @@ class DeskRecoveryTest {
             }
             assertThat(newsroom.sync(ada)).contains(Text.of("warning_foreign_keys"));
             assertThat(FakeNewsroom.texts(ada)).hasSize(3);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CHAIN, 77", "PREKEY, 14"})
+    void soDoesOneThatIsMadeAfterKeysWereDamaged(String kind, int days, @TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = withDamaged(kind, newsroom, root);
+            Backup.write(ada, root.resolve("backup"));
+            newsroom.network.daysAhead = days;
+            newsroom.sync(ada);
+            newsroom.send(newsroom.newSource(), "later");
+
+            Backup.restore(root.resolve("backup"), root.resolve("restored"));
+            JournalistStore restored = newsroom.unlock(root.resolve("restored"));
+            newsroom.sync(restored);
+            assertThat(FakeNewsroom.texts(restored)).containsExactly("later");
+        }
+    }
+
+    @Test
+    void aCheckThatReplacesADamagedChainLeavesAWarningForTheNextPerson(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = withDamaged("CHAIN", newsroom, root);
+            newsroom.network.daysAhead = 7;
+            newsroom.connect(ada).sync();
+            ada.close();
+
+            assertThat(newsroom.unlock(root.resolve("Ada")).warnings().texts())
+                    .containsExactly(Text.of("warning_new_chain"));
         }
     }
 
@@ -381,6 +413,47 @@ class DeskRecoveryTest {
     }
 
     @Test
+    void soAreTheirOwnFilesAmongItsAttachments(@TempDir Path root) throws Exception {
+        Path saved = Files.createDirectories(root.resolve("Ada/attachments/saved"));
+        List<Path> own = List.of(saved.resolve("notes.txt"), saved.resolveSibling("ledger.pdf"));
+        for (Path file : own) Files.writeString(file, "mine");
+        Path leftByARestore = Files.createFile(saved.resolveSibling("0".repeat(64) + ".part.draft"));
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+        }
+        assertThat(own).allSatisfy(file -> assertThat(file).hasContent("mine"));
+        assertThat(leftByARestore).doesNotExist();
+    }
+
+    @Test
+    void aBackupThatFailsLeavesNoCopyOfTheDesk(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            // It cannot be read, and comes after the vault.
+            Files.createDirectory(root.resolve("Ada/attachments").resolve("0".repeat(64)));
+            Path stick = Files.createDirectory(root.resolve("stick"));
+            assertThatThrownBy(() -> Backup.write(ada, stick.resolve("backup"))).isInstanceOf(Problem.class);
+            assertThat(stick).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void aRestoreThatCannotWriteNamesTheFolderAndLeavesNoDraft(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            String name = "attachments/" + "0".repeat(64);
+            Files.createFile(root.resolve("Ada").resolve(name));
+            Backup.write(ada, root.resolve("backup"));
+            Path folder = root.resolve("new");
+            Path inTheWay = Files.createDirectories(folder.resolve(name));
+
+            assertThatThrownBy(() -> Backup.restore(root.resolve("backup"), folder))
+                    .hasMessageStartingWith("Cannot use " + folder + ":");
+            assertThat(Path.of(inTheWay + ".draft")).doesNotExist();
+        }
+    }
+
+    @Test
     void noBackupIsWrittenUnderANameThatTheDeskMayUse(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -401,6 +474,14 @@ class DeskRecoveryTest {
                     .invite(List.of());
             assertThatThrownBy(() -> ada.follow(other)).hasMessageStartingWith(Text.of("problem_other_newsroom"));
         }
+    }
+
+    private static JournalistStore withDamaged(String kind, FakeNewsroom newsroom, Path root) throws Exception {
+        newsroom.hire("Ada").close();
+        newsroom.admin.renew(90, 30);
+        newsroom.publish();
+        change(root.resolve("Ada/desk.db"), "UPDATE records SET value = substr(value, 2) WHERE kind = '" + kind + "'");
+        return newsroom.unlock(root.resolve("Ada"));
     }
 
     private static JournalistStore backUpAndRestore(FakeNewsroom newsroom, JournalistStore desk, Path root)

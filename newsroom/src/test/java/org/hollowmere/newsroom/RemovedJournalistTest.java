@@ -287,6 +287,20 @@ class RemovedJournalistTest {
     }
 
     @Test
+    void norDoesAHardLink(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ben").close();
+            newsroom.hire("Ada").close();
+            byte[] desk = Files.readAllBytes(root.resolve("Ada/desk.db"));
+            Files.createLink(root.resolve("Ben/desk.db.scratch-for-backup"), root.resolve("Ada/desk.db"));
+
+            assertThatThrownBy(() -> JournalistStore.unlockFormer(root.resolve("Ben"), "a wrong passphrase"))
+                    .hasMessageStartingWith(Text.of("problem_desk_has_link", root.resolve("Ben")));
+            assertThat(root.resolve("Ada/desk.db")).hasBinaryContent(desk);
+        }
+    }
+
+    @Test
     void aRecoveryWhileAHostIsDownIsNotCalledComplete(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ben = newsroom.hire("Ben");

@@ -42,6 +42,9 @@ public final class AttachmentStore {
 
     static final Pattern NAMES = Pattern.compile("[0-9a-f]{64}(\\" + PARTIAL + "|\\" + DAMAGED + ")?");
 
+    /** With the drafts of a restore. People may keep files of their own in the folder, and no other is erased. */
+    private static final Pattern OWN_NAMES = Pattern.compile(NAMES + "(\\.draft)?");
+
     /** Downloads leave this much of the disk free, so that a stranger's files cannot crowd out letters. */
     private static final long DISK_TO_SPARE = 256 << 20;
 
@@ -222,7 +225,7 @@ public final class AttachmentStore {
     }
 
     void deleteAllBut(List<FilesLink> kept) throws IOException {
-        delete(_ -> true, kept);
+        delete(file -> OWN_NAMES.matcher(String.valueOf(file.getFileName())).matches(), kept);
     }
 
     void delete(List<FilesLink> doomed, List<FilesLink> kept) throws IOException {

@@ -107,7 +107,9 @@ public final class JournalistStore implements AutoCloseable {
     public static JournalistStore unlockFormer(Path folder, String passphrase) throws Problem {
         checkExists(folder);
         try (var files = Files.list(folder)) {
-            if (files.anyMatch(Files::isSymbolicLink)) throw Text.problem("desk_has_link", folder);
+            for (Path file : files.toList()) {
+                if (isLink(file)) throw Text.problem("desk_has_link", folder);
+            }
         } catch (IOException e) {
             throw diskProblem(folder, e);
         }
@@ -271,6 +273,11 @@ public final class JournalistStore implements AutoCloseable {
     static Problem diskProblem(Path folder, IOException failure) {
         if (failure instanceof Database.OtherVersion) return Text.problem("other_version", folder);
         return Text.problem("desk_disk", folder, Problem.describe(failure));
+    }
+
+    private static boolean isLink(Path file) throws IOException {
+        return Files.isSymbolicLink(file)
+                || (Files.isRegularFile(file) && (int) Files.getAttribute(file, "unix:nlink") > 1);
     }
 
     private static void closeQuietly(Closeable part) {

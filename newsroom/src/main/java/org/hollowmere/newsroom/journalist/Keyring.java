@@ -75,6 +75,9 @@ final class Keyring {
     private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
     private Chain chain;
 
+    /** Whether the stored chain is damaged, and the one in memory was drawn in its place. */
+    private boolean chainIsNew;
+
     Keyring(Vault vault, StoredWarnings warnings) throws IOException {
         this.vault = vault;
         this.warnings = warnings;
@@ -82,8 +85,9 @@ final class Keyring {
             Entry entry = Entry.read(record);
             entries.put(entry.week, entry);
         });
-        chain = vault.get(Vault.Kind.CHAIN, null, Chain::read)
-                .orElseGet(() -> new Chain(randomSeed(), entries.isEmpty() ? 0 : entries.lastKey() + 1));
+        Optional<Chain> stored = vault.get(Vault.Kind.CHAIN, null, Chain::read);
+        chainIsNew = stored.isEmpty();
+        chain = stored.orElseGet(() -> new Chain(randomSeed(), entries.isEmpty() ? 0 : entries.lastKey() + 1));
     }
 
     /** A new desk's first chain key, which must be there before any backup is made. */
@@ -146,6 +150,16 @@ final class Keyring {
         return prekeys;
     }
 
+    /** Call this before a backup, which would lack whatever was drawn afterwards in place of a lost key. */
+    synchronized void replaceLostKeys(int today) throws IOException {
+        if (chainIsNew) vault.put(Vault.Kind.CHAIN, null, chain::write);
+        chainIsNew = false;
+        for (int week = Days.week(today); week < chain.week; week++) {
+            // The next check adds the roster's retention, before it erases anything.
+            if (!entries.containsKey(week)) keep(new Entry(randomSeed(), week, (week + 1) * Days.PER_WEEK));
+        }
+    }
+
     /** For a desk that publishes no more. If it comes from a backup, the lost copy has published later keys. */
     synchronized void catchUp(Roster roster, Today today) throws IOException {
         makeKeysBefore(Days.week(today.network()) + WeeklyPrekey.WEEKS_AHEAD, roster, today);
@@ -168,11 +182,13 @@ final class Keyring {
             if (step.week >= oldest) made.add(new Entry(step.prekey(), step.week, eraseOn(roster, step.week)));
         }
         Chain next = step;
+        if (chainIsNew) warnings.raise(StoredWarnings.Topic.NEW_CHAIN);
         vault.transaction(() -> {
             for (Entry entry : made) vault.put(Vault.Kind.PREKEY, entry.seed, entry::write);
             vault.put(Vault.Kind.CHAIN, null, next::write);
         });
         chain = next;
+        chainIsNew = false;
         made.forEach(entry -> entries.put(entry.week, entry));
     }
 

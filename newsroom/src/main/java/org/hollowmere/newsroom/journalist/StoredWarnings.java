@@ -23,6 +23,7 @@ public final class StoredWarnings {
     enum Topic {
         MAY_HAVE_LOST,
         FOREIGN_KEYS,
+        NEW_CHAIN,
         UNOPENED,
         NEVER_CONFIRMED,
         REPLY_NOT_KEPT,

@@ -1,0 +1,15 @@
+# A backup that failed left a copy of the desk
+
+    Findings: new
+    Status: fixed
+    Test: DeskRecoveryTest
+
+**How it showed.** Found by a tester of the operator's tools, on real processes, 2 times of 2. `desk backup` failed on a full disk, and left `FILE.draft` there unannounced. It kept the disk full, and with the passphrase it showed a tip that was deleted later.
+A restore onto a full disk also left its draft, and blamed the backup's file.
+
+**Cause.** Neither removed its draft after a failure, and one handler took the errors of both paths.
+
+**Fix.** A backup that fails overwrites and removes its draft. A restore removes its drafts, and names the folder that it could not write. `aBackupThatFailsLeavesNoCopyOfTheDesk` and `aRestoreThatCannotWriteNamesTheFolderAndLeavesNoDraft` fail without that.
+The tester's full disk is now left empty. The restore was not run again on a full disk.
+
+**Cost.** None. A backup that is killed still leaves its draft, since nothing then runs to remove it.
