@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -26,6 +27,7 @@ import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.sqlite.RollbackJournal;
 import org.hollowmere.node.store.DataDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +77,33 @@ class MailboxesTest {
 
         try (var restarted = new MailStore(Files.copy(file, afterACrash.resolve("box.db")), QUOTA)) {
             assertThat(restarted.read(0)).hasSize(1);
+        }
+    }
+
+    @Test
+    void aSmallMailboxComesOnlineWhileALargeOneIsStillLoading() throws Exception {
+        new MailStore(file, QUOTA).close();
+        Path archive = daemon.directory().mailFile("archive");
+        daemon.directory().destinationKeys("archive");
+        try (var store = new MailStore(archive, QUOTA)) {
+            store.store(List.of(arrival(0, "x".repeat(100_000))), 0);
+        }
+        // Opening a pipe takes until its other end is opened, and so stands for a slow disk.
+        Path pipe = RollbackJournal.of(archive);
+        Files.delete(pipe);
+        Run.tool("mkfifo", pipe);
+
+        restoreNow();
+
+        try {
+            Run.await(
+                    "the small one",
+                    () -> daemon.loop().submit(mailboxes::names).get().equals(List.of("box")));
+            assertThat(deleteNow()).as("the thread for the disk is free").isTrue();
+        } finally {
+            try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+                Files.delete(pipe);
+            }
         }
     }
 
@@ -333,6 +362,13 @@ class MailboxesTest {
                     }
                 })
                 .get();
+    }
+
+    private boolean deleteNow() throws Exception {
+        var deleted = new CompletableFuture<Boolean>();
+        daemon.loop()
+                .execute(() -> mailboxes.delete("box", () -> deleted.complete(true), deleted::completeExceptionally));
+        return deleted.get();
     }
 
     private Mailbox openNow() throws Exception {
