@@ -12,6 +12,7 @@ With the file out of the page cache, on a busy machine, the host was online 28 s
 **What was done.** Those two no longer repeat the check after a start, unless something has expired. The host then caught up 2 s after it was online: at 43 s and 27 s, on a machine that was busier still. Each figure is from one run.
 
 **What remains.** The time still grows with the file, so a slower disk misses 45 s, and so may a start at which something has expired. The two daily checks hold up requests too, by these figures for over 10 s each.
-A lower `--newsroom-quota-mib` bounds it, and the other hosts answer meanwhile. `itOpensBeforeItsWholeFileHasBeenRead` is expected to fail.
+A lower `--newsroom-quota-mib` bounds it, and the other hosts answer meanwhile. By reading, the host opens before its router's loop starts, so that router's mailboxes and sites wait too. `itOpensBeforeItsWholeFileHasBeenRead` is expected to fail.
 
-**A cure that has not been built.** The host could serve reads, which verify themselves, during a check on a second connection, and refuse writes until that ends. It could vouch for nothing until then, as a damaged index may hide mail. See [the same for mailboxes](bug-large-mailbox-starts-late.md).
+**A cure that has not been built.** The host could serve reads, which verify themselves, during a check on a second connection, and refuse writes until that ends. It could vouch for nothing until then, as a damaged index may hide mail. Nor could it list its log, since a desk's cursor would pass a hidden row. So it would pass the test, and neither take a tip nor show one.
+See [the same for mailboxes](bug-large-mailbox-starts-late.md).

@@ -10,8 +10,17 @@
 
 **What was done.** The file is read from start to end before the check. The same case then took 23 s and 13 s, on a busy machine. No unit test shows this, since it is a matter of the disk's speed.
 
-**What remains.** The time still grows with the file. By calculation, a file of that size misses 45 s on a disk slower than about 120 MB/s, or with less free memory than its own size; there the extra pass only costs time. A router's mailboxes load one after another, so small ones wait too. A lower `--mail-quota-mib` bounds it. `aLargeMailboxTakesMailBeforeItsWholeFileHasBeenRead` is expected to fail.
+**What remains.** The time still grows with the file. By calculation, a file of that size misses 45 s on a disk slower than about 120 MB/s, or with less free memory than its own size; there the extra pass only costs time. [Smaller mailboxes no longer wait for it](bug-small-mailbox-waits-for-large.md), but larger ones do, and so does one that is opened meanwhile. Its first message starts a sweep of its keys, which holds up all of them.
+A lower `--mail-quota-mib` bounds it. `aLargeMailboxTakesMailBeforeItsWholeFileHasBeenRead` is expected to fail.
 
 **A cure that has not been built.** Going online before the check would write to a file that may be damaged, and could miss a key in a damaged page. New mail would have to wait in a second file until the check ends.
 By reading, that file would need its own keys, quota, erasure and detection of copies, a merge that is safe against crashes and a full disk, and a place in every backup. Each is a new way to lose confirmed mail, where this bug loses none.
 Checking later is not enough either: the count of the keys, their sweep and the first scrub each read most of the file on the mailboxes' one thread.
+
+**Two more that were not built,** judged by reading.
+
+- Keeping the pages' checksums on the disk would let a start trust its last check. They are known only after a commit, so they need a second file, and one more sync for each commit to outlast a power cut.
+  Saving them only at an orderly stop would pass the test, and cure no crash.
+- Checking only the pages that a transaction changes misses a free list that names a page in use.
+
+Both would confirm mail into a file that the later check may condemn, and whose owner is then told to replace it with a backup. Today such a file confirms nothing.

@@ -36,3 +36,5 @@ Having new streams accept nothing meanwhile was not built: all that had waited w
 Restarts [among overloaded relays](bug-restart-among-overloaded-relays.md) are no slower (simulated, nine draws): 23 to 113 s, and before from 58 s to never.
 
 **Tests.** `theQueueThatARushHasLeftIsServedWhileNewStreamsKeepComing` and `soIsOneThatNeedsMostOfItsMessagesTime` fail without the cure. `moreNewStreamsThanTheLineCarriesDoNotAllTimeOut` fails without the free passes.
+
+**Rerun.** The run on narrow lines, once, on three cores of a busy machine: every row was kept, and 12 of 2,479 messages failed. That shows little, since the bug showed in one run of six.

@@ -80,7 +80,7 @@ public final class Daemon implements AutoCloseable {
         LocalMemory memory = LocalMemory.of(Runtime.getRuntime().maxMemory());
         var arrivals = new Budget(memory.arrivals());
         mailboxes = new Mailboxes(loop, directory, (long) settings.mailQuotaMib() << 20, arrivals);
-        // After a failed start too, its thread must end before the lock is given up.
+        // After a failed start too, its threads must end before the lock is given up.
         parts.push(() -> mailboxes.close(STOP_TIMEOUT));
         mailboxes.restore();
         Sites sites = Apps.start(settings.apps(), role.maxAddresses(), loop, directory, memory, crypto);
