@@ -14,6 +14,11 @@ import org.hollowmere.core.tunnel.cell.Lease;
 public record LeaseSet(long version, long incarnation, long startedBy, PreKey preKey, List<Lease> leases) {
     public static final int MAX_LEASES = 16;
 
+    /** Whether the owner says that it started after that time. One that has run for long gives no time of its own. */
+    public boolean startedAfter(long time) {
+        return startedBy < version && startedBy > time;
+    }
+
     /** Whether the owner limits new streams, or may have to at any moment since it can add no more leases. */
     public boolean isBusy() {
         return preKey.effort() > 0 || preKey.share() < PreKey.FULL_SHARE || leases.size() == MAX_LEASES;

@@ -5,7 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.hollowmere.core.crypto.Address;
 
-/** The streams that wait to send an ACK, a probe or an END. Peers take turns, however many streams each has. */
+/** Streams that wait to send one short thing, such as an ACK. Peers take turns, however many streams each has. */
 final class AnswerQueue {
     private final LinkedHashMap<Address, SequencedSet<StreamSender>> byPeer = new LinkedHashMap<>(2);
 
@@ -16,6 +16,12 @@ final class AnswerQueue {
     /** One that is already queued keeps its position. */
     void add(StreamSender stream) {
         streamsTo(stream.peer()).add(stream);
+    }
+
+    /** Ahead of its peer's other streams, but not of other peers. One that is already queued keeps its position. */
+    void addAheadOfSiblings(StreamSender stream) {
+        SequencedSet<StreamSender> streams = streamsTo(stream.peer());
+        if (!streams.contains(stream)) streams.addFirst(stream);
     }
 
     /** Gives a stream back the turn that it could not use. */

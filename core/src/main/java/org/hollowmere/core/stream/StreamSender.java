@@ -41,6 +41,9 @@ final class StreamSender {
     /** Longer than the pause between two retries, each of which may bring a report. */
     private static final long GATEWAY_QUEUE_MEMORY_MILLIS = 10_000;
 
+    /** The 45 s of promise 4, and time to make up for a miss. */
+    private static final long JUST_STARTED_MILLIS = 60_000;
+
     // The memory that a peer can make a stream keep, in bytes.
     private static final int ROUTE_WEIGHT = 400;
     private static final int RECORD_WEIGHT = 100;
@@ -81,6 +84,7 @@ final class StreamSender {
     private int replyLeasesCounter = -1;
 
     private boolean heardFromPeer;
+    private boolean peerJustStarted;
     private boolean fragmentsStranded;
     private boolean owesEnd;
     private long gatewayQueueAt = Long.MIN_VALUE;
@@ -184,6 +188,7 @@ final class StreamSender {
     }
 
     void onLookedUp(LeaseSet found) {
+        peerJustStarted = found.startedAfter(env.time().now() - JUST_STARTED_MILLIS);
         // The selector draws a random subset, so the same version can yield leases that only appear new.
         boolean newer = refresh.onLookedUp(found, env.now());
         // If the peer has added leases, an unanswered session init is probably queued at one of its old gateways.
@@ -336,6 +341,7 @@ final class StreamSender {
         probeTimer.onTimeout(quiet, !sendBuffer.isEmpty(), lossDetector.timeoutMillis());
         if (isAnswerDue()) scheduler.requestAnswer(this);
         if (hasData()) scheduler.request(this, flow());
+        if (env.load().isOverloaded() && isUrgent()) scheduler.requestUrgently(this);
     }
 
     long nextTimeout() {
@@ -362,6 +368,11 @@ final class StreamSender {
         send(route, pendingAcks.current(env.now()), List.of(), Need.ROOM);
         owner.rearm();
         return Progress.SENT;
+    }
+
+    /** Sends its first datagram, unless that has gone in its ordinary turn. */
+    Progress sendUrgent() {
+        return isUrgent() ? sendFragments() : Progress.IDLE;
     }
 
     /** Sends one datagram of fragments, with any hedged copy, session init and reply leases. */
@@ -433,6 +444,11 @@ final class StreamSender {
         fragmentsStranded = route == null && routes.obstacle() == RouteSelector.Obstacle.NO_LEASE;
         if (fragmentsStranded) routes.requestTunnelIfRuledOut();
         return route;
+    }
+
+    /** Whether it has yet to send anything to a peer that has just started. */
+    private boolean isUrgent() {
+        return peerJustStarted && !mayBeKnownToPeer() && hasData();
     }
 
     private boolean isAnswerDue() {

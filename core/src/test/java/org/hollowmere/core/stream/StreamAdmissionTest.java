@@ -52,6 +52,24 @@ class StreamAdmissionTest {
     }
 
     @Test
+    void underOverloadAPeerThatHasJustStartedDoesNotWaitForARoundOfAllOthers() {
+        alice.uplinkDatagrams = 10;
+        for (int i = 0; i < 60; i++) alice.app().send(connect(world.destination().address), 3_000);
+        world.run(2_000);
+        CongestionState load = alice.tunnels().load();
+        load.onRequestsFailed();
+        load.setQueueDelays(2_000, 2_000, 2_000, 2_000);
+        load.onQueueOfOthers(true, 2_000);
+        load.onQueueOfOthers(false, 2_000);
+        bob.statesItsStart = true;
+        bob.restart();
+
+        Letter letter = alice.app().send(connect(bob.address), 100);
+        world.run(10_000);
+        assertThat(letter.delivered).isTrue();
+    }
+
+    @Test
     void aStandingQueueOfAcknowledgementsDoesNotShutMessagesOut() {
         alice.uplinkDatagrams = 30;
         for (int i = 0; i < 500; i++) carol.app().send(carol.app().connect(alice.address), 100);

@@ -28,6 +28,9 @@ final class FakeDestination implements NetworkTime, Resolver {
     boolean synchronised = true;
     boolean mute;
     boolean published = true;
+    /** Its versions are then times, as a real publisher's are, so that peers can see that it has just started. */
+    boolean statesItsStart;
+
     double uplinkDatagrams = 100_000;
     double gatewayDatagrams = 100_000;
     /** How long the application takes to acknowledge; negative for never. */
@@ -195,6 +198,7 @@ final class FakeDestination implements NetworkTime, Resolver {
     private void publish() {
         long version =
                 publications.isEmpty() ? 1 : publications.lastEntry().getValue().version() + 1;
+        if (statesItsStart) version = Math.max(version, startedAt + 1_000);
         var leases = tunnels().ins.stream().map(Tunnel.Inbound::lease).toList();
         PreKey key = life().keys.current();
         key = new PreKey(key.agreementPublic(), key.kemPublic(), key.effort(), Math.min(share, key.share()));

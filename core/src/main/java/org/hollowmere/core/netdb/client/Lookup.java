@@ -128,6 +128,7 @@ final class Lookup {
     void stop() {
         over = true;
         timer.cancel();
+        tunnelRpc.onEnded(this);
     }
 
     private void askAgain() {
@@ -143,7 +144,7 @@ final class Lookup {
             count += hedges;
         }
         long timeout = 0;
-        for (int i = 0; i < count && (rounds == 0 ? tunnelRpc.mayAsk() : tunnelRpc.mayRetry()); i++) {
+        for (int i = 0; i < count && tunnelRpc.mayLookUp(this, rounds > 0); i++) {
             // Under overload many lookups of a popular key get this far, so half of the requests still go to cache
             // nodes.
             boolean throughCacheNode = hasCacheNodes() && (rounds < ROUNDS_THROUGH_CACHE_NODES || i % 2 == 1);
@@ -253,7 +254,7 @@ final class Lookup {
 
     /** Asks only floodfills not yet asked, so that UNSURE replies cannot cause a tight loop. */
     private void askOthersAtOnce() {
-        while (wantsAnotherAnswer() && tunnelRpc.mayRetry()) {
+        while (wantsAnotherAnswer() && tunnelRpc.mayLookUp(this, true)) {
             if (ask(false, false) == 0) return;
         }
     }
@@ -283,6 +284,7 @@ final class Lookup {
     }
 
     private void giveUp() {
+        if (asks > 0) tunnelRpc.onRequestsFailed();
         fail(asks == 0 ? LookupClient.Failure.NOT_READY : LookupClient.Failure.TIMEOUT);
     }
 

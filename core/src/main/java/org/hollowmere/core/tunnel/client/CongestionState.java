@@ -9,6 +9,7 @@ import org.hollowmere.core.time.Timers;
 /**
  * A destination's view of congestion on its own tunnels, and the three controls that it drives. Bulk transfers slow
  * down at once, which is enough if they are the cause. Retries are limited by a budget. New streams are limited last.
+ * If all that is not enough, the destination is {@linkplain #isOverloaded overloaded}.
  */
 public final class CongestionState {
     /** A stream's later messages wait behind a long one, so even that should take only seconds. */
@@ -34,6 +35,7 @@ public final class CongestionState {
     private final RateController bulk;
     private final RetryBudget retries;
     private final StreamRateLimiter newStreams;
+    private final OverloadDetector overload;
     private long queueDelay;
     private boolean mostHaveQueue;
     private long failedAt;
@@ -47,6 +49,7 @@ public final class CongestionState {
         this.bulk = new RateController(timers, MIN_BULK_RATE, FIRST_BULK_RATE, TRANSFER_DOUBLING_MILLIS);
         this.retries = new RetryBudget(timers);
         this.newStreams = new StreamRateLimiter(timers);
+        this.overload = new OverloadDetector(timers);
     }
 
     /** The standing queue that at least half of the tunnels report, or 0. So no one relay decides it. */
@@ -57,6 +60,14 @@ public final class CongestionState {
     /** Whether to stop hedging, and to retransmit less eagerly. */
     public boolean isCongested() {
         return queueDelay > 0 || retries.isHalfSpent();
+    }
+
+    /**
+     * Whether its relays carry little more than they have reserved. Outbound tunnels then keep to about that, so that the
+     * queue stands here, where what a restart needs can go first.
+     */
+    public boolean isOverloaded() {
+        return overload.isOverloaded();
     }
 
     /** A tunnel was lost, or a datagram went unanswered. */
@@ -134,6 +145,16 @@ public final class CongestionState {
         transfers.onCongestion(delay);
         bulk.onCongestion(delay);
         newStreams.onCongestion(mostHaveQueue);
+    }
+
+    /** A relay has reported a queue in a tunnel that carries too little to be its cause. */
+    public void onQueueOfOthers(boolean inbound, long queueMillis) {
+        overload.onQueue(inbound, Math.min(queueMillis, queueDelay));
+    }
+
+    /** A whole lookup has timed out, or a round of a publication has had no answer at all. */
+    public void onRequestsFailed() {
+        overload.onRequestsFailed();
     }
 
     /** Whether congestion has been widespread in the last half minute or so. */

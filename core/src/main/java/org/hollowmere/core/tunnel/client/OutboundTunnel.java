@@ -43,6 +43,7 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
     private final CoDel queue = new CoDel();
     private final RecentTargets recentTargets = new RecentTargets();
     private final SlowStart slowStart;
+    private final OverloadPacer overloadPacer;
     private final Timer paced;
     private long linkDelayedAt = Long.MIN_VALUE / 2;
     private boolean roomAwaited;
@@ -58,6 +59,7 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
 
         packer = new CellPacker(env.timers(), sender, CellFormat.OUTWARD, this::emit);
         slowStart = new SlowStart(timers, circuit.rateClass);
+        overloadPacer = new OverloadPacer(timers, circuit.rateClass);
         paced = timers.timer(this::offerRoom);
         // Otherwise each replacement would fill the same relays again, with its whole first window.
         if (pool.areRelaysJammed()) slowStart.restart(0);
@@ -68,6 +70,7 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
         // No gateway gives out this id. The datagram would be posted as a request, and its NACK blame a floodfill.
         if (to.id() == DeliveryInstruction.TO_FLOODFILL) return;
         add(new DeliveryInstruction(to.gateway(), to.id(), datagram), tag);
+        if (pool.load().isOverloaded()) overloadPacer.onSent(datagram.length);
         slowStart.onSent(datagram.length);
         wakeAfterPacing();
     }
@@ -100,6 +103,11 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
         return waitMillis() >= JAMMED_MILLIS;
     }
 
+    @Override
+    public double headroom() {
+        return overloadPacer.headroom();
+    }
+
     private void add(DeliveryInstruction delivery, TraceTag tag) {
         // The rule that promise 2 rests on. Callers choose their tunnel by it; this is the last line of defence.
         if (hasInnerHop(delivery.to()))
@@ -120,12 +128,18 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
     /** A queue for our own link needs no pacing: the tunnel has no room while it lasts, and has when it ends. */
     @Override
     void onCongestion(long queueMillis, Contact hop) {
-        if (queueMillis >= JAMMED_MILLIS && timers.now() - linkDelayedAt > queueMillis) {
+        if (isAtRelay(queueMillis)) overloadPacer.onQueue(queueMillis);
+        if (queueMillis >= JAMMED_MILLIS && isAtRelay(queueMillis)) {
             slowStart.restart(queueMillis);
             wakeAfterPacing();
             pool.onJammedRelay();
         }
         super.onCongestion(queueMillis, hop);
+    }
+
+    @Override
+    boolean isAtRelay(long queueMillis) {
+        return timers.now() - linkDelayedAt > queueMillis;
     }
 
     @Override
@@ -148,11 +162,15 @@ final class OutboundTunnel extends OwnedTunnel implements Tunnel.Outbound, CellS
 
     /** Queued datagrams cannot be withdrawn or reordered, so the tunnel takes no more while cells are delayed. */
     private boolean hasRoomBelow(int cells) {
-        return packer.cellsWaiting() < cells && waitMillis() < CoDel.TARGET_MILLIS && slowStart.delayMillis() == 0;
+        return packer.cellsWaiting() < cells && waitMillis() < CoDel.TARGET_MILLIS && pacingDelayMillis() == 0;
     }
 
     private void wakeAfterPacing() {
-        if (slowStart.delayMillis() > 0) paced.after(slowStart.delayMillis());
+        if (pacingDelayMillis() > 0) paced.after(pacingDelayMillis());
+    }
+
+    private long pacingDelayMillis() {
+        return Math.max(slowStart.delayMillis(), overloadPacer.delayMillis());
     }
 
     private long waitMillis() {

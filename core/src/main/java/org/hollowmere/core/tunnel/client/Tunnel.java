@@ -53,6 +53,14 @@ public interface Tunnel {
         /** Whether its queue is so long that even datagrams which ignore {@link #hasRoom} should not be sent. */
         boolean isJammed();
 
+        /**
+         * Under overload, how many times the least rate of lookups it may bear. That is 1 after a queue, and doubles with
+         * time.
+         */
+        default double headroom() {
+            return 1;
+        }
+
         /** Whether {@code router} is the first hop, the one that knows who we are. */
         boolean hasGuard(Contact router);
 

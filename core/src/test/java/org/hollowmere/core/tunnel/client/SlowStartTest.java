@@ -41,6 +41,35 @@ class SlowStartTest {
         assertThat(sent).isPositive();
     }
 
+    @Test
+    void underOverloadATunnelWithAQueueKeepsToItsReservation() {
+        overload();
+        int sent = 0;
+        for (int second = 0; second < 20; second++) {
+            report(400);
+            sent += datagramsSentIn(1_000);
+        }
+
+        assertThat(sent).isBetween(8, 12);
+    }
+
+    @Test
+    void butASoundOneIsSoonFree() {
+        overload();
+        datagramsSentIn(20_000);
+
+        assertThat(datagramsSentIn(1_000)).isGreaterThan(30);
+        assertThat(owner.pool.load().isOverloaded()).isTrue();
+    }
+
+    private void overload() {
+        CongestionState load = owner.pool.load();
+        load.onRequestsFailed();
+        load.setQueueDelays(2_000, 2_000, 2_000, 2_000);
+        load.onQueueOfOthers(true, 2_000);
+        load.onQueueOfOthers(false, 2_000);
+    }
+
     private void report(long queueMillis) {
         out.onNotice(Notice.congested(queueMillis), out.circuit.hops.get(1));
     }
