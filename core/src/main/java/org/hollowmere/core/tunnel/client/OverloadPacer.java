@@ -38,6 +38,7 @@ final class OverloadPacer {
     /** The rate does not grow with time alone, or an idle tunnel would take a whole backlog at once. */
     void onSent(int bytes) {
         nextAt = Math.max(nextAt, timers.now()) + (long) (bytes / bytesPerMilli);
+        nextAt = Math.min(nextAt, timers.now() + SlowStart.MAX_DELAY_MILLIS);
         if (timers.now() > heldUntil) bytesPerMilli += bytes / GROWTH_MILLIS;
     }
 

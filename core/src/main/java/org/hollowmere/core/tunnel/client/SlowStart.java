@@ -12,6 +12,12 @@ import org.hollowmere.core.tunnel.cell.RateClass;
  * seconds. Lookups and publications cannot overtake data there. Pacing keeps the data in its streams, where they can.
  */
 final class SlowStart {
+    /**
+     * The longest that a tunnel waits for what it has sent. ENDs do not wait for room, so a crowd of streams that end
+     * together would otherwise stop it for minutes.
+     */
+    static final long MAX_DELAY_MILLIS = 8_000;
+
     private static final long MAX_PAUSE_MILLIS = 2_000;
     private static final int FIRST_RATE_IN_RESERVATIONS = 3;
     private static final long DOUBLING_MILLIS = 1_000;
@@ -42,6 +48,7 @@ final class SlowStart {
         if (now >= endsAt) return;
         double doublings = Math.max(0, DOUBLINGS - (endsAt - now) / (double) DOUBLING_MILLIS);
         nextAt = Math.max(nextAt, now) + (long) (bytes / (firstBytesPerMilli * StrictMath.pow(2, doublings)));
+        nextAt = Math.min(nextAt, now + MAX_DELAY_MILLIS);
     }
 
     /** How long more data must wait. */

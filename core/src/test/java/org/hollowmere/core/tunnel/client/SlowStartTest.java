@@ -62,6 +62,27 @@ class SlowStartTest {
         assertThat(owner.pool.load().isOverloaded()).isTrue();
     }
 
+    @Test
+    void aCrowdOfEndsDoesNotStopAnOverloadedTunnelForLong() {
+        overload();
+        sendEndsOfManyStreams();
+
+        assertThat(datagramsSentIn(9_000)).isPositive();
+    }
+
+    @Test
+    void norOneThatIsStartingSlowly() {
+        report(1_000);
+        sendEndsOfManyStreams();
+
+        assertThat(datagramsSentIn(9_000)).isPositive();
+    }
+
+    /** An END does not wait for room. */
+    private void sendEndsOfManyStreams() {
+        for (int i = 0; i < 300; i++) send(100);
+    }
+
     private void overload() {
         CongestionState load = owner.pool.load();
         load.onRequestsFailed();
@@ -75,17 +96,21 @@ class SlowStartTest {
     }
 
     private int datagramsSentIn(long millis) {
+        int sent = 0;
+        for (long end = network.now() + millis; network.now() < end; network.run(10)) {
+            if (!out.hasRoom()) continue;
+            send(CellFormat.MAX_DATAGRAM);
+            sent++;
+        }
+        return sent;
+    }
+
+    private void send(int bytes) {
         var lease = owner.pool.inbound().stream()
                 .map(Tunnel.Inbound::lease)
                 .filter(each -> !out.hasInnerHop(each.gateway()))
                 .findFirst()
                 .orElseThrow();
-        int sent = 0;
-        for (long end = network.now() + millis; network.now() < end; network.run(10)) {
-            if (!out.hasRoom()) continue;
-            out.send(lease, new byte[CellFormat.MAX_DATAGRAM], TraceTag.of(TraceTag.Purpose.DIRECTORY));
-            sent++;
-        }
-        return sent;
+        out.send(lease, new byte[bytes], TraceTag.of(TraceTag.Purpose.DIRECTORY));
     }
 }
