@@ -113,3 +113,12 @@ Each was reached in the end, and no other promise was broken. Two things are wea
 - The old and the new test both passed a destination that was *never* reached, since adding the cold start to `Long.MAX_VALUE` overflowed. They also passed a run with no timed restart. Both are mended.
 
 Another reader checked that last change. It is stricter: the bound is the same 25 s, nothing is added to the time, and an empty list fails. Without its annotation the test fails on restarts of over 60 s, and not on an empty list.
+
+## With pacing under overload
+
+[Pacing under overload](bug-restart-among-overloaded-relays.md#the-fourth-attempt-is-merged) does not help here, and may cost a second. These are the slowest of 40 addresses in the test's first eight draws with a 25th of a core, where 25 s would pass.
+
+| | s, in order of size |
+| --- | --- |
+| without it, at 1e7b7c09 | 22, 23, 24, 25, 25, 25, 25, 25 |
+| with it | 24, 25, 25, 25, 26, 26, 27, 28 |

@@ -2,10 +2,10 @@
 
     Findings: K1
     Status: open
-    Test: OverloadedRestartTest
+    Test: OverloadedRestartTest, OverloadDetectorTest, SlowStartTest, LookupQueueTest, StreamAdmissionTest
 
-Promise 4 can be missed when the only relays left are narrow and overloaded. A restarted destination was then reached after up to 65 s in simulation, and after 110 s or more with 400 kbit/s lines.
-[The third attempt](#the-third-attempt) brought the usual time down to 35 s, but broke the promise in another plan, and was undone. [The fourth](#the-fourth-attempt) mends that, still misses one time in six, and is not merged.
+Promise 4 can be missed when the only relays left are narrow and overloaded. A restarted destination was at first reached after up to 65 s in simulation, and after 110 s or more with 400 kbit/s lines.
+[The third attempt](#the-third-attempt) brought the usual time down to 35 s, but broke the promise in another plan, and was undone. [The fourth](#the-fourth-attempt) mends that, and [is merged](#the-fourth-attempt-is-merged). It still misses one time in six, with up to 49 s in 24 draws.
 
 **How it shows.** `sim --explore --seed 7001679`, with `warmup_s` from 50 to 58: 3 of 9 runs missed at first. The test uses the same plan with narrower lines and a longer surge, where nearly all missed.
 The plan as it was drawn is not among the regressions, since it would fail them by chance.
@@ -91,7 +91,7 @@ The guess is that one lookup a second is far too few where relays are swamped on
 
 ## The fourth attempt
 
-All simulated. Its code is not merged.
+All simulated.
 
 **Why the third broke `1420`.** There were two causes.
 
@@ -124,7 +124,41 @@ The whole cure's median is 35 s. These sketches of it each had 20 draws, and the
 Meanwhile it changed its leases. In the third, a first message arrived after 35 s, but the publication took 46 s to be acknowledged, and some receipts were lost.
 In two draws with two lookups a second, lookups were 40 to 48% of all bytes that owners sent, about 60% of them timed out, and the four narrow lines stayed over 80% full.
 
-**Why it is not merged.** It does not cure the bug, and it makes the restarts of `1420` about 8 s slower. `ExplorerTest`, with all regressions, and `LastingOverloadTest` pass unchanged. The whole suite, the fault search and real processes have not been run on it.
-
 **What to try next.** Spend less on dead addresses. A denial takes several replicas' answers within one lookup, which one request a second cannot bring, so probably they are never known to be dead. Denials could be kept from one lookup to the next.
 A relay that sheds load says so in its answer to a build, so a tunnel that is accepted all the same could start at the reservation. Neither was tried.
+
+## The fourth attempt is merged
+
+**What was checked,** with no test's limit, timing, workload or seed changed.
+
+| | result |
+| --- | --- |
+| all tests of `core` and `lab` | pass |
+| `sim --explore --seed 112000000 --seeds 300` | none failed; no restart took over 20 s |
+| the same with `--unlisted` | none failed; one seed had a restart of over 20 s, and none of over 25 |
+| `verify/promises/router/record surge`, on real processes | kept; the slowest of 16 restarts took 11.6 s |
+| 24 draws of the test's plan, `warmup_s` 50 to 73 | the median is 35 s, and four miss, with 46 to 49 s |
+
+**A flaw in it,** found by its second reader, by reading. An END does not wait for room, but was charged to the tunnel's pace. So 300 streams that ended together would stop a tunnel for about a minute, even after the overload.
+`SlowStart` had the same flaw, at a third of the size. Both now wait 8 s at most. Two cases of `SlowStartTest` fail without that. The first search above ran before this change.
+
+**Cost.** The restarts of `1420` are about 8 s slower, and [those of starved routers](bug-many-destinations-restart.md#with-pacing-under-overload) a second or so.
+An overloaded destination makes as little as one request a second for all of its lookups, so more of them time out. A tunnel that waits for its pace is not tested by a loop meanwhile.
+Hostile hops in both directions can now slow short messages, as [the threat model](../docs/threat-model.md) says.
+
+**The test** had nine draws, which would now all pass by chance after one change to the router in five. It has sixty, which begin with the same nine, and the same limit.
+
+**The misses that are left.** Five were traced at the sender: two of the merged code, and three with the first two sketches below.
+
+- **The restarted peer's lookup waits its turn for up to 8.5 s**, and gets one request before it times out. About half of all requests are for dead addresses.
+- **Each new stream tries a lease that another has found dead.** In one draw, six session inits went to it, at about 3 s of a tunnel's pace each, though the lease set had another.
+- **The restarted destination has one lease, and changes it every 6 to 18 s.** A sender needs about as long to look it up and send. In one draw it was too late for three lease sets in a row.
+- In another, five first messages to a lease that stayed good got no answer. Where they or their answers were lost was not traced.
+
+| sketch | draws | miss | median, s | slowest, s |
+| --- | --- | --- | --- | --- |
+| as merged | 24 | 4 | 35 | 49 |
+| lookups with more callers go sooner, and a peer's streams share which leases are dead | 20 | 5 | 35 | 59 |
+| and an overloaded destination keeps its inbound tunnels, whatever their queues | 24 | 4 | 35 | 78 |
+
+Neither helps, so neither was kept. Each removes one way to lose the time, but every step still crosses the same four full lines.

@@ -9,11 +9,14 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class OverloadedRestartTest {
-    /** Each warm-up is another draw. Most miss, so that no change to the router hides the bug by chance. */
+    /**
+     * Each warm-up is another draw. About one in six misses, so it takes this many to keep a change to the router from
+     * hiding the bug by chance. The first miss ends the test.
+     */
     @Test
-    @ExpectedToFail("K1, A7: lookups and first messages wait behind data at overloaded relays")
+    @ExpectedToFail("K1: among overloaded relays, leases can change faster than a sender can find and use them")
     void aRestartAmongOverloadedRelaysTakesUnder45Seconds() throws Exception {
-        for (int warmup = 50; warmup <= 58; warmup++) {
+        for (int warmup = 50; warmup < 110; warmup++) {
             Explorer.Result result = new Explorer(true).run(Scenarios.read("open/7001679", "warmup_s=" + warmup));
             assertThat(result.restarts()).noneMatch(RestartTiming.Timed::isMiss);
         }
