@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
         name = "listen",
         description = {
             "Print the messages that arrive at one of your addresses.",
-            "A sender gets its receipt once its message has been printed. --json keeps binary messages exact."
+            "A sender gets its receipt, or a mailbox erases its copy, once the message has been printed.",
+            "A file is synced first; what a pipe leads to cannot be. --json keeps binary messages exact."
         })
 @SuppressWarnings("NullAway.Init") // picocli fills the fields.
 final class ListenCommand extends ClientCommand {
@@ -58,11 +59,13 @@ final class ListenCommand extends ClientCommand {
             }
             if (!(event instanceof Event.Message message)) continue;
             show(message);
+            output.syncIfFile();
             shown++;
             try {
                 Client.await(router.ack(message.stream(), message.seq()));
             } catch (Refusal e) {
-                output.progress("(The sender will get no receipt: " + e.code() + ".)");
+                String outcome = mailbox ? "The mailbox may show this message again" : "The sender will get no receipt";
+                output.progress("(" + outcome + ": " + e.code() + ".)");
             }
         }
     }

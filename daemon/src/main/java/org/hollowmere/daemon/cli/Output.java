@@ -1,5 +1,9 @@
 package org.hollowmere.daemon.cli;
 
+import java.io.FileDescriptor;
+import java.io.SyncFailedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import org.hollowmere.client.Json;
 import org.hollowmere.node.problem.Problem;
@@ -18,6 +22,17 @@ final class Output {
         else System.out.println(forPeople);
         if (System.out.checkError())
             throw new Problem("Cannot write to standard output.", "Check the file or pipe that it is redirected to.");
+    }
+
+    /** Call before another copy of what was shown is given up. A pipe or a terminal cannot be synced. */
+    void syncIfFile() throws Problem {
+        try {
+            FileDescriptor.out.sync();
+        } catch (SyncFailedException _) {
+            if (Files.isRegularFile(Path.of("/dev/stdout")))
+                throw new Problem(
+                        "Cannot sync standard output to its disk.", "Check the file that it is redirected to.");
+        }
     }
 
     /** Prints an event, but only in the output for programs. */

@@ -210,7 +210,10 @@ final class TipCommand implements Callable<Integer> {
         // journal/bug-source-not-told-of-lost-files.md.
         @Option(
                 names = "--delete",
-                description = "Then delete them from the newsroom's hosts, except any whose files are unsaved.")
+                description = {
+                    "Then delete them from the newsroom's hosts, except any whose files are unsaved.",
+                    "If the output is a file, it is synced first; what a pipe leads to cannot be."
+                })
         boolean delete;
 
         @Option(names = "--to", paramLabel = "FOLDER", description = "Save the replies' files there, unencrypted.")
@@ -254,6 +257,7 @@ final class TipCommand implements Callable<Integer> {
                             reply.afterGap()),
                     Text.of("letter_heading", reply.from(), Text.day(letter.day())) + "\n"
                             + Text.printable(letter.text()).indent(2));
+            if (delete) output.syncIfFile();
         }
     }
 }

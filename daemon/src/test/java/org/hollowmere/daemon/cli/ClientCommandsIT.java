@@ -11,10 +11,12 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.hollowmere.client.SocketPath;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.fixture.UnsyncableOutput;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +78,38 @@ class ClientCommandsIT {
             assertThat(result.exitCode()).isNotZero();
             assertThat(result.out()).contains("\"error\":\"storage\"");
             assertThat(result.err()).contains("The mail is damaged.");
+        }
+    }
+
+    @Test
+    void listenAcknowledgesNothingThatItCannotSyncToItsFile() throws Exception {
+        try (Run listen = UnsyncableOutput.start(Map.of(), "listen", "a", "--mailbox", "--data", data);
+                SocketChannel connection = router.accept()) {
+            var requests = new BufferedReader(Channels.newReader(connection, UTF_8));
+            requests.readLine();
+            say(connection, OPENED + "\n" + MESSAGE.formatted("mail", Long.MAX_VALUE, ""));
+
+            assertThat(requests.lines().filter(line -> line.contains("\"ack\"")).findFirst())
+                    .isEmpty();
+            Run.Result result = listen.finish();
+            assertThat(result.exitCode()).isNotZero();
+            assertThat(result.err()).contains("Cannot sync standard output");
+        }
+    }
+
+    @Test
+    void listenSaysThatAMailboxKeepsAMessageWhoseAckItRefuses() throws Exception {
+        try (Run listen = Run.start("listen", "a", "--mailbox", "--count", 1, "--data", data);
+                SocketChannel connection = router.accept()) {
+            var requests = new BufferedReader(Channels.newReader(connection, UTF_8));
+            requests.readLine();
+            say(connection, OPENED + "\n" + MESSAGE.formatted("mail", Long.MAX_VALUE, ""));
+            assertThat(requests.readLine()).contains("\"ack\"");
+            say(connection, "{'id':1,'ok':false,'error':'storage','hint':'The disk is full.'}");
+
+            assertThat(listen.finish().err())
+                    .contains("may show this message again")
+                    .doesNotContain("no receipt");
         }
     }
 

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.daemon.fixture.Run;
+import org.hollowmere.daemon.fixture.UnsyncableOutput;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,7 @@ class CommandsIT {
                 .singleElement()
                 .matches(result -> result.number("copies") == 2);
         assertNothingReadable(root, phrase);
+        assertNoReplyIsDeletedBeforeItsCopyIsSynced(invitation, phrase);
 
         NEWSROOM.kill(second);
         Disks.wipe(NEWSROOM.router(second).data());
@@ -73,6 +76,18 @@ class CommandsIT {
                         && reply.text("text").equals("needle-reply"));
         assertThat(home).isEmptyDirectory();
         assertATerminalIsAskedBeforeSendingUnchecked(invitation);
+    }
+
+    /** The caller goes on to read the reply. */
+    private static void assertNoReplyIsDeletedBeforeItsCopyIsSynced(Path invitation, String phrase) throws Exception {
+        Object[] command = {
+            "tip", "replies", invitation, "--delete", "--testnet", "--bootstrap", NEWSROOM.file("bootstrap")
+        };
+        try (Run replies = UnsyncableOutput.start(Map.of("HOLLOWMERE_PHRASE", phrase), command)) {
+            Run.Result result = replies.finish();
+            assertThat(result.err()).contains("Cannot sync standard output");
+            assertThat(result.exitCode()).isNotZero();
+        }
     }
 
     /** {@code script} gives the command a terminal, at which nothing is typed. */
