@@ -1,5 +1,6 @@
 package org.hollowmere.lab;
 
+import org.hollowmere.daemon.cli.StrictHelp;
 import org.hollowmere.lab.bench.BenchCommand;
 import org.hollowmere.lab.bench.MergeCommand;
 import org.hollowmere.lab.load.BusyCommand;
@@ -44,6 +45,7 @@ public final class Lab {
     static CommandLine commandLine() {
         return new CommandLine(new Lab())
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(new StrictHelp())
                 .setExecutionExceptionHandler((problem, command, _) -> {
                     if (problem instanceof Problem) {
                         command.getErr().println(problem.getMessage());

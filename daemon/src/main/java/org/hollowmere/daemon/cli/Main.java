@@ -79,6 +79,7 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setDefaultValueProvider(new ConfigDefaults())
+                .setExecutionStrategy(new StrictHelp())
                 .setParameterExceptionHandler(Main::reportBadUsage)
                 .setExecutionExceptionHandler(Main::reportFailure);
     }

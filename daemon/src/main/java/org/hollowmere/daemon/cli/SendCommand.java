@@ -34,7 +34,8 @@ final class SendCommand extends ClientCommand {
             index = "1",
             arity = "0..1",
             paramLabel = "TEXT",
-            description = "The message. Without it, up to 1 MiB is read from standard input.")
+            description =
+                    "The message; put -- before one that may begin with a dash. Without it, up to 1 MiB is read from standard input.")
     private @Nullable String text;
 
     @Option(
