@@ -14,33 +14,36 @@ final class Quota {
 
     private final @Nullable Quota whole;
     private final int maxStreams;
-    private final double shares;
+    private final int maxWidening;
+    private final int maxHeld;
     private int streams;
     private int widening;
     private int heldInFirstWindows;
 
-    private Quota(@Nullable Quota whole, int maxStreams, double shares) {
+    private Quota(@Nullable Quota whole, int maxStreams, int maxWidening, int maxHeld) {
         this.whole = whole;
         this.maxStreams = maxStreams;
-        this.shares = shares;
+        this.maxWidening = maxWidening;
+        this.maxHeld = maxHeld;
     }
 
     static Quota forRouter(int sockets, long memoryBytes) {
-        int shares = Math.clamp((long) sharesIn(memoryBytes), 1, ROUTER_SHARES);
-        return new Quota(null, Math.min(sockets, ROUTER_SHARES * MAX_STREAMS), shares);
+        int shares = Math.clamp(memoryBytes / (MAX_WIDENING + MAX_HELD_IN_FIRST_WINDOWS), 1, ROUTER_SHARES);
+        return new Quota(
+                null,
+                Math.min(sockets, ROUTER_SHARES * MAX_STREAMS),
+                shares * MAX_WIDENING,
+                shares * MAX_HELD_IN_FIRST_WINDOWS);
     }
 
-    /** For a destination that shares nothing. */
+    /** For a destination that shares nothing. Less memory narrows its windows, which costs speed and resets nobody. */
     static Quota fixed(int sockets, long memoryBytes) {
-        return new Quota(null, Math.min(sockets, MAX_STREAMS), Math.min(sharesIn(memoryBytes), 1));
-    }
-
-    private static double sharesIn(long memoryBytes) {
-        return (double) memoryBytes / (MAX_WIDENING + MAX_HELD_IN_FIRST_WINDOWS);
+        int maxWidening = Math.clamp(memoryBytes - MAX_HELD_IN_FIRST_WINDOWS, 0, MAX_WIDENING);
+        return new Quota(null, Math.min(sockets, MAX_STREAMS), maxWidening, MAX_HELD_IN_FIRST_WINDOWS);
     }
 
     Quota forDestination() {
-        return new Quota(this, maxStreams / ROUTER_SHARES, 1);
+        return new Quota(this, maxStreams / ROUTER_SHARES, MAX_WIDENING, MAX_HELD_IN_FIRST_WINDOWS);
     }
 
     int maxStreams() {
@@ -69,7 +72,7 @@ final class Quota {
      * some is left for the next.
      */
     int widen(int had, int wanted) {
-        int granted = Math.min(wanted, Math.max(had, ((int) (shares * MAX_WIDENING) - widening + had) / 4));
+        int granted = Math.min(wanted, Math.max(had, (maxWidening - widening + had) / 4));
         if (whole != null) granted = whole.widen(had, granted);
         widening += granted - had;
         return granted;
@@ -82,6 +85,6 @@ final class Quota {
     }
 
     boolean isOverbooked() {
-        return heldInFirstWindows > shares * MAX_HELD_IN_FIRST_WINDOWS || (whole != null && whole.isOverbooked());
+        return heldInFirstWindows > maxHeld || (whole != null && whole.isOverbooked());
     }
 }

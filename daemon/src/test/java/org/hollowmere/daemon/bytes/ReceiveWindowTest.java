@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import org.hollowmere.core.stream.StreamPartitions;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.LocalMemory;
 import org.junit.jupiter.api.AutoClose;
@@ -121,5 +122,18 @@ class ReceiveWindowTest {
         shipped.forDestination().hold(Quota.MAX_HELD_IN_FIRST_WINDOWS + ReceiveWindow.FIRST);
 
         assertThat(shipped.forDestination().isOverbooked()).isFalse();
+    }
+
+    @Test
+    void anAddressWithMemoryOfItsOwnHasRoomFor64StalledReadersAndStaysWithinItsPart() {
+        Quota part = Quota.fixed(Integer.MAX_VALUE, StreamPartitions.WINDOW_BYTES);
+        long used = 64 * ReceiveWindow.FIRST;
+        part.hold((int) used);
+        assertThat(part.isOverbooked()).isFalse();
+
+        for (int i = 0; i < 100; i++) used += part.widen(0, ReceiveWindow.WIDEST);
+        assertThat(used).isLessThanOrEqualTo(StreamPartitions.WINDOW_BYTES);
+        part.hold(1);
+        assertThat(part.isOverbooked()).isTrue();
     }
 }
