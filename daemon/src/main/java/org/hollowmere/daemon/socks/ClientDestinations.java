@@ -37,6 +37,7 @@ final class ClientDestinations {
     private final Timer sweeper;
     private final Map<Key, Entry> oldestFirst = new LinkedHashMap<>(16, 0.75f, true);
     private @Nullable ByteDestination spare;
+    private long retired;
     private long bucketFullAt = Long.MIN_VALUE;
     private long nextWarningAt = Long.MIN_VALUE;
 
@@ -49,6 +50,7 @@ final class ClientDestinations {
 
     ByteDestination visiting(Id site, byte[] login) throws Refused {
         var key = new Key(site, HexFormat.of().formatHex(login));
+        retireIfLeft(key);
         Entry entry = oldestFirst.get(key);
         if (entry == null) {
             long fullAt = Math.max(bucketFullAt, reactor.now()) + NEW_VISITOR_INTERVAL_MILLIS;
@@ -70,6 +72,14 @@ final class ClientDestinations {
         } catch (Refused _) {
             // The router is at its tunnel limit. The next sweep tries again.
         }
+    }
+
+    /** A half-closed stream can keep a destination open after its visitor has left. No later visit may come from it. */
+    private void retireIfLeft(Key key) {
+        Entry entry = oldestFirst.get(key);
+        if (entry == null || entry.byteDestination.isInUse() || reactor.now() - entry.lastBusy < IDLE_MILLIS) return;
+        oldestFirst.remove(key);
+        oldestFirst.put(new Key(key.site(), "retired " + retired++), entry); // No login, which is in hex, matches it.
     }
 
     private Refused tooManyNewSites() {

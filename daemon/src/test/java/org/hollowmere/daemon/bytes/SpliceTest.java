@@ -126,6 +126,38 @@ class SpliceTest {
         assertThat(service.poll()).isEqualTo(rest.capacity());
     }
 
+    /** The buffers on the way take all of it at once, so the half-close comes long before the reader is done. */
+    @Test
+    void aHalfClosedUploadToASlowButSteadyReaderGetsItsAnswer() throws IOException {
+        TcpApp client = bench.connect(port);
+        TcpApp service = server.accept();
+        ByteBuffer rest = ByteBuffer.allocate(1_000_000);
+        reactor.runUntil(() -> offerSome(client, rest, Long.MAX_VALUE));
+        client.shutOutput();
+        for (int second = 0; second < 1_000; second++) {
+            service.pollAtMost(1_000);
+            reactor.runFor(1_000);
+        }
+
+        assertThat(service.ending()).isEqualTo(CLOSED);
+        service.write("received\n").close();
+        assertThat(client.ending()).isEqualTo(CLOSED);
+        assertThat(client.readLine()).isEqualTo("received");
+    }
+
+    @Test
+    void theWaitForAnAnswerEndsWithinHoursHoweverLongTheUpload() throws IOException {
+        TcpApp client = bench.connect(port);
+        TcpApp service = server.accept();
+        ByteBuffer rest = ByteBuffer.allocate(20 << 20);
+        reactor.runUntil(() -> service.poll() >= 0 && offerSome(client, rest, Long.MAX_VALUE));
+        client.shutOutput();
+        assertThat(service.ending()).isEqualTo(CLOSED);
+
+        reactor.runFor(126 * 60_000);
+        assertThat(visitor.isIdle()).isTrue();
+    }
+
     @Test
     void creditLetsAMegabyteThroughInEachRoundTrip() throws IOException {
         int megabytes = 24;
