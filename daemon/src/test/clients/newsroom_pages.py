@@ -314,6 +314,23 @@ def keeps_a_draft_that_is_typed_without_a_pause(page):
     page.wait(lambda: page.browser.execute_script("return window.savedWhileTyping"))
 
 
+def keeps_what_is_typed_while_the_program_is_silent(page, draft):
+    """The page reloads itself once the program answers again, but not before a save has succeeded."""
+    page.browser.execute_script("""
+        const real = fetch;
+        window.silent = true;
+        window.saves = 0;
+        window.fetch = (url, init) => silent || (url.startsWith("draft") && saves++ === 0) ? Promise.reject(new TypeError()) : real(url, init);
+        const box = document.getElementById("text");
+        box.value = arguments[0];
+        box.dispatchEvent(new Event("input"));""", draft)
+    page.expect("is not answering")
+    page.browser.execute_script("silent = false")
+    page.wait(lambda: page.all("#send"))
+    page.expect("Send")
+    assert page.value("#text") == draft, page.value("#text")
+
+
 def updates_itself_after_a_failed_request(page):
     page.browser.execute_script("""
         const real = fetch;
@@ -346,6 +363,7 @@ def answer(files):
         page.press(".threads a")
         page.expect(TIP)
         assert page.value("#text") == REPLY
+        keeps_what_is_typed_while_the_program_is_silent(page, UNSENT)
         keeps_a_draft_that_is_typed_without_a_pause(page)
         keeps_a_draft_whose_request_is_slow(page)
         page.attach(QUESTIONS)
@@ -393,6 +411,7 @@ def read_reply(phrase):
         page.browser.find_element(By.LINK_TEXT, "Save file-1.txt").click()
         page.wait((saved / "file-1.txt").exists)
         assert (saved / "file-1.txt").read_bytes() == QUESTIONS.read_bytes()
+        keeps_what_is_typed_while_the_program_is_silent(page, UNSENT)
         page.type("#text", MARKUP)
         page.press("#send")
         page.expect("It had no files")

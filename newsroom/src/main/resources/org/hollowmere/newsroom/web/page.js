@@ -11,15 +11,18 @@ export const byId = (id) => document.getElementById(id);
 const { instance, ended: endedText, endedText: copyText, unlocked } = document.body.dataset;
 const otherTabs = new BroadcastChannel(location.pathname.split("/")[1]);
 let ended = false;
+// Whether it has ended only because the program did not answer, and not for Quit, Lock or another page.
+let cutOff = false;
 let answeredAt = Date.now();
 
-// Others' hooks. Each of beforeSubmit may return false to stop a form from being sent.
-export const hooks = { beforeSubmit: [], beforeBlank: [], onState: [] };
+// Others' hooks. Each of beforeSubmit may return false to stop a form from being sent, and each of beforeReload to put a reload off.
+export const hooks = { beforeSubmit: [], beforeBlank: [], beforeReload: [], onState: [] };
 
 // A browser keeps a page for its Back button even if told not to store it, so nothing is left in one.
 function blank() {
   hooks.beforeBlank.forEach((hook) => hook());
   ended = true;
+  cutOff = false;
   document.body.replaceChildren();
 }
 addEventListener("pagehide", blank);
@@ -29,8 +32,10 @@ addEventListener("pageshow", (event) => { if (event.persisted) location.reload()
 history.replaceState(null, "");
 
 // Shows nothing more, except a source's unsent text if the program has stopped without being asked to.
-function end(text) {
+function end({ unasked }) {
+  const text = unasked && unlocked === undefined ? byId("text") : undefined;
   ended = true;
+  cutOff = unasked;
   const main = document.createElement("main");
   main.appendChild(document.createElement("h1")).textContent = endedText;
   if (text?.value) {
@@ -49,7 +54,7 @@ function showLocked() {
 }
 
 otherTabs.onmessage = ({ data }) => {
-  if (data === "quit") end();
+  if (data === "quit") end({ unasked: false });
   else if (unlocked !== undefined) blank();
 };
 
@@ -66,12 +71,12 @@ async function askProgram() {
   }
 }
 
-// Whether it is still this program that answers. If not, this copy of the page never posts anything again.
+// Whether it is still this program that answers. If not, this copy of the page posts nothing more, except in reloadIfBack.
 export async function isAlive() {
   if (ended) return false;
   const state = await askProgram();
   if (ended) return false;
-  if (!state) end(unlocked === undefined ? byId("text") : undefined);
+  if (!state) end({ unasked: true });
   else if (unlocked !== undefined && state.locked) showLocked();
   else hooks.onState.forEach((hook) => hook(state));
   return !ended;
@@ -80,9 +85,19 @@ export async function isAlive() {
 // For a page that is being left, and has no time to ask.
 export const answeredLately = () => Date.now() - answeredAt < 2 * POLL_MILLIS;
 
+// The new page has only what the program has. A desk that has locked itself can save nothing.
+async function reloadIfBack() {
+  const state = await askProgram();
+  if (!state) return;
+  if (cutOff && !state.locked) {
+    for (const hook of hooks.beforeReload) if ((await hook()) === false) return;
+  }
+  location.reload();
+}
+
 async function poll() {
   if (!ended) await isAlive();
-  else if (await askProgram()) location.reload();
+  else await reloadIfBack();
   setTimeout(poll, POLL_MILLIS);
 }
 setTimeout(poll, POLL_MILLIS);
@@ -90,8 +105,9 @@ document.addEventListener("visibilitychange", () => { if (!document.hidden) isAl
 
 export const hasEnded = () => ended;
 
-export async function post(path, query, body, options) {
-  if (ended) throw new Error("ended");
+// Only a hook of beforeReload may set isBack, since the program has then just proved itself.
+export async function post(path, query, body, { isBack, ...options } = {}) {
+  if (ended && !(isBack && cutOff)) throw new Error("ended");
   const response = await fetch(`${path}${path.includes("?") ? "&" : "?"}${new URLSearchParams(query)}`, { method: "POST", body, ...options });
   if (!response.ok) throw new Error(response.status);
   return response;
