@@ -5,7 +5,7 @@
     Test: OverloadedRestartTest, OverloadDetectorTest, SlowStartTest, LookupQueueTest, StreamAdmissionTest
 
 Promise 4 can be missed when the only relays left are narrow and overloaded. A restarted destination was at first reached after up to 65 s in simulation, and after 110 s or more with 400 kbit/s lines.
-[The third attempt](#the-third-attempt) brought the usual time down to 35 s, but broke the promise in another plan, and was undone. [The fourth](#the-fourth-attempt) mends that, and [is merged](#the-fourth-attempt-is-merged). It still misses one time in six, with up to 49 s in 24 draws.
+[The third attempt](#the-third-attempt) brought the usual time down to 35 s, but broke the promise in another plan, and was undone. [The fourth](#the-fourth-attempt) mends that, and [is merged](#the-fourth-attempt-is-merged). The usual time is now about 35 s, but one draw in four still misses, and a few take 100 s or are never reached.
 
 **How it shows.** `sim --explore --seed 7001679`, with `warmup_s` from 50 to 58: 3 of 9 runs missed at first. The test uses the same plan with narrower lines and a longer surge, where nearly all missed.
 The plan as it was drawn is not among the regressions, since it would fail them by chance.
@@ -137,7 +137,15 @@ A relay that sheds load says so in its answer to a build, so a tunnel that is ac
 | `sim --explore --seed 112000000 --seeds 300` | none failed; no restart took over 20 s |
 | the same with `--unlisted` | none failed; one seed had a restart of over 20 s, and none of over 25 |
 | `verify/promises/router/record surge`, on real processes | kept; the slowest of 16 restarts took 11.6 s |
-| 24 draws of the test's plan, `warmup_s` 50 to 73 | the median is 35 s, and four miss, with 46 to 49 s |
+
+The tests were run again together with [the new order of a peer's streams](bug-new-streams-starve-older.md), and pass. The searches and real processes were not.
+
+**The first 24 draws were lucky.** The new order seemed to raise the misses from 4 to 10, and was wrongly blamed, until 24 more showed the reverse. So 24 draws can show only a large gain.
+
+| misses in the test's plan | `warmup_s` 50 to 73 | 74 to 97 | median of all, s | the three slowest, s |
+| --- | --- | --- | --- | --- |
+| pacing alone | 4 | 9 | 37 | 83, 87, 103 |
+| with the new order | 10 | 2 | 35 | 63, 96, never |
 
 **A flaw in it,** found by its second reader, by reading. An END does not wait for room, but was charged to the tunnel's pace. So 300 streams that ended together would stop a tunnel for about a minute, even after the overload.
 `SlowStart` had the same flaw, at a third of the size. Both now wait 8 s at most. Two cases of `SlowStartTest` fail without that. The first search above ran before this change.
@@ -146,9 +154,9 @@ A relay that sheds load says so in its answer to a build, so a tunnel that is ac
 An overloaded destination makes as little as one request a second for all of its lookups, so more of them time out. A tunnel that waits for its pace is not tested by a loop meanwhile.
 Hostile hops in both directions can now slow short messages, as [the threat model](../docs/threat-model.md) says.
 
-**The test** had nine draws, which would now all pass by chance after one change to the router in five. It has sixty, which begin with the same nine, and the same limit.
+**The test** had nine draws, which would now all pass by chance after about one change to the router in thirteen. It has sixty, which begin with the same nine, and the same limit.
 
-**The misses that are left.** Five were traced at the sender: two of the merged code, and three with the first two sketches below.
+**The misses that are left.** Five were traced at the sender: two with pacing alone, and three with the first two sketches below.
 
 - **The restarted peer's lookup waits its turn for up to 8.5 s**, and gets one request before it times out. About half of all requests are for dead addresses.
 - **Each new stream tries a lease that another has found dead.** In one draw, six session inits went to it, at about 3 s of a tunnel's pace each, though the lease set had another.
@@ -157,8 +165,8 @@ Hostile hops in both directions can now slow short messages, as [the threat mode
 
 | sketch | draws | miss | median, s | slowest, s |
 | --- | --- | --- | --- | --- |
-| as merged | 24 | 4 | 35 | 49 |
+| pacing alone | 24 | 4 | 35 | 49 |
 | lookups with more callers go sooner, and a peer's streams share which leases are dead | 20 | 5 | 35 | 59 |
 | and an overloaded destination keeps its inbound tunnels, whatever their queues | 24 | 4 | 35 | 78 |
 
-Neither helps, so neither was kept. Each removes one way to lose the time, but every step still crosses the same four full lines.
+Neither made a clear difference, so neither was kept. The guess is that each removes one way to lose the time, while every step still crosses the same four full lines. The draws of over 80 s were not traced.

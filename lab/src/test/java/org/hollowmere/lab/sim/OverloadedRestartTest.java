@@ -10,7 +10,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("slow")
 class OverloadedRestartTest {
     /**
-     * Each warm-up is another draw. About one in six misses, so it takes this many to keep a change to the router from
+     * Each warm-up is another draw. About one in four misses, so it takes this many to keep a change to the router from
      * hiding the bug by chance. The first miss ends the test.
      */
     @Test
