@@ -91,6 +91,26 @@ class DamagedHostTest {
         }
     }
 
+    /** A copy of a running host's folder can have a body without its row, and so without what was paid for it. */
+    @Test
+    void aFileThatWasLostWithItsRowIsCopiedAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip", FILE);
+            newsroom.awaitCaughtUp();
+            newsroom.stop(1);
+            sql(newsroom, "DELETE FROM items");
+            Disks.wipe(newsroom.disk(1).resolve("files"));
+            newsroom.start(1);
+
+            newsroom.awaitCaughtUp();
+            loseSecondDisk(newsroom);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.attachment(ada, source)).isEqualTo(FILE.bytes());
+        }
+    }
+
     @Test
     void aFileThatWasAwayAtOneStartOfBothHostsIsFoundAgain(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {

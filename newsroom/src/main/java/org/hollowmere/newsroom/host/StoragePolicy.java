@@ -147,7 +147,10 @@ final class StoragePolicy {
         return progress(id);
     }
 
-    /** A chunk needs room and the present price, or items that were announced early would fill the host cheaply. */
+    /**
+     * A chunk needs room, and a stranger's needs the present price, or items that were announced early would fill the host
+     * cheaply. Another host's needs none: every stored item has paid the base price, though damage may have hidden that.
+     */
     Response putChunk(ItemId id, int index, byte[] chunk, boolean fromHost, Today today) throws IOException {
         Optional<Item> item = store.item(id);
         if (item.isEmpty()) return progress(id);
@@ -159,8 +162,8 @@ final class StoragePolicy {
                 refusedForSpace = true;
                 return new Response.Refused(Response.Refusal.FULL);
             }
-            int price = fromHost ? 1 : price(Item.Kind.FILES);
-            if (state.paid() < price) return new Response.Price(price);
+            int price = price(Item.Kind.FILES);
+            if (!fromHost && state.paid() < price) return new Response.Price(price);
             store.addChunk(id, index, chunk, today.latest());
         }
         // It may have taken the place of a damaged one, and the peer may lack those after it.
