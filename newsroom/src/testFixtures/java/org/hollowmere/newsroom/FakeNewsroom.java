@@ -111,6 +111,21 @@ final class FakeNewsroom implements AutoCloseable {
         host.start(network.join(key.address()));
     }
 
+    /** The same key on another machine, with an empty disk. It can call, but the first machine still gets all calls. */
+    NewsroomHost startDuplicate(int number) throws IOException, Malformed {
+        HostKey key = key(number);
+        var host = new NewsroomHost(key, new HostStore(root.resolve("duplicate"), invitation.newsroom()), quota);
+        host.start(network.join(key.address()));
+        return host;
+    }
+
+    /** Switches the first machine off, and sends its calls to the duplicate. */
+    void moveTo(int number, NewsroomHost duplicate) throws IOException, Malformed {
+        stop(number);
+        running.put(number, duplicate);
+        network.services.put(key(number).address(), duplicate);
+    }
+
     void stop(int number) throws IOException, Malformed {
         network.services.remove(key(number).address());
         requireNonNull(running.remove(number)).close();

@@ -71,7 +71,10 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private volatile List<Task> tasks = List.of();
     private volatile long startedAt;
 
-    /** Of the present run. A run ends when the host stops or finds damage, since its disk may then lack what it had. */
+    /**
+     * Of the present run. A run ends when the host stops, finds damage, or shares its key with another machine, since its
+     * disk may then lack what was signed for.
+     */
     private volatile LineageKeeper lineages;
 
     private volatile long runBeganAt;
@@ -81,6 +84,12 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     private volatile boolean noLongerStale;
 
     private volatile Freshness lastFreshness = Freshness.STALE;
+
+    /** Whether another machine has this host's key online. */
+    private volatile boolean duplicated;
+
+    /** That has changed during this run. The router's thread cannot end the run, since it must not wait for a lock. */
+    private volatile boolean runMustEnd;
 
     /** Takes over the store. */
     public NewsroomHost(HostKey key, HostStore store, long quotaBytes) throws IOException {
@@ -102,7 +111,10 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
     public void start(RpcTransport network) {
         startedAt = runBeganAt = Platform.current().nanoTime();
         if (store.hasFoundDamage()) LOG.warn(DAMAGE);
-        store.onDamage(() -> beginNewRun(network));
+        store.onDamage(() -> {
+            LOG.warn(DAMAGE);
+            beginNewRun(network);
+        });
         followRoster(network);
         this.network = network;
         tasks = List.of(
@@ -129,6 +141,13 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                     ? peers.containsKey(caller)
                     : storage.directory().roster().journalist(desk).isPresent();
         }
+    }
+
+    @Override
+    public void onDuplicated(boolean duplicated) {
+        runMustEnd = true;
+        this.duplicated = duplicated;
+        upkeepDue.raise();
     }
 
     @Override
@@ -165,7 +184,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         Replicator peer;
         synchronized (peers) {
             freshness = freshness();
-            lineage = lineages.current();
+            lineage = isFenced() ? lineages.current().withoutHistory() : lineages.current();
             peer = peers.get(caller);
         }
         long cursorRun = cursorRun(lineage, freshness);
@@ -177,6 +196,10 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         boolean isUnvouched = !storage.isRosterPublished() && roster().number() > 1;
         if (reads && (isUnvouched || (peer == null && isCatchingUp(network))))
             return refused(Response.Refusal.CATCHING_UP);
+        boolean signs = request instanceof Request.Put
+                || request instanceof Request.PutChunk
+                || request instanceof Request.GetProgress;
+        if (signs && isFenced()) return refused(Response.Refusal.CATCHING_UP);
         // A stale host's roster may still name someone who has left, and who can open a provisional letter.
         boolean showsProvisional = freshness != Freshness.STALE;
         return switch (request) {
@@ -284,6 +307,14 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         return true;
     }
 
+    /**
+     * Two machines with one key have different mail, and either may be switched off next. So neither signs for more, nor
+     * claims to have what its address has signed for. Both still copy, and can be read.
+     */
+    private boolean isFenced() {
+        return duplicated || runMustEnd;
+    }
+
     private Freshness freshness() {
         synchronized (peers) {
             // A disk that names no other host may be older than one, and so may the key of a host with an empty disk.
@@ -292,7 +323,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             noLongerStale |= others.stream().anyMatch(Replicator::hasCopiedCurrentLog)
                     || others.stream().allMatch(Replicator::hasCopiedLog);
             if (!noLongerStale) return Freshness.STALE;
-            boolean hasAll = scrubber.hasChecked() && others.stream().allMatch(Replicator::isCaughtUp);
+            boolean hasAll =
+                    !isFenced() && scrubber.hasChecked() && others.stream().allMatch(Replicator::isCaughtUp);
             return hasAll ? Freshness.CAUGHT_UP : Freshness.COPYING;
         }
     }
@@ -307,7 +339,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     private List<Address> copiedPeers() {
         synchronized (peers) {
-            if (!scrubber.hasChecked()) return List.of();
+            if (isFenced() || !scrubber.hasChecked()) return List.of();
             return peers.entrySet().stream()
                     .filter(peer -> peer.getValue().isCaughtUp())
                     .map(Map.Entry::getKey)
@@ -397,8 +429,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
 
     /** As after a restart, it copies from the start of every log, and neither it nor a peer can vouch for the last run. */
     private void beginNewRun(RpcTransport network) {
-        LOG.warn(DAMAGE);
         synchronized (peers) {
+            runMustEnd = false;
             lineages = new LineageKeeper(key, this::roster);
             runBeganAt = Platform.current().nanoTime();
             // Not the roster's: a host that has just left it is yet to be followed.
@@ -458,10 +490,11 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         try {
             for (int sweptOn = 0; ; Platform.current().sleep(timeouts.retry())) {
                 try {
+                    if (runMustEnd) beginNewRun(network);
                     onProgress();
                     Today today = network.today();
                     if (today.earliest() != sweptOn && sweep(today)) sweptOn = today.earliest();
-                    warnings.update(today, freshness(), !isCatchingUp(network), peers.values());
+                    warnings.update(today, freshness(), !isCatchingUp(network), duplicated, peers.values());
                     status = Optional.of(describe(today));
                 } catch (IOException e) {
                     LOG.warn("Cannot check the newsroom host: {}", e.getMessage());

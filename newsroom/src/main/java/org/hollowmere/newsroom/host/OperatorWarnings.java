@@ -55,10 +55,15 @@ final class OperatorWarnings {
     }
 
     /** With {@code settled}, the first try at copying from the other hosts is over. */
-    void update(Today today, Freshness freshness, boolean settled, Collection<Replicator> peers) throws IOException {
+    void update(Today today, Freshness freshness, boolean settled, boolean duplicated, Collection<Replicator> peers)
+            throws IOException {
         var now = new ArrayList<String>();
         if (freshness != Freshness.CAUGHT_UP) now.add(CATCHING_UP);
         else if (current.contains(CATCHING_UP)) LOG.info("The newsroom host has caught up, files included");
+        if (duplicated) {
+            now.add(
+                    "The newsroom host's key is online on another machine too, so the host confirms no mail. Stop one of the two, and keep its disk until the other has caught up. If that machine is not yours, replace this host as a seized one.");
+        }
         Roster.Terms roster = storage.directory().roster().terms();
         boolean removed = !roster.hosts().contains(address);
         if (freshness == Freshness.STALE && !removed && (settled || peers.isEmpty())) {

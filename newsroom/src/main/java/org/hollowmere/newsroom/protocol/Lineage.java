@@ -71,6 +71,11 @@ public record Lineage(
         return new Lineage(run, firstHosts, inherited, List.copyOf(all));
     }
 
+    /** The same run, vouching for nothing from before it. */
+    public Lineage withoutHistory() {
+        return new Lineage(run, firstHosts, Map.of());
+    }
+
     /** This run, and those that it has inherited from the peer. */
     public List<Long> runsWith(Address peer) {
         return Stream.concat(Stream.of(run), inherited.getOrDefault(peer, List.of()).stream())

@@ -52,5 +52,8 @@ public interface RpcTransport {
         default boolean isMember(Address caller) {
             return false;
         }
+
+        /** Another router has come to have this address online too, or has ceased to. On the router's thread as well. */
+        default void onDuplicated(boolean duplicated) {}
     }
 }

@@ -33,6 +33,7 @@ public final class StreamNetwork implements RpcTransport {
     private final @Nullable StreamServer server;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final Map<Stream, StreamChannel> channels = new HashMap<>();
+    private boolean duplicated;
 
     /** On the router's thread. With a server the destination is published, and without one it can only dial out. */
     public StreamNetwork(RouterLoop loop, Seed keys, @Nullable StreamServer server) throws Refused {
@@ -200,6 +201,23 @@ public final class StreamNetwork implements RpcTransport {
         @Override
         public void onReady() {
             ready.complete(null);
+        }
+
+        @Override
+        public void onDuplicate() {
+            followDuplicate();
+        }
+
+        /** Nothing announces that a duplicate has gone, but this comes with each renewal of the lease set. */
+        @Override
+        public void onStillReady() {
+            if (duplicated) followDuplicate();
+        }
+
+        private void followDuplicate() {
+            if (server == null || duplicated == destination.status().duplicated()) return;
+            duplicated = !duplicated;
+            server.onDuplicated(duplicated);
         }
 
         @Override

@@ -142,6 +142,10 @@ public final class StreamServer {
         if (caller.budget.callers.isEmpty()) members.remove(stream.peer(), caller.budget);
     }
 
+    void onDuplicated(boolean duplicated) {
+        service.onDuplicated(duplicated);
+    }
+
     private Caller admit(Stream stream) {
         Budget budget = service.isMember(stream.peer())
                 ? members.computeIfAbsent(stream.peer(), _ -> new Budget(MEMBER_BYTES, MEMBER_WINDOW_BYTES))
