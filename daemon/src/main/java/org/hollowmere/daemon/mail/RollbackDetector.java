@@ -57,7 +57,8 @@ final class RollbackDetector {
         long now = System.currentTimeMillis();
         continuity = new Continuity(row == null ? now : Math.max(now, row.continuity.since() + 1), restored);
         try {
-            if (!restored) deleteWitnesses(file);
+            if (restored) MailFile.forgetKeysNewerThanHeader(database);
+            else deleteWitnesses(file);
             begin(restored ? 1 + Math.max(row == null ? 0 : row.changes, counts.isEmpty() ? 0 : counts.last()) : 0);
         } catch (IOException | SQLException e) {
             LOG.debug("Cannot give a mailbox a witness: {}", e.getMessage()); // Mail must be readable on a full disk.

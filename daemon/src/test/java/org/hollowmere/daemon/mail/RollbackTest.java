@@ -2,10 +2,12 @@ package org.hollowmere.daemon.mail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.daemon.fixture.Run;
 import org.hollowmere.node.Deadline;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mailbox's files are put back as they were, in the ways that operators do that. */
 @EnabledOnOs(OS.LINUX)
@@ -109,6 +112,64 @@ class RollbackTest {
         assertThat(store(1).restored()).isFalse();
         shell("cp old/box.db mail/");
         assertThat(store(2).restored()).isTrue();
+    }
+
+    /** The copy had read the messages, but not yet the keys, when the second one came. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyOfARunningMailboxConfirmsNothingThatItLacks(boolean hadKeys) throws Exception {
+        if (hadKeys) send("first", 1_000);
+        byte[] before = Files.readAllBytes(file);
+        send("second", 1_001);
+        restoreTornCopy(before, "keys");
+
+        send("first", 2_000);
+        assertThat(send("second", 2_001)).containsExactly("a", "first", "second");
+    }
+
+    @Test
+    void aWholeCopyKeepsItsKeys() throws Exception {
+        send("first", 1L << 40);
+        send("second", (1L << 40) + 1);
+        shell("cp -a mail new && rm -r mail && mv new mail");
+
+        send("first", (1L << 40) + 2);
+        assertThat(send("second", (1L << 40) + 3)).containsExactly("a", "first", "second");
+    }
+
+    @Test
+    @ExpectedToFail("A mailbox's file that fails SQLite's check is not salvaged")
+    void aCopyOfARunningMailboxHasTheMailFromBeforeItBegan() throws Exception {
+        byte[] before = Files.readAllBytes(file);
+        send("second", 1_000);
+        restoreTornCopy(before, "letters_by_stream");
+
+        assertThat(send("second", 2_000)).contains("a");
+    }
+
+    private void restoreTornCopy(byte[] before, String firstNewTree) throws Exception {
+        int tear;
+        try (Connection database = MailFile.open(file)) {
+            tear = Integer.parseInt(MailFile.ask(
+                    database,
+                    "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size WHERE name = '"
+                            + firstNewTree + "'"));
+        }
+        byte[] torn = Files.readAllBytes(file);
+        System.arraycopy(before, 0, torn, 0, tear);
+        shell("cp -a mail new && rm -r mail && mv new mail");
+        Files.write(file, torn);
+    }
+
+    /** One run of the mailbox, in which it confirms a message whose stream and key are {@code name}. Returns all streams. */
+    private List<Object> send(String name, long time) throws Exception {
+        var message = new StoredMessage(name, 0, new Address(new byte[Address.SIZE]), new byte[1]);
+        var deadline = new Deadline(Deadline.monotonicClock() + 600_000, 600_000, () -> 0);
+        try (var store = new MailStore(file, QUOTA)) {
+            assertThat(store.store(List.of(new MailStore.Arrival(message, Bytes.ascii(name), deadline)), time))
+                    .containsExactly(MailStore.Verdict.SAFE);
+            return store.read(0).values().stream().map(StoredMessage::label).toList();
+        }
     }
 
     /** One run of the mailbox, in which it confirms one message. */
