@@ -1,0 +1,21 @@
+# A host whose key ran on two machines lost confirmed tips, and no desk was warned
+
+    Findings: new
+    Status: fixed
+    Test: DuplicatedHostTest
+
+**How it showed.** Found by a tester of operators' tasks, on real processes. A host's key was started on a new machine, which said that it had caught up. The old machine confirmed a tip, and was switched off.
+The other host's disk was then replaced, and the tip was gone. If both hosts had new machines, switching off the old pair was enough.
+
+**Cause.** Freshness and lineage take an address for one process. Callers reach either machine, so each lacked what the other had signed for, until its next poll or, with two pairs, for good.
+The routers knew of the duplicate, but did not tell their hosts.
+
+**Fix.** The router tells its host, which is then *fenced*: it gives no receipts, has not caught up, and vouches for no earlier run. It still copies, and can be read. When the duplicate has been gone for two minutes,
+it begins a new run and catches up, as after a restart. `status` says what to do. The three tests failed without it.
+
+Only ending the run, as the tester proposed, would not do. A new router is blind to a duplicate for its first 30 s, and may never learn of one that is switched off by then. The old one notices in under 10 s, so it is the old one that must stop signing.
+
+**Cost.** For as long as a key is online twice, and two minutes more, its host counts as no copy. With two hosts a tip then has one receipt, and takes about a minute. If all hosts are duplicated, nobody can write, and sources are told so.
+A thief of a host's key can cause this, but could already take the host's calls. The new run forgets its handovers, as after damage, so a source may be warned once too often.
+
+The first seconds [remain open](bug-duplicated-host-noticed-late.md).
