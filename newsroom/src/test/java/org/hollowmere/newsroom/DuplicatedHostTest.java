@@ -41,7 +41,8 @@ class DuplicatedHostTest {
             try (HostClient host = newsroom.dial().connect(newsroom.key(1).address())) {
                 assertThat(host.ask(new Request.GetCopied())).isEqualTo(new Response.Copied(List.of()));
             }
-            assertThat(newsroom.host(1).warnings()).anyMatch(it -> it.contains("another machine"));
+            Polling.await(
+                    "it says why", () -> newsroom.host(1).warnings().toString().contains("another machine"));
 
             newsroom.host(1).onDuplicated(false);
             newsroom.awaitCaughtUp();
