@@ -19,3 +19,5 @@ Only ending the run, as the tester proposed, would not do. A new router is blind
 A thief of a host's key can cause this, but could already take the host's calls. The new run forgets its handovers, as after damage, so a source may be warned once too often.
 
 The first seconds [remain open](bug-duplicated-host-noticed-late.md).
+
+**Rerun.** On real processes, 6 of 6 moves with an overlap kept the tip, which had one receipt, and the host confirmed mail again afterwards. With two new machines, 2 of 2 runs confirmed nothing, and all four said that they had not caught up.

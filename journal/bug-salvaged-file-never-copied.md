@@ -14,3 +14,5 @@ the replicator asked for it again at once.
 and the replicator pauses for that. `aFileThatWasLostWithItsRowIsCopiedAgain` failed before.
 
 **Cost.** None.
+
+**Rerun.** On real processes, the torn file and the zeroed page each catch up with 5 MiB received. So do four slow copies of a running host, and a new host that is seeded from one.
