@@ -15,3 +15,5 @@ The proxy gives a new destination to a visit that comes five minutes after the l
 
 **Cost.** A site that never closes its half keeps a visitor's throwaway destination online for 17 minutes more for each megabyte uploaded, up to two hours. It could already do that for longer, by giving credit slowly.
 The wait must end somewhere: a half-closed stream is still reset if its reader is five minutes behind that pace.
+
+**Rerun.** The tester's script: both half-closed uploads got their answer after 394 s, as did those that stayed open.
