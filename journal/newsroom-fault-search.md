@@ -119,6 +119,6 @@ The judge counts no copy on a removed host, but discounted only one receipt for 
 
 **A second reader** agrees that the judge was wrong. In that seed three hosts had been removed, but the roster in use still named two of them. Each time that a letter had three receipts, it was on those two and on host 2, so every receipt was true.
 
-The judge is not as strict as it could be. It discounts every removed host that runs, whether or not that holds the letter or could know of its removal. So with two of them, two receipts prove nothing.
+The judge was not as strict as it could be. It discounted every removed host that ran, whether or not that held the letter. So with two of them, two receipts proved nothing.
 A trial judge that discounted only those that hold the letter passed this seed and seeds 1 to 400. There it was stricter in 28 of the 102 confirmations beside a removed host, and none had two of them, so the change weakened none of those seeds.
-By reading, hosts that are switched off during a command still count as one, which could be a false alarm. Neither was changed.
+The judge has since been changed to that rule. By reading, hosts that are switched off during a command still count as one, which could be a false alarm.

@@ -335,7 +335,7 @@ final class Judge {
     private void onConfirmed(Person author, Mail mail, int receipts) {
         mail.confirmedAt = world.scheduler.now();
         int lostMeanwhile = truth.diskLosses() - mail.earlierDiskLosses;
-        mail.goodReceipts = receipts - lostMeanwhile - world.untrustedHosts(author);
+        mail.goodReceipts = receipts - lostMeanwhile - world.untrustedHolders(author, mail);
         int wanted = Math.min(2, world.administrator.roster().terms().hosts().size());
         if (recovered) log.check(Rule.RECOVERY, receipts >= wanted, mail.author, "has one receipt for " + mail);
         if (!truth.isOwed(mail)) return;

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hollowmere.lab.newsroom.machine.Scheduler;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
@@ -72,7 +73,18 @@ final class World {
 
     /** How many hosts that a person may have heard are hostile, or were running after their removal. */
     int untrustedHosts(Person person) {
-        int removed = (int) hosts.stream().filter(host -> host.removed).count();
+        return untrustedHosts(person, _ -> true);
+    }
+
+    /** Of the removed ones, only those that hold a letter of {@code mail} can have confirmed it. */
+    int untrustedHolders(Person person, Mail mail) {
+        return untrustedHosts(
+                person, host -> mail.letters.stream().anyMatch(host.contents().whole()::contains));
+    }
+
+    private int untrustedHosts(Person person, Predicate<SimHost> counts) {
+        int removed =
+                (int) hosts.stream().filter(host -> host.removed).filter(counts).count();
         return (hasHostileHost() ? 1 : 0) + Math.max(removed, switchedOffAt >= person.startedAt ? 1 : 0);
     }
 
