@@ -3,6 +3,7 @@ package org.hollowmere.client;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonParser.NumberType;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.ByteArrayOutputStream;
@@ -17,13 +18,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The lines of the application socket, as maps. Values are strings, longs, doubles, booleans, lists and maps; a null
- * reads as if it were absent, and a {@code byte[]} is written as base64.
+ * reads as if it were absent, and a {@code byte[]} is written as base64. An {@code id} is read without loss, since a reply
+ * must repeat it: nulls within it are kept, and so are the digits of its numbers.
  */
 public final class Json {
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .streamReadConstraints(
                     StreamReadConstraints.builder().maxNestingDepth(16).build())
             .build();
+
+    /** A number as it was written. */
+    private record Numeral(String text) {}
 
     private Json() {}
 
@@ -40,7 +45,7 @@ public final class Json {
     public static void read(byte[] bytes, int offset, int length, Map<String, Object> fields) throws IOException {
         try (JsonParser in = FACTORY.createParser(bytes, offset, length)) {
             if (in.nextToken() != JsonToken.START_OBJECT) throw new IOException("not an object");
-            readFields(in, fields);
+            readFields(in, fields, false);
             if (in.nextToken() != null) throw new IOException("more than one object");
         }
     }
@@ -57,31 +62,33 @@ public final class Json {
         return bytes.toByteArray();
     }
 
-    private static Map<String, Object> readFields(JsonParser in, Map<String, Object> fields) throws IOException {
+    private static Map<String, Object> readFields(JsonParser in, Map<String, Object> fields, boolean exact)
+            throws IOException {
         for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
-            Object value = readValue(in, in.nextToken());
-            if (value != null) fields.put(name, value);
+            Object value = readValue(in, in.nextToken(), exact || name.equals("id"));
+            if (value != null || exact) fields.put(name, value);
         }
         return fields;
     }
 
-    private static @Nullable Object readValue(JsonParser in, JsonToken token) throws IOException {
+    private static @Nullable Object readValue(JsonParser in, JsonToken token, boolean exact) throws IOException {
         return switch (token) {
-            case START_OBJECT -> readFields(in, new LinkedHashMap<>());
-            case START_ARRAY -> readList(in);
+            case START_OBJECT -> readFields(in, new LinkedHashMap<>(), exact);
+            case START_ARRAY -> readList(in, exact);
             case VALUE_STRING -> in.getText();
-            case VALUE_NUMBER_INT -> in.getLongValue();
-            case VALUE_NUMBER_FLOAT -> in.getDoubleValue();
+            case VALUE_NUMBER_INT ->
+                in.getNumberType() == NumberType.BIG_INTEGER ? new Numeral(in.getText()) : in.getLongValue();
+            case VALUE_NUMBER_FLOAT -> exact ? new Numeral(in.getText()) : in.getDoubleValue();
             case VALUE_TRUE, VALUE_FALSE -> in.getBooleanValue();
             default -> null;
         };
     }
 
-    private static List<Object> readList(JsonParser in) throws IOException {
+    private static List<Object> readList(JsonParser in, boolean exact) throws IOException {
         var list = new ArrayList<>();
         for (JsonToken token = in.nextToken(); token != JsonToken.END_ARRAY; token = in.nextToken()) {
-            Object value = readValue(in, token);
-            if (value != null) list.add(value);
+            Object value = readValue(in, token, exact);
+            if (value != null || exact) list.add(value);
         }
         return list;
     }
@@ -101,6 +108,7 @@ public final class Json {
                 for (Object element : list) write(element, out);
                 out.writeEndArray();
             }
+            case Numeral(String text) -> out.writeNumber(text);
             case null, default -> out.writeObject(value);
         }
     }

@@ -26,7 +26,7 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
 
     long count(String name) throws Rejection {
         if (fields.get(name) instanceof Long count && count >= 0) return count;
-        throw expected(name, "a whole number, from 0");
+        throw expected(name, "a whole number, from 0 and below 2^63");
     }
 
     boolean flag(String name, boolean otherwise) throws Rejection {
@@ -39,7 +39,9 @@ record ApiRequest(Map<String, Object> fields, ApiReply reply) {
         return switch (fields.get("stream")) {
             case String text when text.length() <= MAX_LABEL && isWellFormed(text) -> text;
             case Long number -> number;
-            case null, default -> throw expected("stream", "a label of up to " + MAX_LABEL + " whole characters");
+            case null, default ->
+                throw expected(
+                        "stream", "a label of up to " + MAX_LABEL + " whole characters, or a signed 64-bit number");
         };
     }
 
