@@ -33,6 +33,7 @@ public final class Mailbox implements Destination.Listener {
     private final Consumer<Exception> onTrouble;
     private final FullMailboxWarning fullWarning;
     private final GroupCommit groupCommit;
+    private final AckQueue acks;
     private final Destination destination;
     private long shownUpTo;
     private @Nullable MailboxCursor cursor;
@@ -48,6 +49,7 @@ public final class Mailbox implements Destination.Listener {
         shownUpTo = contents.newestId;
         fullWarning = new FullMailboxWarning(contents.name, loop::now);
         groupCommit = new GroupCommit(loop, diskWorker, store, budget, this::onStored, onTrouble);
+        acks = new AckQueue(diskWorker, store, onTrouble);
         destination = loop.destinations().open(contents.keys, true, this);
     }
 
@@ -70,7 +72,8 @@ public final class Mailbox implements Destination.Listener {
     }
 
     public MailboxCursor attach(Reader reader) {
-        cursor = new MailboxCursor(reader, loop, diskWorker, store, shownUpTo, onTrouble);
+        cursor = new MailboxCursor(reader, loop, diskWorker, store, acks, shownUpTo, onTrouble);
+        cursor.begin();
         return cursor;
     }
 
@@ -84,7 +87,9 @@ public final class Mailbox implements Destination.Listener {
      * those of mail on its way there. If the disk keeps failing, the reader is stopped instead.
      */
     public void findReadersLabels(int limit, Consumer<List<String>> found) {
-        findLabelsFor(Objects.requireNonNull(cursor), limit, loop.now() + LONGEST_RETRYING_MILLIS, found);
+        MailboxCursor asker = Objects.requireNonNull(cursor);
+        long giveUpAt = loop.now() + LONGEST_RETRYING_MILLIS;
+        acks.afterPending(() -> findLabelsFor(asker, limit, giveUpAt, found));
     }
 
     /** The stream on which messages with this label arrived, if it is still open. */
@@ -138,6 +143,7 @@ public final class Mailbox implements Destination.Listener {
     /** Goes offline, and sends nothing more to the disk. */
     void close() {
         groupCommit.stop();
+        acks.stop();
         destination.close();
     }
 
@@ -145,8 +151,13 @@ public final class Mailbox implements Destination.Listener {
     void stop(Problem problem) {
         close();
         if (cursor == null) return;
-        cursor.stop();
+        cursor.end();
         cursor.reader().onStopped(problem);
+    }
+
+    /** As {@link AckQueue#afterPending}. */
+    void afterPendingAcks(Runnable action) {
+        acks.afterPending(action);
     }
 
     FullMailboxWarning fullWarning() {

@@ -1,7 +1,5 @@
 package org.hollowmere.daemon.mail;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.hollowmere.core.time.Timer;
@@ -11,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One reader's pass through a mailbox: from the oldest message on, at the reader's own pace. */
 public final class MailboxCursor {
-    private static final int MAX_WAITING_ACKS = 65_536;
     static final long RETRY_MILLIS = 1_000;
 
     /** Told that an acknowledgement is on disk, or why it is not. */
@@ -24,16 +21,15 @@ public final class MailboxCursor {
     private final Timer retry;
     private final Worker diskWorker;
     private final MailStore store;
+    private final AckQueue acks;
     private final Consumer<Exception> onTrouble;
     /** Earlier readers may have seen the messages up to this id. */
     private final long shownBefore;
 
-    private final List<MailStore.Ack> acks = new ArrayList<>();
-    private final List<Receipt> receipts = new ArrayList<>();
     private long position;
     private boolean unread = true;
     private boolean fetching;
-    private boolean removing;
+    private boolean begun;
     private boolean ended;
 
     MailboxCursor(
@@ -41,19 +37,21 @@ public final class MailboxCursor {
             Reactor reactor,
             Worker diskWorker,
             MailStore store,
+            AckQueue acks,
             long shownBefore,
             Consumer<Exception> onTrouble) {
         this.reader = reader;
         retry = reactor.timer(this::proceed);
         this.diskWorker = diskWorker;
         this.store = store;
+        this.acks = acks;
         this.shownBefore = shownBefore;
         this.onTrouble = onTrouble;
     }
 
     /** Shows more messages, if there are any and the reader wants them. */
     public void proceed() {
-        if (ended || fetching || !unread || !reader.wantsMessages()) return;
+        if (!begun || ended || fetching || !unread || !reader.wantsMessages()) return;
         fetching = true;
         unread = false;
         long after = position;
@@ -67,11 +65,7 @@ public final class MailboxCursor {
 
     /** Deletes a stream's messages up to {@code seq}. False, and nothing happens, if too many acks are waiting. */
     public boolean ack(String stream, long seq, Receipt receipt) {
-        if (acks.size() >= MAX_WAITING_ACKS) return false;
-        acks.add(new MailStore.Ack(stream, seq));
-        receipts.add(receipt);
-        if (!removing) remove();
-        return true;
+        return acks.add(new MailStore.Ack(stream, seq), shownUpTo(), receipt);
     }
 
     Reader reader() {
@@ -83,20 +77,18 @@ public final class MailboxCursor {
         proceed();
     }
 
-    /**
-     * Ends the pass. Its pending acknowledgements are applied before the next reader's first read. Returns the newest
-     * id that may have been shown.
-     */
-    long end() {
-        ended = true;
-        remove();
-        return shownUpTo();
+    /** It reads only after earlier readers' acks, or it would show what they have acknowledged. */
+    void begin() {
+        acks.afterPending(() -> {
+            begun = true;
+            retry.after(0); // Not at once, since the reader may not be ready to be asked.
+        });
     }
 
-    /** Nothing more goes to the disk. */
-    void stop() {
+    /** Ends the pass. Returns the newest id that may have been shown. */
+    long end() {
         ended = true;
-        acks.clear();
+        return shownUpTo();
     }
 
     private long shownUpTo() {
@@ -112,28 +104,5 @@ public final class MailboxCursor {
             position = next.getKey();
         }
         proceed();
-    }
-
-    private void remove() {
-        removing = !acks.isEmpty();
-        if (!removing) return;
-        List<MailStore.Ack> batch = List.copyOf(acks);
-        List<Receipt> waiting = List.copyOf(receipts);
-        long shownUpTo = shownUpTo();
-        acks.clear();
-        receipts.clear();
-        diskWorker.run(
-                () -> {
-                    store.remove(batch, shownUpTo);
-                    return waiting;
-                },
-                _ -> settle(waiting, null),
-                failure -> settle(waiting, failure));
-    }
-
-    private void settle(List<Receipt> waiting, @Nullable Exception failure) {
-        waiting.forEach(receipt -> receipt.onSettled(failure));
-        if (failure != null) onTrouble.accept(failure);
-        remove();
     }
 }

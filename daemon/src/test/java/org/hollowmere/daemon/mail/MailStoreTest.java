@@ -65,7 +65,7 @@ class MailStoreTest {
     @Test
     void keepsMessagesInOrderUntilTheyAreAcknowledged() throws Exception {
         store(stored("a", 0, "one"), stored("b", 0, ""), stored("a", 1, "two"), stored("a", 2, "three"));
-        store.remove(List.of(new Ack("a", 1)), store.newestId());
+        remove(List.of(new Ack("a", 1)), store.newestId());
         reopen();
 
         assertThat(texts()).containsExactly("", "three");
@@ -76,7 +76,7 @@ class MailStoreTest {
         store(stored(7L, 0, "a number"), stored("8", 0, "a string"));
         assertThat(store.read(0).values()).map(StoredMessage::label).containsExactly(7L, "8");
 
-        store.remove(List.of(new Ack("7", 0), new Ack("8", 0)), store.newestId());
+        remove(List.of(new Ack("7", 0), new Ack("8", 0)), store.newestId());
         assertThat(texts()).isEmpty();
     }
 
@@ -86,7 +86,7 @@ class MailStoreTest {
         long shown = store.newestId();
         store(stored("b", 0, "not shown"));
 
-        store.remove(List.of(new Ack("a", 0), new Ack("b", 0)), shown);
+        remove(List.of(new Ack("a", 0), new Ack("b", 0)), shown);
 
         assertThat(texts()).containsExactly("of a later stream", "not shown");
     }
@@ -96,7 +96,7 @@ class MailStoreTest {
         assertThat(store(keyed(1, "first"), keyed(1, "again"), keyed(2, "another sender's")))
                 .containsOnly(SAFE);
         assertThat(texts()).containsExactly("first", "another sender's");
-        store.remove(List.of(new Ack("k", 99)), store.newestId());
+        remove(List.of(new Ack("k", 99)), store.newestId());
         reopen();
 
         store.store(List.of(keyed(1, "after seven days")), Duration.ofDays(7).toMillis());
@@ -112,7 +112,7 @@ class MailStoreTest {
                 .containsExactly(SAFE, OVER_QUOTA, SKIPPED, SAFE);
         assertThat(store(stored("c", 0, big))).containsExactly(OVER_QUOTA);
 
-        store.remove(List.of(new Ack("a", 0)), store.newestId());
+        remove(List.of(new Ack("a", 0)), store.newestId());
 
         assertThat(store(stored("d", 0, big))).containsExactly(SAFE);
     }
@@ -122,7 +122,7 @@ class MailStoreTest {
         String big = "x".repeat(QUOTA * 9 / 10);
         fillWithKeys();
         assertThat(store(stored("a", 0, big))).containsExactly(SAFE);
-        store.remove(List.of(new Ack("a", 0)), store.newestId());
+        remove(List.of(new Ack("a", 0)), store.newestId());
         reopen();
 
         assertThat(store(stored("b", 0, big), stored("c", 0, big))).containsExactly(SAFE, OVER_QUOTA);
@@ -147,7 +147,7 @@ class MailStoreTest {
     @Test
     void keysExpireOnADiskWithLittleRoomForAJournal() throws Exception {
         fillWithKeys();
-        limitEachTransaction("keys", 4_000);
+        FullDisk.limitEachTransaction(file, "keys", 4_000);
 
         assertThat(store.store(List.of(keyed(0, "new")), Duration.ofDays(9).toMillis()))
                 .containsExactly(SAFE);
@@ -157,7 +157,7 @@ class MailStoreTest {
     @Test
     void mailIsStoredEvenIfKeysCannotExpire() throws Exception {
         store(keyed(0, "old"));
-        limitEachTransaction("keys", 0);
+        FullDisk.limitEachTransaction(file, "keys", 0);
 
         assertThat(store.store(
                         List.of(stored("a", 0, "new")), Duration.ofDays(9).toMillis()))
@@ -167,7 +167,7 @@ class MailStoreTest {
     @Test
     void aKeyThatCouldNotExpireDoesNotSwallowANewMessage() throws Exception {
         store(keyed(0, "old"));
-        limitEachTransaction("keys", 0);
+        FullDisk.limitEachTransaction(file, "keys", 0);
 
         for (String text : List.of("new", "repeated")) {
             assertThat(store.store(List.of(keyed(0, text)), Duration.ofDays(20).toMillis()))
@@ -181,11 +181,24 @@ class MailStoreTest {
     void manyShortMessagesAreDeletedOnADiskWithLittleRoomForAJournal() throws Exception {
         for (int seq = 0; seq < 600; seq += 3)
             store(stored("a", seq, ""), stored("a", seq + 1, ""), stored("a", seq + 2, ""));
-        limitEachTransaction("letters", 128);
+        FullDisk.limitEachTransaction(file, "letters", 128);
 
-        store.remove(List.of(new Ack("a", 599)), store.newestId());
+        remove(List.of(new Ack("a", 599)), store.newestId());
 
         assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void deletingInStepsKeepsWhatDeletingAtOnceKeeps() throws Exception {
+        for (int seq = 0; seq < 200; seq++) store(stored("a", seq, "acknowledged"));
+        store(stored("a", 0, "of a later stream"), stored("b", 0, "acknowledged"), stored("b", 1, "unread"));
+        long shown = store.newestId();
+        store(stored("c", 0, "not shown"));
+        FullDisk.limitEachTransaction(file, "letters", 128);
+
+        remove(List.of(new Ack("a", 199), new Ack("c", 0), new Ack("b", 0), new Ack("b", 0)), shown);
+
+        assertThat(texts()).containsExactly("of a later stream", "unread", "not shown");
     }
 
     @Test
@@ -298,7 +311,7 @@ class MailStoreTest {
     void leavesNoTraceOfAnAcknowledgedMessage() throws Exception {
         store(stored("a", 0, "meet at nine"));
         reopen();
-        store.remove(List.of(new Ack("a", 0)), store.newestId());
+        remove(List.of(new Ack("a", 0)), store.newestId());
         store.close();
 
         assertThat(Files.readString(file, ISO_8859_1)).doesNotContain("meet at nine");
@@ -307,7 +320,7 @@ class MailStoreTest {
     @Test
     void anAcknowledgedMessageIsInNoFileEvenIfTheStoreIsNeverClosed() throws Exception {
         store(stored("a", 0, "meet at nine ".repeat(5_000)), stored("b", 0, "still unread"));
-        store.remove(List.of(new Ack("a", 0)), store.newestId());
+        remove(List.of(new Ack("a", 0)), store.newestId());
 
         assertThat(everythingOnDisk()).contains("still unread").doesNotContain("meet at nine");
     }
@@ -326,7 +339,7 @@ class MailStoreTest {
             store.store(arrivals, 0);
             while (waiting.size() > 50) {
                 String read = waiting.remove(random.nextInt(waiting.size()));
-                store.remove(List.of(new Ack(read, 0)), store.newestId());
+                remove(List.of(new Ack(read, 0)), store.newestId());
                 assertThat(everythingOnDisk().contains(read)).as(read).isFalse();
             }
         }
@@ -353,7 +366,7 @@ class MailStoreTest {
     @Test
     void aMessageThatACrashUndidIsErasedAtTheNextStart(@TempDir Path afterACrash) throws Exception {
         store(stored("a", 0, "x".repeat(500_000)), stored("b", 0, "still unread"));
-        store.remove(List.of(new Ack("a", 0)), store.newestId());
+        remove(List.of(new Ack("a", 0)), store.newestId());
         try (var killed = MailFile.open(file)) {
             String insert = "INSERT INTO letters VALUES (NULL, 'c', 0, '', 0, '" + "meet at nine".repeat(9_000) + "')";
             MailFile.execute(killed, "PRAGMA cache_size = 1", "BEGIN", insert);
@@ -436,7 +449,7 @@ class MailStoreTest {
                 assertThat(e).hasMessageMatching(".*(is damaged|CORRUPT).*");
                 continue;
             }
-            store.remove(List.of(new Ack("a", 3)), store.newestId());
+            remove(List.of(new Ack("a", 3)), store.newestId());
             assertThat(texts()).as("bit " + bit).containsExactly("b0", "b2", "a4");
             mended++;
         }
@@ -466,7 +479,7 @@ class MailStoreTest {
         Files.write(file, bytes);
         reopen();
 
-        store.remove(List.of(new Ack("a", 2)), store.newestId());
+        remove(List.of(new Ack("a", 2)), store.newestId());
 
         assertThat(texts()).contains("b0", "b2");
     }
@@ -474,7 +487,7 @@ class MailStoreTest {
     @Test
     void nothingIsWrittenOntoAPageThatWasDamagedWhileItRan() throws Exception {
         for (int i = 0; i < 4; i++) store(stored("a", i, "x".repeat(100)));
-        store.remove(List.of(), 0); // It changes nothing, but SQLite's cache is then dropped.
+        remove(List.of(), 0); // It changes nothing, but SQLite's cache is then dropped.
         byte[] damaged = Files.readAllBytes(file);
         int startOfCells = 4096 + 5;
         damaged[startOfCells]++;
@@ -590,16 +603,10 @@ class MailStoreTest {
         assertThat(texts()).containsExactly("sent again");
     }
 
-    /** Stands in for a full disk: a transaction fails if it deletes more rows. */
-    private void limitEachTransaction(String table, int rows) throws SQLException {
-        try (var other = DriverManager.getConnection("jdbc:sqlite:" + file.toUri())) {
-            MailFile.execute(
-                    other, "CREATE TABLE deleted (change INTEGER PRIMARY KEY, rows)", """
-                    CREATE TRIGGER full AFTER DELETE ON %s BEGIN
-                        INSERT INTO deleted SELECT changes, 1 FROM continuity WHERE true ON CONFLICT DO UPDATE SET rows = rows + 1;
-                        SELECT RAISE(ABORT, 'the disk is full') FROM deleted WHERE rows > %d;
-                    END""".formatted(table, rows));
-        }
+    private void remove(List<Ack> acks, long shownUpTo) throws SQLException {
+        var removal = new Removal(acks, shownUpTo);
+        do store.removeSome(removal);
+        while (!removal.isDone());
     }
 
     private String askFile(String query) throws SQLException {
@@ -623,7 +630,7 @@ class MailStoreTest {
                 batch.add(new Arrival(message, Bytes.of((long) keysSent), deadline(() -> 0)));
             }
             int taken = Collections.frequency(store.store(batch, networkTime), SAFE);
-            store.remove(List.of(new Ack("flood", batch.size())), store.newestId());
+            remove(List.of(new Ack("flood", batch.size())), store.newestId());
             if (taken == 0) return total;
             total += taken;
         }

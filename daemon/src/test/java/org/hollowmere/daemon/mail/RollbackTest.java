@@ -59,7 +59,7 @@ class RollbackTest {
     @Test
     void aForgottenAcknowledgementIsNoticed() throws Exception {
         try (var store = new MailStore(file, QUOTA)) {
-            store.remove(List.of(new MailStore.Ack("a", 0)), Long.MAX_VALUE);
+            store.removeSome(new Removal(List.of(new MailStore.Ack("a", 0)), Long.MAX_VALUE));
         }
         shell("cp -a old/. mail/");
         assertThat(store(1).restored()).isTrue();
