@@ -19,4 +19,10 @@ final class FullDisk {
                     END""".formatted(table, rows));
         }
     }
+
+    static void liftLimit(Path file) throws SQLException {
+        try (var other = DriverManager.getConnection("jdbc:sqlite:" + file.toUri())) {
+            MailFile.execute(other, "DROP TRIGGER full");
+        }
+    }
 }

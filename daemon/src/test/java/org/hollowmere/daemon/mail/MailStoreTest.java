@@ -298,6 +298,27 @@ class MailStoreTest {
     }
 
     @Test
+    void aLateMessageThatCannotBeDeletedAtOnceIsNeitherShownNorConfirmedByItsKey() throws Exception {
+        store(stored("a", 0, "earlier"));
+        storeLateAndFailToUndo();
+
+        assertThat(texts()).containsExactly("earlier");
+        assertThatThrownBy(() -> store(keyed(1, "too soon"))).hasMessageContaining("full");
+        FullDisk.liftLimit(file);
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+        assertThat(texts()).containsExactly("earlier", "sent again");
+    }
+
+    @Test
+    @ExpectedToFail("On the disk, a sync that ended late looks like one that was confirmed")
+    void norIsItShownAfterACrash() throws Exception {
+        storeLateAndFailToUndo();
+        reopen();
+
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
     void detectsAChangedByteInAMessage() throws Exception {
         store(stored("a", 0, "meet at nine"));
         store.close();
@@ -601,6 +622,13 @@ class MailStoreTest {
 
         assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
         assertThat(texts()).containsExactly("sent again");
+    }
+
+    private void storeLateAndFailToUndo() throws SQLException {
+        FullDisk.limitEachTransaction(file, "letters", 0);
+        var freezesAfterOneReading = new AtomicLong();
+        Arrival late = withClock(keyed(1, "late"), () -> freezesAfterOneReading.getAndAdd(2 * MINUTE));
+        assertThatThrownBy(() -> store(late)).hasMessageContaining("full");
     }
 
     private void remove(List<Ack> acks, long shownUpTo) throws SQLException {

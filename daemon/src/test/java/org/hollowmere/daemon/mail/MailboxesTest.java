@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -15,9 +16,13 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Stream;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.fixture.LoneRouter;
@@ -151,6 +156,32 @@ class MailboxesTest {
             daemon.loop().execute(() -> mailbox.attach(reader).proceed());
 
             assertThat(reader.shown.poll(1, TimeUnit.MINUTES)).isNotNull();
+        }
+    }
+
+    @Test
+    void aLateMessageThatCouldNotBeDeletedGoesOnceTheDiskWorksAgain() throws Exception {
+        Mailbox mailbox = openNow();
+        FullDisk.limitEachTransaction(file, "letters", 0);
+        var freezesAfterOneReading = new AtomicLong();
+        var deadline = new Deadline(Long.MAX_VALUE / 2, 60_000, () -> freezesAfterOneReading.getAndAdd(120_000));
+        var late = new MailStore.Arrival(arrival(0, "late").stored(), new byte[0], deadline);
+        assertThatThrownBy(() -> mailbox.store().store(List.of(late), 0)).hasMessageContaining("full");
+        var aborted = new CountDownLatch(1);
+
+        daemon.loop()
+                .execute(() -> mailbox.onMessage(
+                        streamFromAPeer(aborted),
+                        0,
+                        new Message(new byte[1]),
+                        daemon.loop().now() + 600_000));
+        aborted.await();
+        FullDisk.liftLimit(file);
+
+        try (var other = DriverManager.getConnection("jdbc:sqlite:" + file)) {
+            Run.await(
+                    "the late message to go",
+                    () -> MailFile.ask(other, "SELECT count(*) FROM letters").equals("0"));
         }
     }
 
@@ -379,6 +410,19 @@ class MailboxesTest {
         var opened = new CompletableFuture<Mailbox>();
         mailboxes.open("box", opened::complete, opened::completeExceptionally);
         return opened;
+    }
+
+    private static Stream streamFromAPeer(CountDownLatch aborted) {
+        return (Stream) Proxy.newProxyInstance(
+                Stream.class.getClassLoader(), new Class<?>[] {Stream.class}, (self, method, arguments) -> {
+                    if (method.getName().equals("abort")) aborted.countDown();
+                    return switch (method.getName()) {
+                        case "peer" -> new Address(new byte[Address.SIZE]);
+                        case "hashCode" -> 1;
+                        case "equals" -> self == arguments[0];
+                        default -> null;
+                    };
+                });
     }
 
     private static MailStore.Arrival arrival(long seq, String text) {
