@@ -34,7 +34,8 @@ final class RollbackDetector {
 
     private final Connection database;
     private final Path file;
-    private final Continuity continuity;
+    /** The router's thread reads it. */
+    private volatile Continuity continuity;
     /** The count in the witness's name. Null if the disk had no room to begin; the next opening then tries again. */
     private @Nullable Long witnessed;
 
@@ -55,7 +56,8 @@ final class RollbackDetector {
         // A file from before there were witnesses has no row, and at most the witness of an attempt to give it one.
         boolean restored = row != null || counts.higher(0L) != null;
         long now = System.currentTimeMillis();
-        continuity = new Continuity(row == null ? now : Math.max(now, row.continuity.since() + 1), restored);
+        continuity = new Continuity(
+                row == null ? now : Math.max(now, row.continuity.since() + 1), restored, Continuity.UNDATED);
         try {
             if (restored) MailFile.forgetKeysNewerThanHeader(database);
             else deleteWitnesses(file);
@@ -78,6 +80,14 @@ final class RollbackDetector {
 
     Continuity continuity() {
         return continuity;
+    }
+
+    /** Within a transaction that stores mail. If that fails, the next run dates the restore again. */
+    void dateRestore(long networkTime) throws SQLException {
+        if (witnessed == null || !continuity.restored() || continuity.restoredBy() != Continuity.UNDATED) return;
+        long time = Math.max(networkTime, Continuity.UNDATED);
+        MailFile.execute(database, "UPDATE continuity SET restored = " + time);
+        continuity = new Continuity(continuity.since(), true, time);
     }
 
     /** Within a transaction that has changed something. Returns what {@link #onCommitted} needs. */
@@ -134,7 +144,9 @@ final class RollbackDetector {
         try (Statement statement = database.createStatement();
                 ResultSet row = statement.executeQuery("SELECT changes, witness, since, restored FROM continuity")) {
             if (!row.next()) return null;
-            return new Row(row.getLong(1), row.getString(2), new Continuity(row.getLong(3), row.getBoolean(4)));
+            long restored = row.getLong(4);
+            var stored = new Continuity(row.getLong(3), restored != 0, Math.max(restored, Continuity.UNDATED));
+            return new Row(row.getLong(1), row.getString(2), stored);
         }
     }
 

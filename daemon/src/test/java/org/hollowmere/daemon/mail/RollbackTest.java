@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Bytes;
@@ -82,6 +83,26 @@ class RollbackTest {
         dropTheCount(root.resolve("old/box.db"));
         shell("cp old/box.db mail/");
         assertThat(store(1).restored()).isTrue();
+    }
+
+    @Test
+    void theWarningOfARestoreOutlastsTheSettingOfAClockThatWasFarBehind() throws Exception {
+        restoreWhileTheClockSays1970();
+        try (var store = new MailStore(file, QUOTA)) {
+            assertThat(store.continuity().warning("box")).isPresent();
+        }
+
+        assertThat(store(2, System.currentTimeMillis()).warning("box")).isPresent();
+        assertThat(store(3).warning("box")).as("at the next start").isPresent();
+    }
+
+    @Test
+    void itEndsAWeekAfterTheFirstMail() throws Exception {
+        restoreWhileTheClockSays1970();
+
+        store(2, System.currentTimeMillis() - Duration.ofDays(8).toMillis());
+
+        assertThat(store(3, System.currentTimeMillis()).warning("box")).isEmpty();
     }
 
     @Test
@@ -172,12 +193,25 @@ class RollbackTest {
         }
     }
 
-    /** One run of the mailbox, in which it confirms one message. */
+    private void restoreWhileTheClockSays1970() throws Exception {
+        store(1);
+        shell("cp old/box.db mail/");
+        new MailStore(file, QUOTA).close();
+        try (Connection database = MailFile.open(file)) {
+            MailFile.execute(database, "UPDATE continuity SET since = 1000");
+        }
+    }
+
     private Continuity store(long seq) throws Exception {
+        return store(seq, 0);
+    }
+
+    /** One run of the mailbox, in which it confirms one message. */
+    private Continuity store(long seq, long networkTime) throws Exception {
         var message = new StoredMessage("a", seq, new Address(new byte[Address.SIZE]), new byte[1]);
         var deadline = new Deadline(Deadline.monotonicClock() + 600_000, 600_000, () -> 0);
         try (var store = new MailStore(file, QUOTA)) {
-            store.store(List.of(new MailStore.Arrival(message, new byte[0], deadline)), 0);
+            store.store(List.of(new MailStore.Arrival(message, new byte[0], deadline)), networkTime);
             return store.continuity();
         }
     }
