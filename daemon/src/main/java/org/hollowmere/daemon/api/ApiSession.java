@@ -3,6 +3,7 @@ package org.hollowmere.daemon.api;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Reason;
@@ -133,11 +134,7 @@ final class ApiSession {
                             box -> bindMailbox(attempt, box, credit),
                             failure -> attempt.fail(Rejection.of(failure)));
         } else {
-            services.disk()
-                    .run(
-                            () -> keysOf(name),
-                            keys -> bindDirect(attempt, keys, publish),
-                            failure -> attempt.fail(Rejection.of(failure)));
+            withKeysOf(name, attempt, keys -> bindDirect(attempt, keys, publish));
         }
     }
 
@@ -152,11 +149,7 @@ final class ApiSession {
         }
         var attempt = new PendingOpen(request.reply(), services.loop(), this::whyLate, this::releaseDestination);
         pendingOpen = attempt;
-        services.disk()
-                .run(
-                        () -> keysOf(service.name()),
-                        keys -> offerSite(attempt, keys, service),
-                        failure -> attempt.fail(Rejection.of(failure)));
+        withKeysOf(service.name(), attempt, keys -> offerSite(attempt, keys, service));
     }
 
     private static String name(ApiRequest request) throws Rejection {
@@ -167,10 +160,20 @@ final class ApiSession {
         }
     }
 
+    private void withKeysOf(String name, PendingOpen attempt, Consumer<Seed> use) {
+        Consumer<Seed> onRead = keys -> {
+            if (services.mailboxes().isLoading(name)) attempt.fail(nameOfAMailbox());
+            else use.accept(keys);
+        };
+        services.disk().run(() -> keysOf(name), onRead, failure -> attempt.fail(Rejection.of(failure)));
+    }
+
+    private static Rejection nameOfAMailbox() {
+        return Rejection.inUse("That name is a mailbox. Open it as one, or choose another name.");
+    }
+
     private Seed keysOf(String name) throws Problem, Rejection {
-        if (Files.exists(services.directory().mailFile(name))) {
-            throw Rejection.inUse("That name is a mailbox. Open it as one, or choose another name.");
-        }
+        if (Files.exists(services.directory().mailFile(name))) throw nameOfAMailbox();
         return services.directory().destinationKeys(name);
     }
 

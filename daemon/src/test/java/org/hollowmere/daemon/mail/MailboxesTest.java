@@ -113,6 +113,36 @@ class MailboxesTest {
     }
 
     @Test
+    void aReaderThatLeftDuringTheLoadingDoesNotKeepOutItsSuccessor() throws Exception {
+        try (var successor = new Wire(daemon.directory().root())) {
+            try (var _ = holdUpTheLoader()) {
+                try (var first = new Wire(daemon.directory().root())) {
+                    first.say(OPEN);
+                    passThroughTheDisksThread();
+                }
+                successor.say(OPEN, "{'id':1,'op':'credit','bytes':1}");
+                passThroughTheDisksThread();
+            }
+
+            assertThat(successor.readLine()).containsEntry("id", 1L).containsEntry("ok", true);
+        }
+    }
+
+    @Test
+    void aMailboxThatWaitsToBeMadeKeepsItsName() throws Exception {
+        try (var _ = holdUpTheLoader();
+                var reader = new Wire(daemon.directory().root());
+                var rival = new Wire(daemon.directory().root())) {
+            reader.say(OPEN);
+            passThroughTheDisksThread();
+
+            rival.say("{'id':0,'op':'open','name':'box'}", "{'id':1,'op':'status'}");
+
+            assertThat(rival.readLine()).containsEntry("error", "in_use");
+        }
+    }
+
+    @Test
     void aBackupCanReplaceADamagedFileWhileTheRouterRuns() throws Exception {
         try (var store = new MailStore(file, QUOTA)) {
             store.store(List.of(arrival(0, "meet at nine")), 0);
@@ -380,6 +410,36 @@ class MailboxesTest {
         Run outsider = Run.program("python3", "-c", lock, file);
         outsider.awaitLine("locked");
         return outsider;
+    }
+
+    /** The daemon begins to load another mailbox, whose journal is a pipe. */
+    private AutoCloseable holdUpTheLoader() throws Exception {
+        Path archive = daemon.directory().mailFile("archive");
+        daemon.directory().destinationKeys("archive");
+        new MailStore(archive, QUOTA).close();
+        Path pipe = RollbackJournal.of(archive);
+        Files.deleteIfExists(pipe);
+        Run.tool("mkfifo", pipe);
+        try (var wire = new Wire(daemon.directory().root())) {
+            wire.say(OPEN.replace("'box'", "'archive'"));
+            passThroughTheDisksThread();
+        }
+        return () -> {
+            try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+                Files.delete(pipe);
+            }
+        };
+    }
+
+    /** Returns once each earlier {@code open} has reached the loader. That thread refuses a mailbox whose keys are damaged. */
+    private void passThroughTheDisksThread() throws Exception {
+        Files.writeString(daemon.directory().root().resolve("destinations/damaged.key"), "");
+        try (var wire = new Wire(daemon.directory().root())) {
+            for (int i = 0; i < 3; i++) {
+                assertThat(wire.say(OPEN.replace("'box'", "'damaged'")).readLine())
+                        .containsEntry("ok", false);
+            }
+        }
     }
 
     private void restoreNow() throws Exception {
