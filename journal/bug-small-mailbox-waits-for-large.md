@@ -17,6 +17,14 @@ one with a single message came online when the large one did: after 10.9 and 3.7
 Each confirmed message was then shown once. With a page of the large file zeroed, that mailbox stayed offline, said so and confirmed nothing, and the small one took mail.
 First receipts came after 4 to 9 s, and before after 7 and 12 s: this disk is too fast to tell them apart. `aSmallMailboxComesOnlineWhileALargeOneIsStillLoading` fails without the cure.
 
+**Attacked** by a developer who had not written it, on real processes, beside a mailbox of 581 MB. Readers opened and left, and mailboxes were made and deleted, through 12 kills and stops, of which two came while the large one was loading.
+All 371 confirmed messages were shown once. With the loading held up, two things broke, and are fixed:
+
+- A reader that had left during the loading got the mailbox, and the three that had come after it got `in_use`. A connection is not read while it waits, so its end is not seen. The newest request now gets the mailbox.
+- A plain `open` could take the name of a new mailbox that waited its turn. The mailbox was then refused with `no_capacity`, but left its file, which made that name a mailbox. The plain `open`, and `serve`, now get `in_use`.
+
+`aReaderThatLeftDuringTheLoadingDoesNotKeepOutItsSuccessor` and `aMailboxThatWaitsToBeMadeKeepsItsName` fail without these cures. A rerun showed neither, and lost nothing in six more kills and stops, three of them during the loading.
+
 **Cost.** One more thread. A stop may wait for each of the two in turn.
 
 **What remains** is in [the large mailbox's own entry](bug-large-mailbox-starts-late.md), which is open.

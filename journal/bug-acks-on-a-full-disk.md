@@ -1,0 +1,18 @@
+# On a full disk, a mailbox's acks held up all mail for minutes
+
+    Findings: new
+    Status: fixed
+    Test: AckQueueTest
+
+**How it showed.** Found by a tester of the router, on real processes. 28,700 messages of 1,000 bytes had filled a disk. The reader came back and sent an `ack` for each. After 202 s, 4,375 were answered, and senders got `timeout` meanwhile. No mail was lost.
+
+**Cause.** A batch of acks whose journal did not fit was deleted with one synced transaction for each ack, and all in one job of the thread that every mailbox shares.
+
+**Fix.** A `Removal` fills each step with as many acks as fit, or with a part of a large one. Each step is a job of its own, after which its acks are answered.
+The steps go on when the reader leaves, so the acks now wait in the mailbox's `AckQueue`. The next reader and `delete_mailbox` wait behind them, as they did in the thread's queue.
+
+**Rerun.** All 28,695 acks were answered in 6 s, and before the fix 3,547 in 91 s. One run each.
+
+**Tests.** `manyAcksShareASync`, `otherMailboxesAreServedBetweenTheSteps` and `ifAStepFailsOnlyTheAcksOfEarlierStepsSucceed` fail without the cure. The other three hold the order that the one job used to give.
+
+**Cost.** An orderly stop no longer finishes the acks that it has not answered, so their messages are shown again.
