@@ -2,6 +2,7 @@ package org.hollowmere.core.link;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Crypto;
@@ -155,6 +156,11 @@ public final class Links {
         LinkEnd link = open(to, null);
         if (link != null) link.handshake().initiateOnlyOnce();
         return link;
+    }
+
+    /** Stops measuring the uplink by these neighbours, which would keep their links open. */
+    public void dropReflectors(Predicate<Endpoint> which) {
+        context.capacity().dropReflectors(which);
     }
 
     /** Classifies a packet for the lab's traffic accounting. */

@@ -2,12 +2,16 @@ package org.hollowmere.core.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.tunnel.path.RelayRoles;
+import org.hollowmere.core.tunnel.path.SavedGuards;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.junit.jupiter.api.Tag;
@@ -113,6 +117,45 @@ class SafeRouteTest {
         assertThat(host.received).isEmpty();
     }
 
+    /** It is probed at the start, before the roles are known. */
+    @Test
+    void norWhileAGuardThatWasSavedAsDownHas() throws Refused {
+        keepOnlyTheLowest(8);
+        App host = host();
+        deskWithGuardSavedAsDown(6).connect(host).send(new Message(new byte[100]));
+        network.run(30_000);
+
+        assertThat(host.received).isEmpty();
+    }
+
+    /** Each probe would put off its calls for ten more minutes. */
+    @Test
+    void aDeskStopsProbingAGuardThatMayHaveBecomeAFarEnd() {
+        keepOnlyTheLowest(8);
+        App desk = deskWithGuardSavedAsDown(8);
+        assertThat(desk.destination().lacksSafeRoute()).isTrue();
+        network.run(630_000);
+
+        assertThat(desk.destination().lacksSafeRoute()).isFalse();
+    }
+
+    /** It hears nobody at first, so it cannot tell that its packets arrive. */
+    @Test
+    void aPeerThatWasSweptWithoutAnAnswerIsSentNoLookup() {
+        Machine laptop = laptop();
+        List<VirtualNetwork.Packet> packets = network.capture();
+        network.cutOff.add(laptop.endpoint);
+        network.run(15_000);
+        network.cutOff.clear();
+        App source = laptop.hostUnpublished();
+
+        assertThat(lowestFirst)
+                .filteredOn(relay -> packets.stream()
+                        .anyMatch(packet -> packet.from().equals(laptop.endpoint) && packet.to().equals(relay.endpoint)))
+                .hasSize(RELAYS / 2)
+                .allMatch(relay -> source.tunnels().couldUnmask(relay.contact()));
+    }
+
     /** Among seven relays, ranks 4 to 6 are far ends. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -146,6 +189,17 @@ class SafeRouteTest {
         Machine laptop = network.join(network.bootstrap());
         laptop.becomeClient();
         return laptop;
+    }
+
+    private App deskWithGuardSavedAsDown(int rank) {
+        var sample = new ArrayList<SavedGuards.Member>();
+        for (Contact guard : contacts(0, 1, 2, 3, rank)) {
+            long downSince = sample.size() < 4 ? SavedGuards.NOT : network.wallClock() - 5_000;
+            sample.add(new SavedGuards.Member(new RelayList.Entry(guard, 10_000), downSince, SavedGuards.NOT, 0));
+        }
+        Machine laptop = laptop();
+        laptop.restartFrom(new SavedPeers(new SavedGuards(sample, 0), List.of(), Reachability.UNKNOWN, new byte[0]));
+        return laptop.hostUnpublished();
     }
 
     private Machine laptopWithCards(Integer... ranks) {

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
-import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +34,6 @@ public final class Proxies {
     private static final int MAX_STAND_INS = 8;
 
     private static final int MAX_EXPOSED = 1_024;
-
-    /** One that has seen nothing of the router for so long has little to match a call with. */
-    private static final long WITNESS_MILLIS = 600_000;
 
     /** What the router's own tunnels mean for the choice of proxies. */
     public interface Paths {
@@ -70,7 +66,6 @@ public final class Proxies {
 
     private final SequencedSet<Contact> standIns = new LinkedHashSet<>();
     private final SequencedSet<Contact> exposedTo;
-    private final ExpiringMap<Contact, Boolean> recentWitnesses;
     private boolean usesCards;
     private boolean keepsCards;
 
@@ -88,7 +83,6 @@ public final class Proxies {
         otherPeers = new LinkedHashSet<>(savedPeers);
         otherPeers.addAll(cards);
         exposedTo = new LinkedHashSet<>(cards);
-        recentWitnesses = new ExpiringMap<>(env.timers(), WITNESS_MILLIS, MAX_EXPOSED);
         usesCards = savedGuards < WANTED;
     }
 
@@ -118,9 +112,10 @@ public final class Proxies {
         return Collections.unmodifiableSet(exposedTo);
     }
 
-    /** Those that see the router's address now, or lately did. A card that has not been dialled is not one. */
-    public List<Contact> witnesses() {
-        return Stream.concat(all(), recentWitnesses.keys().stream()).distinct().toList();
+    /** Those that are in use now. */
+    public Stream<Contact> all() {
+        return Stream.concat(Stream.concat(lasting(), usesCards ? cards.stream() : Stream.empty()), standIns.stream())
+                .distinct();
     }
 
     /** Whether a call to this router goes directly. */
@@ -151,7 +146,6 @@ public final class Proxies {
     }
 
     void onOutcome(Contact router, boolean answered) {
-        all().forEach(proxy -> recentWitnesses.put(proxy, true));
         answers.put(router.withoutZeroRttKey(), answered);
         // The roles may have shifted since it was drawn, and it would prevent calls for as long as it was kept.
         if (paths.isErrand() && areEnough(paths.guardsInUse().stream().map(Contact::withoutZeroRttKey)))
@@ -176,7 +170,6 @@ public final class Proxies {
     }
 
     void onExposedTo(Contact peer) {
-        recentWitnesses.put(peer, true);
         exposedTo.add(peer);
         if (exposedTo.size() > MAX_EXPOSED) exposedTo.removeFirst();
     }
@@ -276,11 +269,6 @@ public final class Proxies {
         return Stream.concat(
                 paths.guardsInUse().stream().map(Contact::withoutZeroRttKey),
                 keepsCards ? cards.stream() : Stream.empty());
-    }
-
-    private Stream<Contact> all() {
-        return Stream.concat(Stream.concat(lasting(), usesCards ? cards.stream() : Stream.empty()), standIns.stream())
-                .distinct();
     }
 
     private boolean areEnough(Stream<Contact> among) {

@@ -28,6 +28,7 @@ import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.tunnel.path.Reputation;
 import org.hollowmere.core.tunnel.path.SavedGuards;
 import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ public final class CircuitManager {
     private final Map<TunnelObserver.BuildResult, Long> results = new EnumMap<>(TunnelObserver.BuildResult.class);
 
     /** Null unless this router is a source's or a desk's. */
-    private @Nullable Supplier<List<Contact>> witnesses;
+    private @Nullable Supplier<List<Endpoint>> witnesses;
 
     public CircuitManager(Environment env, Internet internet, Links links, RelayList relays) {
         this.env = env;
@@ -126,7 +127,7 @@ public final class CircuitManager {
 
     /** See {@link RelayRoles#mayBeAnyonesFarEnd}. */
     public boolean mayBeAnyonesFarEnd(Contact relay) {
-        return roles().mayBeAnyonesFarEnd(relay);
+        return roles().mayBeAnyonesFarEnd(relay.endpoint());
     }
 
     /** Whether a circuit ends in this relay's subnet, or one that was built lately did. */
@@ -161,8 +162,9 @@ public final class CircuitManager {
     }
 
     /** See {@link Tunnels#couldUnmask}. The witnesses are those that see this router's address, or lately did. */
-    public void hideCallsFrom(Supplier<List<Contact>> witnesses) {
+    public void hideCallsFrom(Supplier<List<Endpoint>> witnesses) {
         this.witnesses = witnesses;
+        guards.probeOnly(this::mayDial);
     }
 
     /** See {@link GuardSet#allowUnderLoad}. */
@@ -201,8 +203,9 @@ public final class CircuitManager {
     /** While a witness may be a far end of the peer, and so see it answer, no call is safe through anyone. */
     boolean couldUnmask(Contact router) {
         if (witnesses == null) return false;
+        long operator = roles().operatorOf(router);
         return witnesses.get().stream()
-                .anyMatch(witness -> roles().countsAs(witness, router) || mayBeAnyonesFarEnd(witness));
+                .anyMatch(witness -> roles().operatorOf(witness) == operator || roles().mayBeAnyonesFarEnd(witness));
     }
 
     boolean isUplinkFull() {
@@ -267,6 +270,7 @@ public final class CircuitManager {
     void reviewRoles() {
         roles().update(relays);
         for (Circuit circuit : List.copyOf(all)) circuit.checkRoles();
+        if (witnesses != null) links.dropReflectors(roles()::mayBeAnyonesFarEnd);
         // With too few relays to place them, the bounds are the usual ones only for the time being.
         if (!roles().areUsual() || relays.counted().size() < Onion.HOPS) review.after(REVIEW_ROLES_MILLIS);
     }

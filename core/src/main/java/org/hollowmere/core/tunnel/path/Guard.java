@@ -1,5 +1,6 @@
 package org.hollowmere.core.tunnel.path;
 
+import java.util.function.Predicate;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.Link;
@@ -32,6 +33,7 @@ public final class Guard {
 
     private final Environment env;
     private final Links links;
+    private final Predicate<Contact> mayProbe;
     private final Timer retry;
     private @Nullable Link link;
     private boolean down;
@@ -52,18 +54,19 @@ public final class Guard {
     private double failures;
     private long failuresAt;
 
-    Guard(RelayList.Entry relay, boolean provisional, Environment env, Links links) {
+    Guard(RelayList.Entry relay, boolean provisional, Environment env, Links links, Predicate<Contact> mayProbe) {
         this.provisional = provisional;
         this.relay = relay;
         this.env = env;
         this.links = links;
+        this.mayProbe = mayProbe;
         this.failuresAt = env.now();
         this.retry = env.timers().timer(this::probe);
     }
 
     /** One that was down is not waited for, but is probed at once, and has its place back if it answers. */
-    static Guard restored(SavedGuards.Member saved, Environment env, Links links) {
-        var guard = new Guard(saved.relay(), false, env, links);
+    static Guard restored(SavedGuards.Member saved, Environment env, Links links, Predicate<Contact> mayProbe) {
+        var guard = new Guard(saved.relay(), false, env, links, mayProbe);
         guard.failingSince = saved.failingSince();
         guard.failedInARow = saved.failedInARow();
         if (saved.downSince() != SavedGuards.NOT) {
@@ -219,6 +222,11 @@ public final class Guard {
 
     void probe() {
         if (!isDown()) return;
+        if (!mayProbe.test(contact())) {
+            redialling = false;
+            retry.after(FIRST_RETRY_MILLIS); // The roles may shift back.
+            return;
+        }
         Link probe = link();
         if (probe == null) return;
         probe.send(TunnelFrame.bare(TunnelFrame.KEEPALIVE, 0));

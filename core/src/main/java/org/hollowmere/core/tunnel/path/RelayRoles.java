@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.tunnel.cell.Onion;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 
 /**
@@ -78,10 +79,10 @@ public final class RelayRoles {
      */
     public static List<Contact> unlikelyFarEnds(List<Contact> oneOfEachSubnet, int fewest, Internet internet) {
         long belowUsualBound = oneOfEachSubnet.stream()
-                .filter(relay -> position(relay, internet) < USUAL_BOUND)
+                .filter(relay -> position(relay.endpoint(), internet) < USUAL_BOUND)
                 .count();
         return oneOfEachSubnet.stream()
-                .sorted(Comparator.comparingLong(relay -> position(relay, internet)))
+                .sorted(Comparator.comparingLong(relay -> position(relay.endpoint(), internet)))
                 .limit(Math.max(fewest, Math.min(belowUsualBound, oneOfEachSubnet.size() / 2)))
                 .toList();
     }
@@ -147,8 +148,8 @@ public final class RelayRoles {
     }
 
     /** Also true of the upper half of the margin, since another router may list other relays, or keep an older path. */
-    public boolean mayBeAnyonesFarEnd(Contact relay) {
-        return position(relay) >= midpoint;
+    public boolean mayBeAnyonesFarEnd(Endpoint relay) {
+        return position(relay, internet) >= midpoint;
     }
 
     /** Whether a path that was drawn under earlier bounds may stay in use. */
@@ -187,7 +188,11 @@ public final class RelayRoles {
 
     /** Equal for two relays exactly when one {@linkplain #countsAs counts as} the other. */
     public long operatorOf(Contact relay) {
-        return areUsual() ? internet.site(relay.endpoint()) : internet.subnet(relay.endpoint());
+        return operatorOf(relay.endpoint());
+    }
+
+    public long operatorOf(Endpoint relay) {
+        return areUsual() ? internet.site(relay) : internet.subnet(relay);
     }
 
     /** Moves each bound into the margin, one subnet at a time, until its role has enough of the capacity. */
@@ -254,11 +259,11 @@ public final class RelayRoles {
     }
 
     private long position(Contact relay) {
-        return position(relay, internet);
+        return position(relay.endpoint(), internet);
     }
 
     /** The low half of the place, because the high half decides which floodfills list a relay. */
-    private static long position(Contact relay, Internet internet) {
-        return internet.place(relay.endpoint()) & (POSITIONS - 1);
+    private static long position(Endpoint relay, Internet internet) {
+        return internet.place(relay) & (POSITIONS - 1);
     }
 }
