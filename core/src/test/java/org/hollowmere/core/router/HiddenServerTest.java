@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.tunnel.relay.Relay;
@@ -151,7 +152,6 @@ class HiddenServerTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-stalls-shift-the-roles.md")
     void stallsOfItsUplinkCostItNoGuardInASmallNetwork() throws Refused {
         var network = new VirtualNetwork(5, 19);
         App peer = network.relays.getLast().host();
@@ -166,6 +166,28 @@ class HiddenServerTest {
                 network.run(22_000 - millis);
             }
             assertThat(server.guards().size()).isEqualTo(before);
+            network.evict(server.endpoint);
+        }
+    }
+
+    /** All three possible guards are in use, so any relay that is missed moves the bound past a fourth. */
+    @Test
+    void norDoStallsAndOutagesAmongNineRelays() throws Refused {
+        var network = new VirtualNetwork(5, 4);
+        App peer = network.relays.getLast().host();
+        for (int start = 0; start < 6; start++) {
+            Machine server = hiddenServer(network, network.floodfills);
+            App caller = server.hostUnpublished();
+            network.run(15_000);
+            List<Contact> before = server.guards();
+            for (int millis = 5_000; millis <= 12_000; millis += 1_000) {
+                caller.connect(peer).send(new Message(new byte[1]));
+                if (start % 2 == 1) network.cutOff.add(server.endpoint);
+                network.stallUplink(server.endpoint, millis);
+                network.cutOff.clear();
+                network.run(22_000 - millis);
+            }
+            assertThat(server.guards()).isEqualTo(before);
             network.evict(server.endpoint);
         }
     }

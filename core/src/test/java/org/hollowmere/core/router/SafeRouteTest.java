@@ -151,7 +151,8 @@ class SafeRouteTest {
 
         assertThat(lowestFirst)
                 .filteredOn(relay -> packets.stream()
-                        .anyMatch(packet -> packet.from().equals(laptop.endpoint) && packet.to().equals(relay.endpoint)))
+                        .anyMatch(packet -> packet.from().equals(laptop.endpoint)
+                                && packet.to().equals(relay.endpoint)))
                 .hasSize(RELAYS / 2)
                 .allMatch(relay -> source.tunnels().couldUnmask(relay.contact()));
     }

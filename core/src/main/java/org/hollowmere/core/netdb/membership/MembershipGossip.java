@@ -39,6 +39,7 @@ public final class MembershipGossip {
     private static final long LOSSES_WITHIN_MILLIS = 5_000;
 
     private final Environment env;
+    private final PeerRpc peerRpc;
     private final FloodfillTable table;
     private final RelaySample relays;
     private final KnownPeers peers;
@@ -71,6 +72,7 @@ public final class MembershipGossip {
             MembershipSync.RouterInfoReader reader,
             Runnable onProgress) {
         this.env = env;
+        this.peerRpc = peerRpc;
         this.table = table;
         this.relays = relays;
         this.peers = peers;
@@ -298,6 +300,7 @@ public final class MembershipGossip {
     private final class Exchange implements SyncClient.Listener {
         private final boolean ofRound;
         private final TableHandler handler;
+        private final long askedAt = env.now();
 
         Exchange(boolean ofRound, TableHandler handler) {
             this.ofRound = ofRound;
@@ -318,7 +321,7 @@ public final class MembershipGossip {
 
         @Override
         public void onFailure(Contact peer) {
-            relays.forget(peer);
+            if (peerRpc.couldCallSince(askedAt)) relays.forget(peer);
             if (!isCaughtUp()) return;
             if (table.holds(peer) && (table.isSmall() || silentRounds > 1)) monitor.audit();
             if (ofRound && (silentRounds > 0 || table.holds(peer)))

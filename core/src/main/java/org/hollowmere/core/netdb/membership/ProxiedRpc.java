@@ -79,10 +79,10 @@ public final class ProxiedRpc extends PeerRpc {
         else new Forwarding(to, type, question, caller, links::dialApart).tryAnother();
     }
 
-    /** Holders of backups may be heard while every proxy is dead. */
+    /** Holders of backups may answer while every proxy is dead, and anybody may be heard while the uplink stalls. */
     @Override
     boolean couldCallSince(long time) {
-        return heardSince(time) && proxies.isAnyAnswering();
+        return links.answeredAt() > time && proxies.isAnyAnswering();
     }
 
     private Caller noting(Contact proxy, Caller caller) {

@@ -31,6 +31,9 @@ public final class Circuit {
     /** Longer than a hop waits for the next, so that silence here means that the guard itself did not answer. */
     private static final long BUILD_WITHIN_MILLIS = 8_000;
 
+    /** What was sent into a stall may time out after it has ended: a build, or the last of several echoes. */
+    private static final long STALL_EXPLAINS_MILLIS = 12_000;
+
     private static final long BAN_DECLINED_MILLIS = 10_000;
     private static final long BAN_SHEDDING_MILLIS = 20_000;
     private static final int LONGEST_RETRY_SECONDS = 120;
@@ -80,6 +83,7 @@ public final class Circuit {
     private final List<byte[]> buildKeys = new ArrayList<>();
     private BuildReply.@Nullable Accepted farEnd;
     private @Nullable User user;
+    private long stalledAt = Long.MIN_VALUE;
     private boolean closed;
 
     Circuit(
@@ -110,6 +114,7 @@ public final class Circuit {
         Environment env = circuits.env();
         timeout.after(BUILD_WITHIN_MILLIS);
         link.hold();
+        if (link.isSuspected()) stalledAt = env.now();
         var layers = new ArrayList<Onion.Layer>();
         for (int hop = 0; hop < Onion.HOPS; hop++) {
             Contact next = hop + 1 < Onion.HOPS ? hops.get(hop + 1) : null;
@@ -183,12 +188,19 @@ public final class Circuit {
     }
 
     void onLinkSuspected() {
+        stalledAt = circuits.env().now();
         if (user != null && !closed) user.onNotice(new Notice(Notice.Kind.STALLED), hops.getFirst());
     }
 
-    /** Penalises every hop. All accepted the build or none replied, yet nothing got through, so any may be at fault. */
+    /**
+     * Penalises every hop. All accepted the build or none replied, yet nothing got through, so any may be at fault.
+     * If our own link has stalled, an unlisted router spares them: hops that seemed dead would shift the roles, and it
+     * would draw new guards. The guard's strike stands, since it can make the link stall.
+     */
     void penaliseHops() {
         guard.onTunnelCarriedNothing();
+        boolean stalled = link.isSuspected() || stalledAt > circuits.env().now() - STALL_EXPLAINS_MILLIS;
+        if (stalled && circuits.guards().waitsOutOutages()) return;
         for (Contact hop : hops) circuits.reputation().onCarriedNothing(hop.id());
     }
 
