@@ -7,6 +7,7 @@ import org.hollowmere.core.link.Deferrable;
 import org.hollowmere.core.netdb.membership.NetworkSize;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,12 @@ public interface Router {
 
     /** Guards and known routers, to be saved now and then and handed back at the next start. */
     byte[] savedPeers();
+
+    /** Whom a source's or a desk's router has lately shown its address, for the next router on this machine. */
+    byte[] savedWitnesses();
+
+    /** Takes over the {@link #savedWitnesses} of an earlier router. It must come before any destination is opened. */
+    void restoreWitnesses(byte[] saved) throws Malformed;
 
     /** Everything held as a relay or floodfill, keys aside. Values are strings, numbers and booleans. */
     List<Map<String, Object>> relayRecords();

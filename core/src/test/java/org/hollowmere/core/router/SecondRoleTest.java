@@ -16,6 +16,7 @@ import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -104,7 +105,28 @@ class SecondRoleTest {
         assertThat(source.destination().lacksSafeRoute()).isTrue();
     }
 
-    /** A source keeps nothing, so its next start does not know whom the last one dialled. */
+    @Test
+    void norDoesARouterThatTakesOverItsWitnessesUntilTenMinutesHavePassed() throws Malformed {
+        App host = network.relays.getLast().host();
+        Machine endpoint = machineOf(host.paths.getFirst().getLast());
+        Machine laptop = visit(List.of(endpoint, lowestRelays().getFirst()));
+        laptop.hostUnpublished();
+        var refused = new ArrayList<Boolean>();
+        for (int start = 0; start < 4; start++) {
+            byte[] witnesses = laptop.router().savedWitnesses();
+            network.evict(laptop.endpoint);
+            network.run(170_000);
+            laptop = network.join(
+                    lowestRelays().stream().map(Machine::introduction).toList(), laptop.endpoint);
+            laptop.becomeClient();
+            laptop.router().restoreWitnesses(witnesses);
+            refused.add(laptop.hostUnpublished().destination().lacksSafeRoute());
+        }
+
+        assertThat(refused).containsExactly(true, true, true, false);
+    }
+
+    /** A source's program writes nothing, so its next run does not know whom the last one dialled. */
     @Test
     @ExpectedToFail("journal/bug-earlier-visit-dates-a-call.md")
     void norJustAfterwardsWithOtherCards() throws Refused {

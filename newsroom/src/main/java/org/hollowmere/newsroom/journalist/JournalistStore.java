@@ -19,6 +19,7 @@ import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.rpc.WitnessStore;
 import org.hollowmere.newsroom.sql.Database;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
@@ -202,7 +203,7 @@ public final class JournalistStore implements AutoCloseable {
     public ClientRouter startRouter() throws Problem {
         try {
             byte[] peers = vault.get(Vault.Kind.PEERS, null, WireReader::rest).orElse(new byte[0]);
-            return ClientRouter.start(profile.joining().orPackaged(), peers);
+            return ClientRouter.start(profile.joining().orPackaged(), peers, new SavedWitnesses());
         } catch (IOException e) {
             throw problem(e);
         }
@@ -285,6 +286,26 @@ public final class JournalistStore implements AutoCloseable {
             part.close();
         } catch (IOException _) {
             // Every change was synced when it was made.
+        }
+    }
+
+    private final class SavedWitnesses implements WitnessStore {
+        @Override
+        public byte[] load() throws Problem {
+            try {
+                return vault.get(Vault.Kind.WITNESSES, null, WireReader::rest).orElse(new byte[0]);
+            } catch (IOException e) {
+                throw problem(e);
+            }
+        }
+
+        @Override
+        public void save(byte[] witnesses) {
+            try {
+                vault.put(Vault.Kind.WITNESSES, null, out -> out.bytes(witnesses));
+            } catch (IOException _) {
+                // Saving the peers reports a disk that fails, and a router that is being closed has nobody to tell.
+            }
         }
     }
 }

@@ -64,7 +64,8 @@ final class Vault implements Closeable {
         WORDS,
         CHECKPOINT,
         WARNINGS,
-        DEFERRED
+        DEFERRED,
+        WITNESSES
     }
 
     @FunctionalInterface

@@ -8,11 +8,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.router.Router;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.router.RouterSetup;
 import org.hollowmere.core.stream.Refused;
@@ -43,17 +46,26 @@ public final class ClientRouter implements AutoCloseable {
 
     private final RouterLoop loop;
     private final boolean testnet;
+    private final WitnessStore witnesses;
 
     /** A router builds tunnels among fewer relays than it needs to call itself ready. */
     private volatile boolean hadTunnels;
 
-    private ClientRouter(RouterLoop loop, boolean testnet) {
+    private ClientRouter(RouterLoop loop, boolean testnet, WitnessStore witnesses) {
         this.loop = loop;
         this.testnet = testnet;
+        this.witnesses = witnesses;
     }
 
     /** Returns at once, and joins in the background. {@code savedPeers} may have no bytes. */
     public static ClientRouter start(BootstrapOptions joining, byte[] savedPeers) throws Problem {
+        return start(joining, savedPeers, WitnessStore.inMemory());
+    }
+
+    /** For a program that may start several routers, one after another. */
+    public static ClientRouter start(BootstrapOptions joining, byte[] savedPeers, WitnessStore witnesses)
+            throws Problem {
+        byte[] earlierWitnesses = witnesses.load();
         Crypto crypto = new SodiumCrypto();
         Internet internet = joining.testnet() ? Internet.TESTNET : Internet.PUBLIC;
         var cards = new ArrayList<RouterInfo>();
@@ -90,8 +102,9 @@ public final class ClientRouter implements AutoCloseable {
                             random,
                             network,
                             Harness.NONE.instruments()));
+            loop.execute(() -> restore(earlierWitnesses, loop.router()));
             loop.start();
-            return new ClientRouter(loop, joining.testnet());
+            return new ClientRouter(loop, joining.testnet(), witnesses);
         } catch (IOException _) {
             throw Text.problem("no_network");
         }
@@ -110,6 +123,7 @@ public final class ClientRouter implements AutoCloseable {
             throw Text.problem("no_network");
         }
         hadTunnels = true;
+        onLoop(this::witnessesToSave).ifPresent(witnesses::save); // The program may be killed, and never close it.
         if (network.lacksSafeRoute()) {
             network.close();
             throw Text.problem("no_safe_route");
@@ -136,6 +150,7 @@ public final class ClientRouter implements AutoCloseable {
 
     @Override
     public void close() {
+        CompletableFuture<Optional<byte[]>> last = loop.submit(this::witnessesToSave);
         loop.execute(() -> {
             loop.destinations().closeAll();
             loop.after(FAREWELL_MILLIS, loop::stop);
@@ -144,6 +159,24 @@ public final class ClientRouter implements AutoCloseable {
             Futures.await(loop.stopped(), CLOSE_TIMEOUT);
         } catch (IOException _) {
             loop.stop();
+        }
+        if (last.state() == Future.State.SUCCESS) last.resultNow().ifPresent(witnesses::save);
+    }
+
+    /**
+     * A router that has heard nobody has tried many peers of any role, and most likely had no line or a dead list. To
+     * count them would keep the next one from calling.
+     */
+    private Optional<byte[]> witnessesToSave() {
+        Router router = loop.router();
+        return router.heardAt() == Long.MIN_VALUE ? Optional.empty() : Optional.of(router.savedWitnesses());
+    }
+
+    private static void restore(byte[] witnesses, Router router) {
+        try {
+            router.restoreWitnesses(witnesses);
+        } catch (Malformed _) {
+            // Another version wrote them. To refuse would keep this desk from calling for good.
         }
     }
 

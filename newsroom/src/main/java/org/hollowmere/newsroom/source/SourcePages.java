@@ -16,6 +16,7 @@ import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Invitations;
+import org.hollowmere.newsroom.rpc.WitnessStore;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.newsroom.web.WebRequest;
@@ -31,6 +32,7 @@ public final class SourcePages implements LocalSite.Pages {
     }
 
     private final BootstrapOptions joining;
+    private final WitnessStore witnesses = WitnessStore.inMemory();
     private volatile String invitationText;
     private volatile @Nullable ClientRouter router;
     private volatile @Nullable Newsroom newsroom;
@@ -99,7 +101,7 @@ public final class SourcePages implements LocalSite.Pages {
         boolean consented = !request.field("use-its-routers").isEmpty();
         try {
             if (router != null) router.close();
-            router = ClientRouter.start(consented ? joining.by(invitation.routers()) : joining, new byte[0]);
+            router = ClientRouter.start(consented ? joining.by(invitation.routers()) : joining, new byte[0], witnesses);
             reach(router, invitation);
             request.redirect("");
         } catch (Problem e) {

@@ -1,0 +1,96 @@
+package org.hollowmere.newsroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.type;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.platform.Futures;
+import org.hollowmere.newsroom.rpc.ClientRouter;
+import org.hollowmere.newsroom.rpc.WitnessStore;
+import org.hollowmere.node.RouterLoop;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What one router of a source or a desk leaves for the next. */
+@Tag("slow")
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+class ClientRouterTest {
+    private static final byte[] NO_PEERS = new byte[0];
+    private static final String NO_SAFE_WAY = "no safe way";
+
+    private final Path root;
+    private final Invitation invitation;
+
+    ClientRouterTest(@TempDir Path root) throws Exception {
+        this.root = root;
+        try (var newsroom = new FakeNewsroom(root, 1)) {
+            invitation = newsroom.invitation;
+        }
+    }
+
+    /** A desk saves its guards after a refusal only if its router has joined. */
+    @Test
+    void aRouterThatHasBuiltTunnelsHasJoinedThoughRelaysAreTooFewToBeReady() throws Exception {
+        try (var relays = new LoopbackRelays(5);
+                var router = ClientRouter.start(relays.cards(0, 3, 4), NO_PEERS)) {
+            assertThat(router.hasJoined()).isFalse();
+            assertThatThrownBy(() -> router.reach(invitation)).hasMessageContaining(NO_SAFE_WAY);
+
+            RouterLoop loop = assertThat(router)
+                    .extracting("loop", type(RouterLoop.class))
+                    .actual();
+            assertThat(loop.submit(() -> loop.router().status().ready()).get()).isFalse();
+            assertThat(router.hasJoined()).isTrue();
+        }
+    }
+
+    @Test
+    void aFarEndThatSawOneRouterStartDoesNotSeeTheNextCall() throws Exception {
+        WitnessStore witnesses = WitnessStore.inMemory();
+        try (var relays = new LoopbackRelays(8)) {
+            try (var first = ClientRouter.start(relays.cards(0, 6, 7), NO_PEERS, witnesses)) {
+                while (!first.hasJoined()) Futures.sleep(Duration.ofMillis(100));
+            }
+            try (var next = ClientRouter.start(relays.cards(0, 1, 2), NO_PEERS, witnesses);
+                    var elsewhere = ClientRouter.start(relays.cards(0, 1, 2), NO_PEERS)) {
+                assertThatThrownBy(() -> next.reach(invitation)).hasMessageContaining(NO_SAFE_WAY);
+                assertThatCode(() -> elsewhere.reach(invitation)).doesNotThrowAnyException();
+            }
+        }
+    }
+
+    /** Its second start has guards, and dials no card. */
+    @Test
+    void norThatOfADeskThatIsOpenedAgain() throws Exception {
+        Path folder = root.resolve("desk");
+        try (var relays = new LoopbackRelays(8)) {
+            JournalistStore.create(folder, FakeNewsroom.PASSPHRASE, "Ada", invitation, relays.cards(0, 6, 7));
+            for (int start = 0; start < 2; start++) {
+                try (var desk = JournalistStore.unlock(folder, FakeNewsroom.PASSPHRASE);
+                        var router = desk.startRouter()) {
+                    assertThatThrownBy(() -> desk.connect(router)).hasMessageContaining(NO_SAFE_WAY);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aRouterThatHasHeardNobodyLeavesNoWitnesses() throws Exception {
+        WitnessStore witnesses = WitnessStore.inMemory();
+        var relays = new LoopbackRelays(5);
+        relays.close();
+        try (var _ = ClientRouter.start(relays.cards(0, 3, 4), NO_PEERS, witnesses)) {
+            Futures.sleep(Duration.ofSeconds(1));
+        }
+
+        assertThat(witnesses.load()).isEmpty();
+    }
+}

@@ -1,0 +1,101 @@
+package org.hollowmere.newsroom;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.netdb.record.FloodfillPolicy;
+import org.hollowmere.core.netdb.record.RouterInfo;
+import org.hollowmere.core.router.RouterConfig;
+import org.hollowmere.core.router.RouterSetup;
+import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.core.tunnel.path.RelayRoles;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.newsroom.platform.Futures;
+import org.hollowmere.newsroom.rpc.BootstrapOptions;
+import org.hollowmere.node.Harness;
+import org.hollowmere.node.KeystreamRandom;
+import org.hollowmere.node.RouterLoop;
+import org.hollowmere.node.UdpSocket;
+
+/** Real floodfills in this process. Each has an address of its own, since on one machine no call is refused. */
+final class LoopbackRelays implements AutoCloseable {
+    private static final int UP_KBIT = 10_000;
+
+    private final Crypto crypto = new SodiumCrypto();
+    private final List<RouterInfo> cards = new ArrayList<>();
+    private final List<RouterLoop> loops = new ArrayList<>();
+
+    /** Returns when all know each other. */
+    LoopbackRelays(int count) throws IOException {
+        var sockets = new ArrayList<UdpSocket>();
+        var seeds = new ArrayList<Seed>();
+        for (int i = 0; i < count; i++) {
+            InetSocketAddress address = freePortAt("127.0.0." + (i + 2));
+            Endpoint endpoint = UdpSocket.endpointOf(address);
+            sockets.add(UdpSocket.bind(address));
+            seeds.add(Seed.generate(new SecureRandom()));
+            cards.add(RouterInfo.introduction(seeds.getLast(), endpoint, crypto));
+        }
+        for (int i = 0; i < count; i++)
+            start(sockets.get(i), seeds.get(i), cards.get(i).contact().endpoint());
+        for (RouterLoop loop : loops) {
+            while (!knowsAll(Futures.await(loop.submit(loop.router()::status)))) Futures.sleep(Duration.ofMillis(100));
+        }
+    }
+
+    /** By position. The lowest third are guards, and the highest third far ends. */
+    BootstrapOptions cards(int... ranks) {
+        List<Contact> contacts = cards.stream().map(RouterInfo::contact).toList();
+        List<Contact> lowestFirst = RelayRoles.unlikelyFarEnds(contacts, contacts.size(), Internet.TESTNET);
+        List<String> chosen = IntStream.of(ranks)
+                .mapToObj(rank ->
+                        cards.get(contacts.indexOf(lowestFirst.get(rank))).revealText())
+                .toList();
+        return new BootstrapOptions(chosen, true, UP_KBIT);
+    }
+
+    @Override
+    public void close() {
+        loops.forEach(RouterLoop::stop);
+        loops.forEach(loop -> loop.stopped().join());
+    }
+
+    private static InetSocketAddress freePortAt(String host) throws IOException {
+        try (var socket = new DatagramSocket(new InetSocketAddress(host, 0))) {
+            return new InetSocketAddress(host, socket.getLocalPort());
+        }
+    }
+
+    private boolean knowsAll(RouterStatus status) {
+        return status.knownFloodfills() == cards.size() && status.clockSynchronised();
+    }
+
+    private void start(UdpSocket socket, Seed seed, Endpoint endpoint) throws IOException {
+        var config = new RouterConfig(
+                endpoint, Internet.TESTNET, FloodfillPolicy.ALWAYS, UP_KBIT, RouterConfig.DEFAULT_MAX_TUNNELS);
+        var loop = new RouterLoop(
+                socket,
+                Harness.NONE,
+                network -> new RouterSetup(
+                        config,
+                        seed,
+                        cards,
+                        new byte[0],
+                        crypto,
+                        new KeystreamRandom(crypto),
+                        network,
+                        Harness.NONE.instruments()));
+        loops.add(loop);
+        loop.start();
+    }
+}
