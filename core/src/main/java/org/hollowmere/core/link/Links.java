@@ -168,6 +168,12 @@ public final class Links {
         return !Packets.isTransport(packet[0]);
     }
 
+    /** Whether a link packet comes from the end that dialled. */
+    public static boolean isFromDialler(byte[] packet) {
+        int type = packet[0];
+        return Packets.isTransport(type) ? (type & Packets.FROM_DIALLER) != 0 : type == Packets.INITIATION;
+    }
+
     /** The link id of any link packet, whether or not this router has such a link. */
     public static long idIn(byte[] packet) {
         return Packets.id(packet);
@@ -280,7 +286,7 @@ public final class Links {
         if (!internet.mayDial(from)) return false;
         int type = packet[0];
         boolean transport = Packets.isTransport(type);
-        boolean fromDialler = transport ? (type & Packets.FROM_DIALLER) != 0 : type == Packets.INITIATION;
+        boolean fromDialler = isFromDialler(packet);
         LinkEnd link = table.find(Packets.id(packet), !fromDialler);
         // Only a dialler may migrate, and only after the handshake.
         if (link != null && !(transport && fromDialler) && !link.endpoint().equals(from)) return false;

@@ -192,6 +192,24 @@ class HiddenServerTest {
         }
     }
 
+    /** Tunnels through every guard carry nothing then. */
+    @Test
+    void norDoStallsInQuickSuccessionBringInAReserve() throws Refused {
+        var network = new VirtualNetwork(5, 19);
+        App peer = network.relays.getLast().host();
+        Machine server = hiddenServer(network, network.floodfills);
+        App caller = server.hostUnpublished();
+        network.run(15_000);
+        List<Contact> before = server.guards();
+        for (int stall = 0; stall < 30; stall++) {
+            caller.connect(peer).send(new Message(new byte[1]));
+            network.stallUplink(server.endpoint, 9_000);
+            network.run(4_000);
+        }
+
+        assertThat(server.guards()).isEqualTo(before);
+    }
+
     @Test
     void andAddsNoneWhileItsGuardsCarryNoTunnels() {
         var network = new VirtualNetwork(8, 40);

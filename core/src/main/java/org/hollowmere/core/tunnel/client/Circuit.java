@@ -195,12 +195,13 @@ public final class Circuit {
     /**
      * Penalises every hop. All accepted the build or none replied, yet nothing got through, so any may be at fault.
      * If our own link has stalled, an unlisted router spares them: hops that seemed dead would shift the roles, and it
-     * would draw new guards. The guard's strike stands, since it can make the link stall.
+     * would draw new guards. A guard can make its link stall, so it is spared only while all others are silent too.
      */
     void penaliseHops() {
-        guard.onTunnelCarriedNothing();
         boolean stalled = link.isSuspected() || stalledAt > circuits.env().now() - STALL_EXPLAINS_MILLIS;
-        if (stalled && circuits.guards().waitsOutOutages()) return;
+        boolean excused = stalled && circuits.guards().waitsOutOutages();
+        if (!excused || circuits.hasAnyoneAnsweredSince(stalledAt)) guard.onTunnelCarriedNothing();
+        if (excused) return;
         for (Contact hop : hops) circuits.reputation().onCarriedNothing(hop.id());
     }
 

@@ -208,6 +208,10 @@ public final class CircuitManager {
                 .anyMatch(witness -> roles().operatorOf(witness) == operator || roles().mayBeAnyonesFarEnd(witness));
     }
 
+    boolean hasAnyoneAnsweredSince(long time) {
+        return links.answeredAt() > time;
+    }
+
     boolean isUplinkFull() {
         return links.busyMillis() > CoDel.INTERVAL_MILLIS;
     }
