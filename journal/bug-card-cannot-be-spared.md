@@ -31,7 +31,7 @@ On real processes, among twenty relays, `tip send` took under 3 s with a list of
 **What went wrong.** At first a source could call nobody for ten minutes after its line had failed. Its guards seemed dead, which moved the midpoint up, so it tried a relay that was above it again a second later. Stand-ins must now also be in the lower half of all that it knows.
 And on real processes the refusal was silent at first: the node's wrapper of a destination did not pass the question on, so the program blamed the newsroom's servers after 53 s. The method now has no default.
 
-**Elsewhere.** [A program that is started again forgets its witnesses](bug-earlier-visit-dates-a-call.md).
+**Elsewhere.** [A source's program that is started again forgets its witnesses](bug-earlier-visit-dates-a-call.md), and [some were not counted](bug-silent-witnesses.md).
 
 **Attacked.** A second reader ran sources and desks with every card, on real processes and in some hundreds of networks in virtual time. None was refused while all was up, in young and in growing networks too.
 But [many were after a late line or a few deaths, and a desk for good](bug-needless-refusals.md). The rule did give way, for the first four guards, and [a laptop that woke dialled far ends](bug-waking-laptop-dials-far-ends.md). Those are mended.

@@ -4,11 +4,30 @@
     Status: open
     Test: SecondRoleTest
 
-If a source's program is started again within minutes, a router that saw the first start may see the second visit's call, as a floodfill or as a far end of the host. After "there is no safe way", or any other failure, wait for an hour or more.
+If a source's program is ended and started again within minutes, a router that saw the first start may see the second visit's call, as a floodfill or as a far end of the host. After "there is no safe way", or any other failure, wait for an hour or more.
 
 **How it showed.** Found by the author of [the cure for cards with a second role](bug-card-cannot-be-spared.md), on attacking it, in virtual time.
 
-**Cause.** Witnesses are kept in memory, and each start draws its cards anew. A source writes nothing to disk, on purpose. A desk that was refused starts a new router at its next check, two to four minutes later. That is how a desk goes on [after one of its guards has become a far end](bug-needless-refusals.md).
+**Cause.** Witnesses were kept in a router's memory, and each start draws its cards anew. A desk that was refused starts a new router at its next check, two to four minutes later, and the source's pages start one at each try.
 The match is weaker than within a visit: the machine sees a start without a call, and later a call without a start.
 
-**To try next.** A desk could save its witnesses with its guards, and the source's pages could hand them from one router to the next. Neither helps `tip send`, which would have to leave a trace on disk.
+**Mended for desks, and within one run of the source's pages.** A router hands its witnesses to the next, each with the time when it was last sent a packet (`WitnessStore`, `ClientRouterTest`). The pages keep them in memory.
+A desk keeps them in its vault, and writes them when it has tunnels and when it closes its router. They are a new kind of record, which earlier programs ignore and backups leave out.
+The cost is that a desk that was refused once is now refused for ten minutes, and not only until its next start.
+
+**What remains.**
+
+1. A new run of a source's program knows nothing of the last. Nor does one of `newsroom publish`.
+2. A router that has heard nobody at all hands over nothing, though its packets may have arrived. It has tried peers of any role, so to count them would refuse calls for ten minutes after most starts without a line in a small network, and after a dead list of cards.
+3. A desk that is killed forgets whom it has dialled since it connected, and when it last sent to the others.
+4. The order can be reversed: a floodfill that saw one visit's lookup may be drawn as a card by the next.
+
+**Why the first has no cure that we can take.** A source's program leaves no trace, on purpose: a file that names relays and times would show a search of the machine that it was used, and when. So a new run cannot tell whether there was an earlier one, nor what list it had.
+It must then be safe whichever relay was dialled a moment ago, and with a short list that can be any relay, a far end of the host included. The source has no say in the host's far ends. That leaves these ways:
+
+- *Every run waits for ten minutes before its first call.* Each witness of an earlier run has then expired, so this is a cure. But every source would wait, with the program open on the screen, to protect the few who start twice.
+- *A run stays for ten minutes after its last packet.* A person can end it, and will, since it has just failed.
+- *The network remembers.* Whoever is asked "has this address been here?" is a new witness, and is trusted with the answer.
+- *Every run treats all cards that it might have drawn as witnesses.* This helps only if the list is the same, and then the far end is refused again anyway. It would cost up to half of the replicas at every visit.
+
+So a cure exists only at the price of a trace or of the wait. This argument has had no second reader.

@@ -25,11 +25,11 @@ It lets go of a card or a guard that may have become a far end, and does not sav
 
 In the same runs on real processes, none of the six and none of the eight was refused, and the desk only at its first start. The one that had called through a far end was refused once, and then kept away from it.
 
-**What went wrong.** At first a desk stayed refused among under six live relays. It saves its guards after a failure only if its router has joined, and that meant six. Having built tunnels now counts too. Only the run on real processes shows this.
+**What went wrong.** At first a desk stayed refused among under six live relays. It saves its guards after a failure only if its router has joined, and that meant six. Having built tunnels now counts too. `ClientRouterTest` shows this.
 
 **Cost.**
 
-- A call is still refused if a relay that has been dialled moves into the upper half. An open desk then waits for ten minutes, and one that starts is refused once. [Its next start is soon](bug-earlier-visit-dates-a-call.md), and does not know of the first.
+- A call is still refused if a relay that has been dialled moves into the upper half. An open desk then waits for ten minutes, and so does one that starts, since [it now remembers its witnesses](bug-earlier-visit-dates-a-call.md).
 - With half of twelve relays dead, three sources in four are refused if the four lowest are all alive, which is one half in 33. So may be one whose line comes over 30 s late.
 - A source whose lower half of cards is dead joins after 30 s.
 - Among under twenty relays, an attacker who chooses a low position is drawn as a card up to three times as often as by chance, as it is as a guard.

@@ -15,6 +15,6 @@ A stall of 5 to 6 s ends some of the links to guards and not others, so no outag
 
 **Cost.** An unlisted router replaces a guard that has died 2.5 s later.
 
-**Attacked.** The second reader added the redial, which only virtual time shows to help (in a small network only a little: twelve servers gained 16 guards, and 21 without it), and found [the same fault among the holders](bug-stalled-uplink-draws-holders.md). On real processes, among 24 relays, stalls drew guards both with the redial and without it, [for another reason](bug-stalls-shift-the-roles.md), which is open.
+**Attacked.** The second reader added the redial, which only virtual time shows to help (in a small network only a little: twelve servers gained 16 guards, and 21 without it), and found [the same fault among the holders](bug-stalled-uplink-draws-holders.md). On real processes, among 24 relays, stalls drew guards both with the redial and without it, [for another reason](bug-stalls-shift-the-roles.md).
 
 **The 104 links** were not the fault. While its time is in doubt, a router sends each ping on a new link to one of its proxies, and an idle link is kept for 25 s.

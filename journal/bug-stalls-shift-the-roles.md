@@ -1,15 +1,25 @@
-# In a small network, an uplink that stalls still draws new guards
+# In a small network, an uplink that stalled still drew new guards
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: HiddenServerTest
 
-An unlisted router whose uplink stalls for 5 s or more is shown to more guards, and each may see its line come back. No message is lost.
+**How it showed.** Found by the second reader of [the cure for stalled uplinks](bug-stalled-uplink-draws-guards.md), on real processes. Among 24 relays, five routers each had eight stalls of 5 to 12 s, and each stall began with a message on a new stream.
+All ended with 5 to 7 guards, and a sixth router without stalls kept 4. Each new guard may see the line come back. No message was lost.
 
-**How it shows.** Found by the second reader of [the cure for stalled uplinks](bug-stalled-uplink-draws-guards.md), on real processes. Among 24 relays, five routers each had eight stalls of 5 to 12 s, and each stall began with a message on a new stream.
-All ended with 5 to 7 guards, and a sixth router without stalls kept 4. In three more runs, one of them before [the redial](bug-stalled-uplink-draws-guards.md), two to four of the five gained up to three.
+**Cause.** In a small network the bounds of the roles follow which relays seem to work. When they move, a guard loses its role or another relay gains it, and a guard is drawn. Traces in virtual time showed five ways in which a stall was held against others:
 
-**Cause.** At each of the five draws that were logged, a guard that was up was no longer allowed in that role. In a small network the bounds of the roles follow which relays seem to work.
-Presumably the hops of builds and tunnels that fail in the stall are blamed, and that moves the bounds; this step was not traced. Three of the draws came during a stall, before any guard's link had failed, so no outage was suspected yet.
+1. Tunnels missed their echoes, and all their hops were blamed. Two such tunnels make a hop seem dead. This was the main cause.
+2. A dial to a guard failed in the stall, so the guard seemed dead.
+3. Floodfills were dropped from the table, since the guards' keepalives were taken to show that the line worked.
+4. A floodfill's list of relays was forgotten when a call to it failed, and with it a relay that only one other list named.
+5. Each guard got strikes for its silent tunnels, and when all had three, a reserve was drawn. This needs no small network.
 
-**To try.** Blame no hop for a silence during which nobody answered. To refuse every draw while nobody has answered for 2 s is not enough: it would only put the draw off, and an idle router's first guards are drawn in such a silence.
+**Fix.** An unlisted router blames no hop of a tunnel whose first link is stalled, or began to stall in the last 12 s. The guard still gets its strike if anybody has answered since, because it can make its link stall.
+A dial that fails during a suspected outage is not held against the guard's role. A floodfill is dropped, or its list forgotten, only if somebody has answered since it was asked. (A listed router forgets a list if it has heard somebody.)
+
+In virtual time, twelve servers in each of three networks (9, 14 and 24 relays) had eight stalls or outages each. They gained 15, 6 and 12 guards before.
+
+**What went wrong.** To spare the hops only while the link was stalled left a third of the draws among 24 relays: the last echo is often missed just after the stall has ended.
+
+**Cost.** If all guards of an unlisted router are dead, the roles make room for others one dial later, about 3 s. A relay that swallows traffic is not blamed for a tunnel whose first link has just stalled, so on a bad line it is found later.
