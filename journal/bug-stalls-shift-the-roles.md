@@ -18,7 +18,8 @@ All ended with 5 to 7 guards, and a sixth router without stalls kept 4. Each new
 **Fix.** An unlisted router blames no hop of a tunnel whose first link is stalled, or began to stall in the last 12 s. The guard still gets its strike if anybody has answered since, because it can make its link stall.
 A dial that fails during a suspected outage is not held against the guard's role. A floodfill is dropped, or its list forgotten, only if somebody has answered since it was asked. (A listed router forgets a list if it has heard somebody.)
 
-In virtual time, twelve servers in each of three networks (9, 14 and 24 relays) had eight stalls or outages each. They gained 15, 6 and 12 guards before.
+In virtual time, twelve servers in each of three networks (9, 14 and 24 relays) had eight stalls or outages each. They gained 15, 6 and 12 guards before. With the first four ways mended, 72 servers among 7 to 24 relays gained one guard, by the fifth. With that mended too, its network gained none.
+On real processes, among 24 relays, three routers whose packets were dropped eight times for 5 to 12 s each kept their four guards. That script was not run without the cure.
 
 **What went wrong.** To spare the hops only while the link was stalled left a third of the draws among 24 relays: the last echo is often missed just after the stall has ended.
 
