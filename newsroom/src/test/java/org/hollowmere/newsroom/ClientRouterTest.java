@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,12 +8,16 @@ import static org.assertj.core.api.InstanceOfAssertFactories.type;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.platform.Futures;
+import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.WitnessStore;
+import org.hollowmere.newsroom.source.SourcePages;
+import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.node.RouterLoop;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -67,6 +72,17 @@ class ClientRouterTest {
         }
     }
 
+    /** Here an invitation's routers are the only list, so that each try can have another. */
+    @Test
+    void norThatOfTheNextTryOnASourcesPages() throws Exception {
+        var noList = new BootstrapOptions(List.of(), true, 10_000);
+        try (var relays = new LoopbackRelays(8);
+                var site = new LocalSite(0, new SourcePages(noList, ""))) {
+            assertThat(tryBy(relays.cards(0, 6, 7), site)).contains(NO_SAFE_WAY);
+            assertThat(tryBy(relays.cards(0, 1, 2), site)).contains(NO_SAFE_WAY);
+        }
+    }
+
     /** Its second start has guards, and dials no card. */
     @Test
     void norThatOfADeskThatIsOpenedAgain() throws Exception {
@@ -92,5 +108,31 @@ class ClientRouterTest {
         }
 
         assertThat(witnesses.load()).isEmpty();
+    }
+
+    /** Or it would hear somebody once the line came up, and leave all whom it had tried. */
+    @Test
+    void andStopsWhenItGivesUp() throws Exception {
+        var relays = new LoopbackRelays(5);
+        relays.close();
+        try (var router = ClientRouter.start(relays.cards(0, 3, 4), NO_PEERS)) {
+            assertThatThrownBy(() -> router.reach(invitation)).hasMessageContaining("network cannot be reached");
+
+            assertThat(router.isRunning()).isFalse();
+        }
+    }
+
+    private String tryBy(BootstrapOptions routers, LocalSite site) throws Exception {
+        String link = new Invitation(invitation.newsroom(), invitation.hosts(), routers.cards()).link();
+        Process curl = new ProcessBuilder(
+                        "curl",
+                        "-s",
+                        "--noproxy",
+                        "*",
+                        site.revealUrl() + "invitation",
+                        "-d",
+                        "use-its-routers=yes&invitation=" + link)
+                .start();
+        return new String(curl.getInputStream().readAllBytes(), UTF_8);
     }
 }

@@ -120,6 +120,8 @@ public final class ClientRouter implements AutoCloseable {
             Futures.await(network.ready(), StreamNetwork.JOIN_TIMEOUT);
         } catch (IOException _) {
             network.close();
+            // It has tried peers of any role. If it saw the line come up, they would all count against the next router.
+            if (!onLoop(this::hasHeardAnybody)) close();
             throw Text.problem("no_network");
         }
         hadTunnels = true;
@@ -168,8 +170,11 @@ public final class ClientRouter implements AutoCloseable {
      * count them would keep the next one from calling.
      */
     private Optional<byte[]> witnessesToSave() {
-        Router router = loop.router();
-        return router.heardAt() == Long.MIN_VALUE ? Optional.empty() : Optional.of(router.savedWitnesses());
+        return hasHeardAnybody() ? Optional.of(loop.router().savedWitnesses()) : Optional.empty();
+    }
+
+    private boolean hasHeardAnybody() {
+        return loop.router().heardAt() != Long.MIN_VALUE;
     }
 
     private static void restore(byte[] witnesses, Router router) {
