@@ -39,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -91,9 +92,9 @@ class LossWarningTest {
     void butADiskThatSharedMailWithTheRemovedHostMeanwhileDoes(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
-            removeFirstHostUnawares(newsroom);
+            removeFirstHostUnawares(newsroom, root);
             newsroom.stop(2);
-            loseATipSharedWithIt(newsroom);
+            loseATipSharedWithIt(newsroom, root);
             newsroom.start(2);
             assertWarnedOfLostTip(newsroom, ada);
         }
@@ -104,10 +105,10 @@ class LossWarningTest {
     void evenIfTheDeskHasCheckedSinceTheRemoval(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
-            removeFirstHostUnawares(newsroom);
+            removeFirstHostUnawares(newsroom, root);
             assertThat(newsroom.sync(ada)).doesNotContain(WARNING);
             newsroom.stop(2);
-            loseATipSharedWithIt(newsroom);
+            loseATipSharedWithIt(newsroom, root);
             newsroom.start(2);
             assertWarnedOfLostTip(newsroom, ada);
         }
@@ -118,13 +119,75 @@ class LossWarningTest {
     void orIfTheDiskBeforeItIsRestored(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
-            removeFirstHostUnawares(newsroom);
+            removeFirstHostUnawares(newsroom, root);
             newsroom.stop(2);
             Disks.copy(newsroom.disk(2), root.resolve("backup"));
-            loseATipSharedWithIt(newsroom);
+            loseATipSharedWithIt(newsroom, root);
             Disks.copy(root.resolve("backup"), newsroom.disk(2));
             newsroom.start(2);
             assertWarnedOfLostTip(newsroom, ada);
+        }
+    }
+
+    @Test
+    void anEmptyDiskConfirmsNothingWithARemovedHostEvenAfterARestart(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            removeFirstHostUnawares(newsroom, root);
+            newsroom.stop(2);
+            Disks.wipe(newsroom.disk(2));
+            for (int starts = 0; starts < 2; starts++) {
+                startSecondHostWithoutThird(newsroom);
+                assertThat(newsroom.send(newsroom.newSource(), "on hosts 1 and 2"))
+                        .isOne();
+                newsroom.stop(2);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 2", "2, 1"})
+    void anAddedHostIsTakenToHaveLostADiskOnlyFromItsThirdDay(int days, int copies, @TempDir Path root)
+            throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            int added = newsroom.admin.addHost();
+            newsroom.stop(2);
+            newsroom.network.daysAhead = days;
+            newsroom.start(added);
+            newsroom.publish();
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(copies);
+        }
+    }
+
+    @Test
+    void itCountsOnceItHasHeardFromEveryPeerEvenAfterARestart(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            newsroom.stop(2);
+            Disks.wipe(newsroom.disk(2));
+            startSecondHostWithoutThird(newsroom);
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            newsroom.stop(2);
+            startSecondHostWithoutThird(newsroom);
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void orOnceTheSilentOneIsRemoved(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            newsroom.stop(3);
+            newsroom.stop(2);
+            Disks.wipe(newsroom.disk(2));
+            startSecondHostWithoutThird(newsroom);
+            newsroom.admin.removeHost(3);
+            newsroom.publish();
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
         }
     }
 
@@ -564,7 +627,11 @@ class LossWarningTest {
         newsroom.awaitCaughtUp();
     }
 
-    private static void removeFirstHostUnawares(FakeNewsroom newsroom) throws Exception {
+    private static void removeFirstHostUnawares(FakeNewsroom newsroom, Path root) throws Exception {
+        newsroom.awaitCaughtUp();
+        newsroom.stop(2);
+        Disks.copy(newsroom.disk(2), root.resolve("before"));
+        newsroom.start(2);
         newsroom.awaitCaughtUp();
         cutOff(newsroom, 1);
         newsroom.admin.removeHost(1);
@@ -573,17 +640,22 @@ class LossWarningTest {
             Polling.await("host " + host, () -> newsroom.listingAt(host).freshness() == Freshness.CAUGHT_UP);
     }
 
-    /** Host 3 keeps silent, so host 2 forgets the removal with its disk. It is left stopped, and has lost that disk too. */
-    private static void loseATipSharedWithIt(FakeNewsroom newsroom) throws Exception {
+    /** Host 3 keeps silent, so host 2 forgets the removal with an old disk. It is left stopped, and has lost that too. */
+    private static void loseATipSharedWithIt(FakeNewsroom newsroom, Path root) throws Exception {
         Disks.wipe(newsroom.disk(2));
-        cutOff(newsroom, 3);
-        newsroom.start(2);
-        Polling.await("host 2", () -> newsroom.listingAt(2).freshness() != Freshness.STALE);
+        Disks.copy(root.resolve("before"), newsroom.disk(2));
+        startSecondHostWithoutThird(newsroom);
         assertThat(newsroom.send(newsroom.newSource(), "on hosts 1 and 2")).isEqualTo(2);
         newsroom.stop(1);
         newsroom.stop(2);
         Disks.wipe(newsroom.disk(2));
         newsroom.network.tap = (_, _, _) -> {};
+    }
+
+    private static void startSecondHostWithoutThird(FakeNewsroom newsroom) throws Exception {
+        cutOff(newsroom, 3);
+        newsroom.start(2);
+        Polling.await("host 2", () -> newsroom.listingAt(2).freshness() != Freshness.STALE);
     }
 
     private static void assertWarnedOfLostTip(FakeNewsroom newsroom, JournalistStore desk) throws Exception {

@@ -128,6 +128,10 @@ public final class HostStore implements Closeable {
         }
     }
 
+    Path folder() {
+        return file.getParent();
+    }
+
     /** It is told of each loss under this store's lock, and so before anyone else can see it. */
     synchronized void onDamage(Runnable listener) {
         onDamage = listener;

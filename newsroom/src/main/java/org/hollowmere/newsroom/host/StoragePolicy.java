@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.format.Days;
@@ -37,6 +38,7 @@ final class StoragePolicy {
     private final long quota;
     private final Supplier<LineageKeeper> lineages;
     private final Runnable onChange;
+    private final Recovery recovery;
     private final RateMeter arrivals = new RateMeter(ARRIVALS_SPAN.toMillis());
     private volatile KeyDirectory directory;
     private volatile boolean rosterPublished;
@@ -54,6 +56,7 @@ final class StoragePolicy {
         Optional<KeyDirectory> published = store.directory().filter(this::hasOurRoster);
         rosterPublished = published.isPresent();
         directory = published.orElse(directory);
+        recovery = new Recovery(store.folder(), key, rosterPublished);
     }
 
     HostStore store() {
@@ -113,9 +116,17 @@ final class StoragePolicy {
         onChange.run();
     }
 
+    /** For the directory that a peer gave when this host asked. */
+    synchronized void mergeFrom(Address peer, KeyDirectory theirs, Today today) {
+        merge(theirs, today);
+        if (recovery.onRosterOf(peer, directory.roster().terms().hosts(), today)) directoryUnsaved |= rosterPublished;
+    }
+
     synchronized void saveDirectory() throws IOException {
         if (!directoryUnsaved) return;
+        recovery.beforeRosterIsStored();
         store.saveDirectory(Encoding.bytesOf(directory::write));
+        recovery.afterRosterIsStored();
         // Second, or a restart could find a peer's handover, and a roster under which mail is still shared with it.
         store.saveHandovers(() -> lineages.get().handoversToStore());
         directoryUnsaved = false;
@@ -197,7 +208,9 @@ final class StoragePolicy {
 
     Response progress(ItemId id) throws IOException {
         // First, so that no run signs for what the one before it lost.
-        long during = lineages.get().current().run();
+        long during = recovery.isPending()
+                ? Response.Progress.RECOVERING
+                : lineages.get().current().run();
         HostStore.State state = store.state(id).orElse(null);
         if (state == null || state.deleted()) return absent(id);
         return new Response.Progress(state.chunks(), state.isWhole() ? Receipt.sign(key.seed(), id) : null, during);

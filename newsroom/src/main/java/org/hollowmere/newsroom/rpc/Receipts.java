@@ -57,6 +57,7 @@ public record Receipts(HostGroup hosts, List<ItemId> items, List<ItemId> unless)
                     .orElse(List.of());
             long same = last.entrySet().stream()
                     .filter(before.entrySet()::contains)
+                    .filter(host -> host.getValue() != Response.Progress.RECOVERING)
                     .filter(host -> members.contains(host.getKey()))
                     .count();
             if (same > 1) return (int) same;

@@ -1,0 +1,58 @@
+package org.hollowmere.newsroom.host;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.format.Days;
+import org.hollowmere.newsroom.format.HostKey;
+import org.hollowmere.newsroom.format.Today;
+import org.hollowmere.newsroom.platform.Platform;
+import org.hollowmere.node.store.PrivateFiles;
+
+/**
+ * A host that has started with no roster on its disk may have forgotten that a peer was removed, and that peer may never
+ * have heard. Nothing covers what those two sign for. So, as a recovering replica in Viewstamped Replication, it is not
+ * counted until it has had the roster of every peer. An empty file carries that over a restart.
+ */
+final class Recovery {
+    private final Path marker;
+    private final int addedOn;
+    private final Set<Address> heard = new HashSet<>();
+    private volatile boolean pending;
+
+    Recovery(Path folder, HostKey key, boolean hasRoster) {
+        marker = folder.resolve("recovering");
+        addedOn = Days.of(key.roster().terms().hostsAddedAt());
+        heard.add(key.address());
+        pending = !hasRoster || Files.exists(marker);
+    }
+
+    boolean isPending() {
+        return pending;
+    }
+
+    /** The {@code hosts} are those of the roster into which the peer's was merged. Says whether this has ended it. */
+    synchronized boolean onRosterOf(Address peer, List<Address> hosts, Today today) {
+        heard.add(peer);
+        // A first start looks the same, and a host is often added because another is dead.
+        boolean isNew = today.network() <= addedOn + 1;
+        if (!pending || !(isNew || heard.containsAll(hosts))) return false;
+        pending = false;
+        return true;
+    }
+
+    /** Or the next start would take that roster for one that this host has always had. */
+    void beforeRosterIsStored() throws IOException {
+        if (!pending) return;
+        if (!Files.exists(marker)) Files.createFile(marker, PrivateFiles.OWNER_ONLY);
+        Platform.current().disk().settle(marker);
+    }
+
+    void afterRosterIsStored() throws IOException {
+        if (!pending) Files.deleteIfExists(marker);
+    }
+}
