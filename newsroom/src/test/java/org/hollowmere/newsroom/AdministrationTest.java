@@ -22,6 +22,7 @@ import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.testing.Disks;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -458,6 +459,21 @@ class AdministrationTest {
         spare.adopt(ofVersion2(folder, 3, spare.roster().terms().hosts().subList(0, 2)));
 
         assertThat(spare.roster().terms().countedHosts()).hasSize(3);
+    }
+
+    /** Of two rosters with one number, the signatures decide which is the higher. So each key is another draw. */
+    @RepeatedTest(10)
+    void norIfTheNextRosterAfterThisCopysAddedIt(@TempDir Path folder) throws Exception {
+        Administration admin = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        Roster first = admin.roster();
+        admin.addHost();
+        List<Address> three = admin.roster().terms().hosts();
+        new RosterHistory(List.of(ofVersion2(folder, 2, three.subList(0, 2)), first), List.of())
+                .write(admin.rosterFile());
+        Administration spare = Administration.open(folder, TODAY);
+        spare.adopt(ofVersion2(folder, 3, three));
+
+        assertThat(spare.roster().terms().countedHosts()).isEqualTo(three);
     }
 
     @Test

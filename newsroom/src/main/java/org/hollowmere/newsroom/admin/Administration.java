@@ -322,6 +322,7 @@ public final class Administration {
         } catch (IOException e) {
             throw cannotUse(folder, e);
         }
+        Roster saved = roster();
         // The folder is about to forget the rosters that show what version 2 did not list.
         if (!history.listsAllItCan())
             history =
@@ -331,8 +332,10 @@ public final class Administration {
         RosterHistory adopted = RosterHistory.of(theirs);
         // The retention comes from the two newest rosters. An earlier one may have had a shorter, or expired sooner.
         Roster.Terms retained = terms.withChangesOf(own.terms());
-        // So do the doubts, for every step: an earlier roster says less of since when it has named a host.
-        List<Change> doubts = Stream.of(retained, own.merge(theirs).terms())
+        // No host ever gets the roster that was just signed, so it must not win where the saved one loses.
+        Roster merged = theirs.merge(saved.terms().number() < terms.number() ? saved : own);
+        // The doubts are the same for every step: an earlier roster says less of since when it has named a host.
+        List<Change> doubts = Stream.of(retained, merged.terms())
                 .flatMap(each -> each.changes().of(Kind.HOST_DOUBTED))
                 .toList();
         // One roster for each, so that `publish` can remove hosts one at a time.
