@@ -15,3 +15,5 @@ By reading, `publish` removed the last host that counts once a doubted one said 
 **Cost.** While only one of several hosts counts, a removed host keeps asking to be left running. If `adopt` or an earlier program has signed the removal of the last host that counts, it takes `--force`, and that host then forwards its mail.
 
 **Rerun.** Three tests, which fail without the cure, and on real processes the forwarding and `remove-host`.
+
+**Attacked.** A second reader reran the forwarding and `remove-host` on real processes, and read `publish` under each waiver, with a full roster and with a doubted only host. Nothing was found, and no test was made weaker.

@@ -16,9 +16,9 @@ On real processes, inferring the removal of first hosts once [put several remova
 Most of those cures need the spare's roster to say since when it has named each host and journalist. `--abandon` and `--force` refuse a roster that could say so and does not. A plain `publish` used to give it to a removed host that was cut off and had not restarted.
 It now refuses it while any host of the roster in use is silent, and does not use it as a step. `SpareFolderTest` has two tests of that, which fail without it, and it held on real processes. The cost is one `renew` after the upgrade, if a host is down.
 
-## What remains, and why no rule can mend it
+## What remains
 
-Each argument gives two histories in which everyone who is left holds the same bytes, and in which the right answers differ. Any rule gives both the same answer, and so is wrong in one. They are yet to be checked by a second reader.
+Each argument gives two histories in which everyone who is left holds the same bytes, and in which the right answers differ. Any rule gives both the same answer, and so is wrong in one. A second reader agrees with the second, and with the first only in part.
 
 **1. A higher roster that does not say since when it has named X**, who is a host or a journalist. Hosts hold roster 3, without X, and roster 4, with X. Both are of version 2, and no folder is at hand.
 
@@ -37,6 +37,11 @@ It is the same for a folder that has forgotten its early rosters: it no longer h
 Roster 3 and all of the spare are the same in both. `aHostThatVersion2RemovedStaysRemovedByALaterCopy` and `aHostThatVersion2AddedOutlastsACopyThatOnlyRenewed` have the same input and opposite results, so both cannot pass.
 The operator may know which it was, and is asked to replace B.
 
+**The second reader.** The two histories of case 1 do leave the same bytes. But there is an answer that is wrong in neither: to doubt X, or to seal nothing, for as long as the highest roster does not say since when it has named X.
+That costs a working newsroom until its root key has signed once, and a stranger could do no harm after that. So case 1 is impossible only if an upgraded newsroom must work without a `renew`, which is a choice.
+It was not built. It would close every newsroom that has only such rosters, to guard those in which two folders had signed under version 2, and those rosters go out of date by themselves.
+Case 2 holds as it stands: the two tests merge the same bytes. With the choices below, that leaves this bug open.
+
 ## What remains by choice
 
 Neither of these is shown to be impossible.
@@ -44,3 +49,6 @@ Neither of these is shown to be impossible.
 - Until it is replaced, a doubted host is still sent the sealed mail, which it cannot open. It could be only read from. But the second history is far the likelier, and a newsroom of two hosts would then keep one copy of each tip in fact, and not only by the count.
 - A plain `publish` still gives out a roster of case 1 if every host that it can find answers, and none knows of the other copy's roster. That takes all of them to have been abandoned unawares, or to have gone back to old disks.
   It could refuse always. Then an upgraded only host could not be read until the root key had been fetched, and an `adopt` could need a `renew` too. An earlier program, or a host key that one made, can put the roster out anyway.
+
+**Attacked.** On real processes, `publish` refused a roster of version 2 while a host was down, and succeeded after `renew`. Its steps, and a full list of changes, were only read. Nothing new was found.
+In 700 random histories a removed host counted after a merge only where neither folder had signed since the upgrade, which is case 1.
