@@ -11,7 +11,7 @@ Both copies were then lost, and the desk said nothing. It was warned in the cont
 **Cause.** Host 2 gave a second receipt once it had heard from one peer, and that was the one which did not know of the removal.
 
 **Fix.** It was argued that the two must confirm the tip. They must take it, but need not count as two. A host that starts with no roster on its disk knows that it may have forgotten one.
-So it gives 0 as its run with each receipt, and nobody counts that, until it has had the roster of every peer. An empty file, `recovering`, carries that over a restart.
+So it gives −2 as its run with each receipt, and nobody counts that, until it has had the roster of every peer. An empty file, `recovering`, carries that over a restart.
 The source is told of one server, which is true of the present hosts. No desk is warned more often than before.
 
 **Cost.** While one host is silent and another has lost its disk, the second does not count, so in a newsroom of three each letter is confirmed by one. That ends when the silent host answers or is removed.

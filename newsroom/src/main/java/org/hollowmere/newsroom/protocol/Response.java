@@ -56,7 +56,7 @@ public sealed interface Response {
     /** The host has the item and its first {@code chunks} chunks, in that {@code run}. With all of them comes a receipt. */
     record Progress(int chunks, @Nullable Receipt receipt, long run) implements Response {
         /** In place of the run of a host that has lost its disk, and has yet to hear from a peer. It is not one of the two copies. */
-        public static final long RECOVERING = 0;
+        public static final long RECOVERING = -2;
     }
 
     record Found(long proof, Item item) implements Response {}
