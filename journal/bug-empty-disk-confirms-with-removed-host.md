@@ -23,4 +23,5 @@ So on the day of its addition and the next, one peer is enough. Treating every r
 [Those cases stay open](bug-loss-beside-a-removed-host.md).
 
 **Rerun.** `anEmptyDiskConfirmsNothingWithARemovedHostEvenAfterARestart` fails without the cure. On real processes the source is now told of one server, in both cases.
+The newsroom search passes 200 seeds, and six stories of the promise record that lose disks or replace hosts pass on real processes.
 The three tests of the open bug now give host 2 an old disk in place of an empty one, and assert what they did.
