@@ -128,8 +128,8 @@ public final class HostStore implements Closeable {
         }
     }
 
-    Path folder() {
-        return file.getParent();
+    Path fileBeside(String name) {
+        return file.resolveSibling(name);
     }
 
     /** It is told of each loss under this store's lock, and so before anyone else can see it. */

@@ -24,8 +24,8 @@ final class Recovery {
     private final Set<Address> heard = new HashSet<>();
     private volatile boolean pending;
 
-    Recovery(Path folder, HostKey key, boolean hasRoster) {
-        marker = folder.resolve("recovering");
+    Recovery(HostStore store, HostKey key, boolean hasRoster) {
+        marker = store.fileBeside("recovering");
         addedOn = Days.of(key.roster().terms().hostsAddedAt());
         heard.add(key.address());
         pending = !hasRoster || Files.exists(marker);

@@ -56,7 +56,7 @@ final class StoragePolicy {
         Optional<KeyDirectory> published = store.directory().filter(this::hasOurRoster);
         rosterPublished = published.isPresent();
         directory = published.orElse(directory);
-        recovery = new Recovery(store.folder(), key, rosterPublished);
+        recovery = new Recovery(store, key, rosterPublished);
     }
 
     HostStore store() {
