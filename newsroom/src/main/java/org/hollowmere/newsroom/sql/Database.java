@@ -298,8 +298,9 @@ public final class Database implements Closeable {
         erase(replacedOf(file));
     }
 
+    /** It is erased without asking, so it must be no name under which a person would set a file aside. */
     private static Path replacedOf(Path file) {
-        return file.resolveSibling(file.getFileName() + "-replaced");
+        return file.resolveSibling(file.getFileName() + ".scratch-for-salvage");
     }
 
     private static void erase(Path leftover) throws IOException {

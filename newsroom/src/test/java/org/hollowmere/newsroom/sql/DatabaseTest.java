@@ -122,6 +122,13 @@ class DatabaseTest {
     }
 
     @Test
+    void aFileThatItsOwnerHasSetAsideIsNotTakenForALeftover(@TempDir Path folder) throws IOException {
+        Path setAside = Files.writeString(folder.resolve("a.db-replaced"), "mine");
+        Database.open(folder.resolve("a.db"), 1, List.of()).close();
+        assertThat(setAside).hasContent("mine");
+    }
+
+    @Test
     void aDraftThatACrashLeftIsOverwrittenAtTheNextOpening(@TempDir Path folder) throws IOException {
         Database.open(folder.resolve("a.db"), 1, List.of()).close();
         Path draft = Files.writeString(folder.resolve("a.db.draft"), "secret");
