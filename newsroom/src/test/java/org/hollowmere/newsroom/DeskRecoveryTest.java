@@ -103,6 +103,20 @@ class DeskRecoveryTest {
     }
 
     @Test
+    void soDoesABackupThatReplacesItAndThenFails(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = withDamaged("CHAIN", newsroom, root);
+            Path noFolder = Files.createFile(root.resolve("stick"));
+            assertThatThrownBy(() -> Backup.write(ada, noFolder.resolve("backup")))
+                    .isInstanceOf(Problem.class);
+            ada.close();
+
+            assertThat(newsroom.unlock(root.resolve("Ada")).warnings().texts())
+                    .containsExactly(Text.of("warning_new_chain"));
+        }
+    }
+
+    @Test
     void aDamagedLetterCostsNothingElseAndIsFetchedAgain(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");

@@ -152,8 +152,12 @@ final class Keyring {
 
     /** Call this before a backup, which would lack whatever was drawn afterwards in place of a lost key. */
     synchronized void replaceLostKeys(int today) throws IOException {
-        if (chainIsNew) vault.put(Vault.Kind.CHAIN, null, chain::write);
-        chainIsNew = false;
+        if (chainIsNew) {
+            // This ends the warning of damage, and the backup may yet fail.
+            warnings.raise(StoredWarnings.Topic.NEW_CHAIN);
+            vault.put(Vault.Kind.CHAIN, null, chain::write);
+            chainIsNew = false;
+        }
         for (int week = Days.week(today); week < chain.week; week++) {
             // The next check adds the roster's retention, before it erases anything.
             if (!entries.containsKey(week)) keep(new Entry(randomSeed(), week, (week + 1) * Days.PER_WEEK));
