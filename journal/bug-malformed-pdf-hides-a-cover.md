@@ -23,3 +23,13 @@ Four have a broken dictionary: a stray `]`, a `>>` in an array, a `>>` as a valu
 **Cost.** Some honest files are held back: one with an uncompressed PDF inside it, one with `<<` in a string of an object stream, and by calculation about one in 2,000 with 10 MB of compressed data. Ten real files, such as manuals and pages from Chromium and Cairo, pass as before.
 
 **Rerun.** Hand-made files of the five kinds, on real processes. None was sent.
+
+**Attacked.** A second reader sent nine new hand-made files on real processes. Each was called cleaned, and arrived without the border that Poppler draws over its name. The cure had not followed Poppler in these:
+
+- A bare sign is a number, so `5 -obj` begins a hidden object. And `0.0.9` is two numbers.
+- A name ends at `#00`, and an escape such as `#1(` swallows its second byte.
+- A stray `[` or `<<` is skipped, and what it encloses becomes more entries.
+
+All nine are now held back on real processes. The reader then drew 800,000 annotations with up to four wrong tokens, and kept the 100,000 that Poppler draws differently for the screen and for paper. That showed one more kind: a `)`, `>`, `{` or `}` as a value ends the dictionary.
+It is held back too. `andWhereAViewerSplitsOrSkipsTokens` has the cases, and the ten real files still pass. The test that had been expected to fail is as strict as before.
+One drawn file still differs and passes, a square whose broken `/Rect` makes it under a point high. Only Poppler was compared, and object streams and layers were not drawn. Each reader so far has found another way past this parser.

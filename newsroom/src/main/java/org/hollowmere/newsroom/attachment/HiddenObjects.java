@@ -29,8 +29,8 @@ final class HiddenObjects {
         return begins;
     }
 
-    /** It follows a number. Without that condition, compressed data would match too often. */
+    /** It follows a number, which for Poppler may be a bare sign. Without that condition, compressed data would match too often. */
     private boolean endsWithKeyword() {
-        return (recent & 0xffffff) == KEYWORD && (SPACES + "0123456789.").indexOf(recent >>> 24) >= 0;
+        return (recent & 0xffffff) == KEYWORD && (SPACES + "0123456789.+-").indexOf(recent >>> 24) >= 0;
     }
 }

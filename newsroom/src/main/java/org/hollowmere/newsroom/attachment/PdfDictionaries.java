@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.attachment;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -10,6 +12,7 @@ import java.io.PushbackInputStream;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -28,7 +31,10 @@ final class PdfDictionaries {
     private static final String SPACES = HiddenObjects.SPACES;
     private static final String DELIMITERS = SPACES + "()<>[]{}/%";
     private static final String END_OF_STREAM = "endstream";
+    private static final Set<String> NO_VALUES = Set.of(")", ">", "{", "}");
     private static final Pattern ESCAPE = Pattern.compile("#(\\p{XDigit}{2})");
+    private static final int ESCAPE_DIGITS = 2;
+    private static final Pattern BROKEN_ESCAPE = Pattern.compile("00|\\p{XDigit}\\P{XDigit}");
     private static final Pattern NUMBER = Pattern.compile("[\\d.]+");
     private static final Pattern REFERENCE_SO_FAR = Pattern.compile("\\d+ \\d+( R)?");
     private static final Pattern UNFINISHED_REFERENCE = Pattern.compile("\\d+ \\d+");
@@ -46,6 +52,8 @@ final class PdfDictionaries {
         boolean isIrregular;
 
         void add(String token) throws IOException {
+            // Poppler drops the rest of a dictionary after such a value.
+            if (NO_VALUES.contains(token)) throw malformed();
             String value = entries.getOrDefault(key, "none");
             if (token.startsWith("/") && openArrays == 0 && !value.isEmpty()) {
                 endValue();
@@ -53,8 +61,11 @@ final class PdfDictionaries {
                 earlierValue = entries.put(key, "");
                 return;
             }
-            if (openArrays == 0 && !value.isEmpty())
+            if (openArrays == 0 && !value.isEmpty()) {
+                // A viewer skips a stray bracket, and takes what it encloses for more entries.
+                if (token.equals("[") || token.startsWith("<<")) throw malformed();
                 isIrregular |= !REFERENCE_SO_FAR.matcher(value + " " + token).matches();
+            }
             if (token.equals("[")) openArrays++;
             if (token.equals("]") && --openArrays < 0) throw malformed();
             if (value.length() < MAX_TEXT) entries.put(key, value.isEmpty() ? token : value + " " + token);
@@ -90,7 +101,7 @@ final class PdfDictionaries {
     private final HiddenObjects hidden;
 
     private PdfDictionaries(InputStream pdf, Consumer<Map<String, String>> visitor, boolean isObjectStream) {
-        in = new PushbackInputStream(new BufferedInputStream(pdf));
+        in = new PushbackInputStream(new BufferedInputStream(pdf), ESCAPE_DIGITS);
         this.visitor = visitor;
         this.isObjectStream = isObjectStream;
         hidden = new HiddenObjects(isObjectStream);
@@ -170,10 +181,18 @@ final class PdfDictionaries {
         var word = new StringBuilder().append((char) first);
         int next = in.read();
         for (; next >= 0 && DELIMITERS.indexOf(next) < 0; next = in.read()) {
+            if (first == '/' && next == '#') checkEscape();
             if (word.length() < MAX_TEXT) word.append((char) next);
         }
         if (next >= 0) in.unread(next);
         return ESCAPE.matcher(word).replaceAll(escape -> Matcher.quoteReplacement(decode(escape)));
+    }
+
+    /** Poppler ends a name at "#00", and takes any byte for the second digit, even a delimiter. */
+    private void checkEscape() throws IOException {
+        byte[] digits = in.readNBytes(ESCAPE_DIGITS);
+        in.unread(digits);
+        if (BROKEN_ESCAPE.matcher(new String(digits, ISO_8859_1)).matches()) throw malformed();
     }
 
     /** A delimiter stays escaped, or one name could pass for several tokens. */

@@ -22,8 +22,11 @@ final class PrintDifferences {
 
     private static final String ZERO = "(0+\\.?0*|\\.0+)";
 
+    /** A viewer reads "0.0.9" as two numbers. */
+    private static final String NUMBER = "\\d*\\.?\\d*";
+
     /** The radii of its corners, its width, and perhaps its dashes. A shorter array draws nothing. */
-    private static final Pattern NO_BORDER = Pattern.compile("\\[( [\\d.]+){0,2}( " + ZERO + "( \\[.*)?)? ]");
+    private static final Pattern NO_BORDER = Pattern.compile("\\[( " + NUMBER + "){0,2}( " + ZERO + "( \\[.*)?)? ]");
 
     /** A style that gives no width is 1 point wide, and one in another object may be any. */
     private static final Pattern NO_STYLE = Pattern.compile("(<<[^<]* /W " + ZERO + " (/[^<]*)?>>)?");
