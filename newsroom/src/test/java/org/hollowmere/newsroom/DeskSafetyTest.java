@@ -262,10 +262,16 @@ class DeskSafetyTest {
             try (var site = new LocalSite(0, new DeskPages(_ -> ada, Duration.ofHours(1)))) {
                 ask(site, "POST", "unlock");
                 assertThat(ask(site, "GET", thread)).contains(Text.of("desk_earlier", 1, 1));
+                // The answer leaves before a page's letters are marked, all at once.
+                Polling.await(
+                        "the last page to be marked",
+                        () -> ada.inbox().threads().getFirst().unread() < 6);
                 assertThat(ada.inbox().threads().getFirst().unread()).isOne();
                 assertThat(ask(site, "GET", thread + "&page=0"))
                         .contains("the one that matters", Text.of("desk_later", 5, 0));
-                assertThat(ada.inbox().threads().getFirst().unread()).isZero();
+                Polling.await(
+                        "the first page to be marked",
+                        () -> ada.inbox().threads().getFirst().unread() == 0);
             }
         }
     }
