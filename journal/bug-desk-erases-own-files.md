@@ -11,3 +11,5 @@
 **Fix.** It removes only names of its own form: 64 hexadecimal digits, with the endings that a download or a restore gives them. `soAreTheirOwnFilesAmongItsAttachments` fails without that, and the tester's script now keeps every file.
 
 **Cost.** None. A file that someone names in that form is still taken for the desk's.
+
+**Attacked.** A second reader ran the tester's script again, and every file stayed. By reading, nothing else in `attachments` is erased or backed up under a name of another form.

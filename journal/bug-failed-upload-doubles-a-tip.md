@@ -11,3 +11,6 @@
 **Fix.** A tip that is sent again takes up its own files first. `aTipWithFilesAndOneReceiptIsNotDoubledAfterAnotherUploadFailed` failed before.
 
 **Cost.** None.
+
+**Attacked.** A second reader ran the story in Chromium on real processes, with hosts whose disks were full. The tip was shown once. With another file of the same name and length in its place, both tips arrived, each with its own file.
+If a desk had deleted the first in between, every further try of the same text and file failed, and said that the earlier one may have arrived. No tip was called sent and then hidden.

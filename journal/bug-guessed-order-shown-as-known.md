@@ -18,3 +18,6 @@ A tip's `seen` now also names the last one that its program got a receipt for, s
 **Cost.** No request and no byte. The mark also appears on later tips of that day whose visit saw everything, and when a source writes again on the day of a thread's deletion, since a desk cannot tell these apart. Earlier desks show no mark.
 
 **Rerun.** The same story, on real processes. Both tips had the mark, and the two threads whose order was known had none.
+
+**Attacked.** A second reader repeated the story on real processes, from a page and the command, and both tips had the mark. The mark needs a number that is used twice, so [a deletion can leave a wrong order without it](bug-unseen-tip-shown-last.md).
+The changes to `RepeatsTest` and the fuzz target only add an argument.

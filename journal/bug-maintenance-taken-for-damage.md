@@ -15,3 +15,6 @@ Unit tests showed the same of `ANALYZE` on a desk's own database.
 **Cost.** One query at each opening.
 
 **Rerun.** Both commands on a real host's and a real desk's database. The host kept its file, and the desk gave no warning.
+
+**Attacked.** A second reader ran both commands on a real host, stopped and running, and on a real desk, with tips in between. Nothing was lost or called damaged, and a wiped host then copied everything.
+After `auto_vacuum` was turned on, the desk warned at every command that it cannot overwrite what is deleted, which is true. No earlier test was changed.

@@ -11,3 +11,5 @@
 **Fix.** A file with a second name is refused too. `norDoesAHardLink` fails without that, and the tester's script now leaves the desk whole.
 
 **Cost.** A folder that was copied with `cp -al` is refused, with the advice to copy its `desk.db`.
+
+**Attacked.** A second reader ran the tester's script again, and the desk stayed whole. By reading, a link inside `attachments` is only removed or renamed, and never written to.

@@ -13,3 +13,5 @@
 **Cost.** If that word is lost, as when a browser crashes, the upload fails only when the program has waited a minute for a slice.
 
 **Rerun.** The same story, a reload, and a reload whose word was lost, in Chromium on real processes.
+
+**Attacked.** In Chromium on real processes, a watching tab was opened, reloaded and left, and the upload went on. When the sending page was reloaded or left, it failed within a second and kept its text. A second browser and a desk's reply were only read. The test is stricter than before.

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
@@ -936,6 +937,28 @@ class SendingAgainTest {
 
             syncBeforeAndAfterTheCutHeals(newsroom, ada);
             assertThat(FakeNewsroom.texts(ada)).containsExactly("publish", "stop");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-unseen-tip-shown-last.md")
+    void orTheDoubtIsShownThoughTheirNumbersDiffer(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceSession visit = newsroom.visit(source);
+            visit.allowProvisional(true);
+            visit.send("hello", List.of(), QUIET);
+            newsroom.sync(ada);
+            newsroom.connect(ada).delete(List.of(source.thread().id()));
+            cutOff(newsroom, 2);
+            visit.send("publish", List.of(), QUIET);
+            cutOff(newsroom, 1);
+            newsroom.send(source, "stop");
+
+            syncBeforeAndAfterTheCutHeals(newsroom, ada);
+            assertThat(transcript(ada, source, root.resolve("saved")))
+                    .containsPattern("(?s)publish.*stop|" + Pattern.quote(UNCERTAIN));
         }
     }
 
