@@ -6,25 +6,24 @@ The ids are those of the review of that commit. A bug that was found later is "n
 
 | bug | findings |
 | --- | --- |
-| [`adopt` brings back a host that version 2 had added and removed, and it counts](bug-adopt-forgets-to-doubt.md) | new |
 | [A flood that the application answers can end a stream without notice](bug-answered-flood-ends-transfers.md) | new |
+| [A tip that is confirmed before two machines with one key notice each other can be lost with no warning](bug-duplicated-host-noticed-late.md) | new |
 | [A card of one visit can see the call of the next](bug-earlier-visit-dates-a-call.md) | new |
-| [A desk is warned of a loss when one host is replaced and one then gets a new disk](bug-false-warning-after-removal-and-new-disk.md) | new |
 | [In a small network ten relays can find a published address at its restart](bug-few-see-every-restart.md) | new |
 | [A host with very many letters can take more than 45 s to come back](bug-large-host-starts-late.md) | new |
 | [A large mailbox can take more than 45 s to come back](bug-large-mailbox-starts-late.md) | new |
 | [A router does not come back while one floodfill is left and no relay may become one](bug-last-floodfill.md) | new |
+| [A mailbox keeps a message that it stored too late, if it is killed before the undo](bug-late-batch-outlives-a-crash.md) | new |
 | [A router whose round trips take over 2.4 s cannot join](bug-line-too-slow-to-join.md) | new |
 | [On a narrow line, the longest messages fail beside a flow of shorter ones](bug-longest-messages-lose-to-shorter.md) | new |
+| [A desk is not warned when a tip is lost that a removed host had confirmed unawares](bug-loss-beside-a-removed-host.md) | new |
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
-| [A PDF that is malformed on purpose can lose a cover when it is cleaned](bug-malformed-pdf-hides-a-cover.md) | new |
 | [A restart takes too long when routers are starved of CPU](bug-many-destinations-restart.md) | A7 |
-| [A short message times out while newer streams to the same peer pass it](bug-new-streams-starve-older.md) | new |
 | [A restart among overloaded relays can take over 45 s](bug-restart-among-overloaded-relays.md) | K1 |
 | [Failures that were seen once, and not explained](bug-seen-once.md) | K18 |
 | [An attacker behind a router's own NAT can slow its link to a relay](bug-shared-address.md) | new |
-| [In a small network, an uplink that stalls still draws new guards](bug-stalls-shift-the-roles.md) | new |
 | [A relay that has only two others cannot be reached](bug-three-relays.md) | new |
+| [A plain copy of a mailbox in use is often of no use as a backup](bug-torn-mailbox-copy.md) | new |
 | [A long message times out if congestion grows after it was accepted](bug-transfers-overtaken-by-congestion.md) | new |
 | [A tip that a later visit could not see can be shown after that visit's tip](bug-unseen-tip-shown-last.md) | new |
 | [A spare folder's roster that an earlier program signed can undo a removal of version 2](bug-version-2-forks-unseen.md) | new |
@@ -35,6 +34,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 
 | bug | findings |
 | --- | --- |
+| [A desk is warned of a loss when one host is replaced and one then gets a new disk](bug-false-warning-after-removal-and-new-disk.md) | new |
 | [Hosts that know none of the present hosts are believed until one of those reaches them](bug-host-cannot-know-its-successors.md) | new |
 | [A flood from many addresses has a mailbox's keyed messages refused while it lasts](bug-key-flood-from-many-addresses.md) | new |
 | [Promise 4 cannot be kept with under three relays, or with no live address](bug-no-route-at-all.md) | A9 |
@@ -58,7 +58,10 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [`publish --abandon` dropped two running hosts at once, with a tip that they had just confirmed](bug-abandon-drops-two-live-hosts.md) | new |
 | [A stranger could make a relay drop, delay or ignore what it had accepted](bug-accepted-cells-dropped.md) | E6, E7, E8, E10 |
 | [One peer could fill the heap with records of ACKs](bug-ack-records-fill-the-heap.md) | D3 |
+| [On a full disk, a mailbox's acks held up all mail for minutes](bug-acks-on-a-full-disk.md) | new |
+| [`adopt` doubted a host that the very next roster had added](bug-adopt-doubts-a-good-host.md) | new |
 | [`adopt` said nothing when it kept a removed host, or left out an added one](bug-adopt-drops-hosts.md) | new |
+| [`adopt` brought back a host that version 2 had added and removed, and it counted](bug-adopt-forgets-to-doubt.md) | new |
 | [`adopt` signed a roster that `publish` refused for good](bug-adopt-removes-hosts-at-once.md) | new |
 | [After `adopt`, `remove-host 5` removed host 6](bug-adopt-renumbers-hosts.md) | new |
 | [`adopt` could sign a retention that neither folder had](bug-adopt-wrong-retention.md) | new |
@@ -67,6 +70,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [The audit blamed a router for the time in which it was frozen](bug-audit-counts-frozen-time.md) | K21 |
 | [Peer backups could be aimed at an address that the attacker had left](bug-backup-amplification.md) | new |
 | [A killed backup left a copy of the desk in its folder](bug-backup-copy-left.md) | B16 |
+| [A backup that was made after damage to the desk's keys could not open later tips](bug-backup-lacks-replaced-keys.md) | new |
 | [Restoring the only desk lost confirmed tips](bug-backup-loses-tips.md) | B7 |
 | [A backup left out files that had arrived before a larger one](bug-backup-omits-arrived-files.md) | new |
 | [Two subnets could fill a holder of peer backups](bug-backup-quota.md) | new |
@@ -117,17 +121,22 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A desk was cut off for good from new hosts or new routers](bug-desk-cut-off.md) | G6, B3, J4 |
 | [One wrong bit on a desk lost a file or a letter that both hosts had](bug-desk-damage-never-fetched-again.md) | new |
 | [A desk erased any file in its folder whose name began with `desk.db.backup`](bug-desk-erases-own-backups.md) | new |
+| [A desk erased the journalist's own files in a folder called `attachments`](bug-desk-erases-own-files.md) | new |
 | [A desk with four silent guards waited a day](bug-desk-without-reserves.md) | new |
+| [`serve` could connect to itself while its service was down](bug-dial-connects-to-itself.md) | new |
 | [One tunnel's dials took a router's whole thread](bug-dials-take-the-thread.md) | E3 |
 | [A mailbox took different keys for one, and confirmed mail that it did not store](bug-different-keys-taken-for-one.md) | new |
 | [Sending again, as the program advised, doubled a tip](bug-doubled-tip.md) | B12 |
+| [Mail could be left to a host that may have been removed](bug-doubted-host-takes-over.md) | new |
 | [After a downgrade the hosts erased their roster, and a tip was sealed to a removed journalist alone](bug-downgrade-erases-roster.md) | new |
 | [After a downgrade a mailbox forgot its newest keys, and showed a message twice](bug-downgrade-forgets-keys.md) | new |
 | [A draft was lost if its page was left while it was being saved](bug-draft-lost-on-leaving.md) | new |
 | [A desk command printed a stack trace while another program tidied its temporary files](bug-driver-tidies-temporary-files.md) | new |
 | [Changes that `adopt` had dropped could take effect at any later time](bug-dropped-roster-returns.md) | new |
 | [Two routers with the same keys could forget each other](bug-duplicate-keys-tie.md) | new |
+| [A host whose key ran on two machines lost confirmed tips, and no desk was warned](bug-duplicated-host-loses-tips.md) | new |
 | [A network time in 1970 put a floodfill into an endless loop](bug-early-time-loop.md) | F4 |
+| [A host with an empty disk confirmed a tip together with a removed host](bug-empty-disk-confirms-with-removed-host.md) | new |
 | [A mailbox that started empty in place of a lost file did not tell its reader](bug-empty-mailbox-tells-nobody.md) | new |
 | [An ended stream answered ahead of all others](bug-ended-stream-flood.md) | D8 |
 | [An endpoint dropped reserved datagrams for a recipient that worked](bug-endpoint-drops-reserved-datagrams.md) | new |
@@ -137,11 +146,14 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Events came before the reply to `open`](bug-events-before-open.md) | new |
 | [A key that could not be deleted made a mailbox confirm a new message and drop it](bug-expired-key-swallows-mail.md) | new |
 | [An erased tip came back under one wrong clock](bug-expired-tip-comes-back.md) | new |
+| [A backup that failed replaced a damaged key chain, and nobody was told](bug-failed-backup-hides-new-chain.md) | new |
+| [A backup that failed left a copy of the desk](bug-failed-backup-leaves-draft.md) | new |
 | [A failed `keys export` left an empty file, which blocked the next try](bug-failed-export-blocks-retry.md) | new |
 | [After a salvage had failed, a desk erased an intact letter, and a host wrote on or stayed closed](bug-failed-salvage-spreads-damage.md) | new |
 | [A failed Save marked letters as read](bug-failed-save-marks-read.md) | new |
 | [A deletion was called erased though its scrub had failed](bug-failed-scrub-called-erased.md) | new |
 | [A router whose start had failed could go on writing, without its lock](bug-failed-start-goes-on-writing.md) | new |
+| [A tip with files and one receipt was shown twice after another upload had failed](bug-failed-upload-doubles-a-tip.md) | new |
 | [Sources were told untrue things about what the hosts had](bug-false-absence.md) | K9, Z2 |
 | [`not_found` for an address that was online](bug-false-not-found.md) | A4, K14 |
 | [A page said "Sent" for a message that was not sent, and lost a reply's text](bug-false-sent.md) | B4, G10 |
@@ -172,9 +184,11 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A flood's heavy streams outlived honest ones that had grown a little](bug-growth-ends-light-streams.md) | new |
 | [Two failures a day apart unseated a guard](bug-guard-unseated-by-two-failures.md) | new |
 | [A folder that had adopted under an earlier program still removed the wrong host](bug-guessed-numbers-outlast-upgrade.md) | new |
+| [A desk showed a guessed order of tips as though it were known](bug-guessed-order-shown-as-known.md) | new |
 | [The guide's steps for moving three hosts needed six](bug-guide-exceeds-host-limit.md) | new |
 | [Guides and packages did not do what they said](bug-guides-and-packages.md) | J2, J3, J5, J7 |
 | [One visitor could close a site, and a site could hold its visitor](bug-half-closed-streams.md) | H1 |
+| [A half-closed upload to a slow but steady reader was reset after five minutes](bug-half-closed-upload-reset.md) | new |
 | [A mailbox that looked at its backup while that was being copied stayed offline](bug-half-copied-mailbox-stays-offline.md) | new |
 | [Handshakes had bounds for each destination, and none for the router](bug-handshake-memory.md) | new |
 | [An application that died under back-pressure kept its name](bug-hang-up-under-back-pressure.md) | new |
@@ -200,7 +214,9 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [`keys delete` zeroed linked copies of the key](bug-keys-delete-zeroes-links.md) | new |
 | [An empty mailbox refused all mail, because old keys filled its quota](bug-keys-fill-the-mailbox.md) | new |
 | [One sender's keys could shut out everybody's keyed messages for eight days](bug-keys-shut-out-keyed-mail.md) | new |
+| [A kill right after a salvage left the old database in free blocks](bug-kill-leaves-replaced-database.md) | new |
 | [Under a lasting overload, messages timed out and were not refused](bug-lasting-overload.md) | new |
+| [A mailbox showed a message that it had stored too late, if the undo failed](bug-late-batch-outlives-an-error.md) | new |
 | [A router that was frozen just before a write handed a message over late](bug-late-hand-over.md) | A8, D10, K12 |
 | [Three liars that answered last kept the time in doubt](bug-late-liars-renew-the-doubt.md) | new |
 | [A line that came up just after a start showed the router to many relays](bug-late-line-shows-a-start.md) | new |
@@ -208,6 +224,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A thread that was starred after the question was erased](bug-late-star.md) | B13 |
 | [`publish` removed a running host before its mail had been copied](bug-leaving-host-not-copied.md) | new |
 | [Tunnels were replaced just as our own line came back](bug-line-returns-tunnels-replaced.md) | new |
+| [`listen --mailbox` said that a sender would get no receipt, who had one](bug-listen-misreports-refused-ack.md) | new |
 | [Honest applications, within every limit, exhausted the router's heap](bug-local-buffers.md) | H6 |
 | [Without a UTF-8 locale, texts were destroyed and passphrases lost their secret](bug-locale.md) | H3, B5 |
 | [A short lock on the mail file ended a reader that was connecting](bug-locked-mail-ends-its-reader.md) | new |
@@ -228,6 +245,8 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A mailbox that was taking mail refused its reader](bug-mailbox-opens-late.md) | new |
 | [After one failed read, a mailbox showed its reader nothing for minutes](bug-mailbox-silent-after-failed-read.md) | new |
 | [A mailbox wrote onto a damaged page, and a damaged key let a message in twice](bug-mailbox-writes-on-damage.md) | new |
+| [Another program's `VACUUM` or `ANALYZE` was taken for damage](bug-maintenance-taken-for-damage.md) | new |
+| [A PDF that is malformed on purpose could lose a cover when it is cleaned](bug-malformed-pdf-hides-a-cover.md) | new |
 | [One address took a router's line with many links](bug-many-links-take-the-line.md) | E4 |
 | [One machine gave one router a floodfill that nobody else used](bug-marked-floodfill.md) | new |
 | [One floodfill tied a source's address to the newsroom](bug-marked-relay.md) | V1 |
@@ -236,6 +255,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A session init could name two prekeys](bug-mixed-prekey-ids.md) | D1, X1, X2, D2 |
 | [Sources were refused for no good reason, and a desk for good](bug-needless-refusals.md) | new |
 | [Programs that could no longer talk to each other had the same version](bug-new-messages-old-version.md) | new |
+| [A short message timed out while newer streams to the same peer passed it](bug-new-streams-starve-older.md) | new |
 | [A newcomer's desk ended the daily notice for tips that it could not open](bug-newcomer-silences-the-notice.md) | new |
 | [One address could push newcomers out of a full table of links](bug-newcomers-evicted-first.md) | new |
 | [A router that found no majority for the time waited an hour](bug-no-majority-for-an-hour.md) | new |
@@ -253,9 +273,11 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A message that had got its turn was ended for overflow memory](bug-overflow-ends-reserved-message.md) | new |
 | ["Save" could write the page, with the phrase in it, to the disk](bug-page-saved-as-file.md) | new |
 | [The test of the pages crashed now and then, at 55 seconds](bug-pages-test-crashes.md) | new |
+| [An address with memory of its own reset the 43rd stalled reader](bug-part-resets-readers-early.md) | new |
 | [A cleaned PDF could show a name that its source had covered](bug-pdf-drawn-as-it-prints.md) | new |
 | [A flood could end some streams before they could pay](bug-places-taken-without-notice.md) | new |
 | [One host could make a desk erase prekeys that tips still needed](bug-prekeys-erased-on-one-hosts-word.md) | G13 |
+| [Mail was erased before its printed copy was on the disk](bug-printed-mail-not-synced.md) | new |
 | [A router answered a private address](bug-private-address-answered.md) | E12 |
 | [A new network promoted too many floodfills](bug-promotion-draws-twice.md) | new |
 | [`publish` failed just after an only host had restarted, and advised `--abandon`](bug-publish-fails-after-only-host-restarts.md) | new |
@@ -265,11 +287,13 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A minority that answered first set the clock for a moment](bug-quick-liars-set-the-clock.md) | new |
 | [A server that was found reachable again did not register again](bug-reachable-again-but-unlisted.md) | F10 |
 | [A reader that connected during a restore made a mailbox lose confirmed mail](bug-reader-spoils-a-restore.md) | new |
+| [A hard link in a removed journalist's folder could erase the desk that stays](bug-recover-follows-hard-links.md) | new |
 | [`desk recover` let a removed journalist erase the desk that stays](bug-recover-follows-links.md) | new |
 | [`desk recover` did not retry what an earlier version had passed over](bug-recover-skips-earlier-items.md) | new |
 | [A host said that it had caught up while it lacked a file](bug-refused-chunk.md) | G4 |
 | [A refused tip let the one before it be sealed twice](bug-refused-tip-doubles-another.md) | new |
 | [One machine found the relay that hosted a known address, at its next restart](bug-relay-restart-unmasks.md) | new |
+| [A page wiped typed text by reloading itself after a pause of its program](bug-reload-wipes-typed-text.md) | new |
 | [Removing a journalist stranded the tips that only their desk could open](bug-removal-strands-tips.md) | new |
 | [A host that had just been removed counted as a second copy](bug-removed-host-is-a-second-copy.md) | new |
 | [Mail that only a removed host had was never fetched, though that host was running](bug-removed-host-keeps-its-mail.md) | new |
@@ -279,6 +303,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [After a renewal, earlier programs said that someone may be posing as the newsroom](bug-renewal-taken-for-forgery.md) | new |
 | [A desk could not always tell a repeated tip from one that was meant twice](bug-repeat-cannot-be-told.md) | new |
 | [A replayed link initiation delivered frames twice](bug-replayed-refused-zero-rtt.md) | X3 |
+| [A reply did not always bear its request's id](bug-reply-changes-the-id.md) | new |
 | [`tip replies --to` saved two files under one name](bug-reply-files-share-a-name.md) | new |
 | [A reply that was sent was reported as failed](bug-reply-reported-as-failed.md) | B11 |
 | [Twelve datagrams a second kept long messages out](bug-reservations-held-by-waiting.md) | D7 |
@@ -288,6 +313,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A tip that was sent again after a kill did not become the last word](bug-resumed-tip-not-last-word.md) | new |
 | [A mailbox that was restored from a backup told nobody](bug-rollback-unnoticed.md) | new |
 | [A salvage took what a sender had put in an index for rows](bug-salvage-reads-forged-rows.md) | new |
+| [A host that had salvaged a file's item never stored its chunks, and fetched them for ever](bug-salvaged-file-never-copied.md) | new |
 | [A SAM session that closed during a name lookup dropped what was written](bug-sam-close-during-lookup.md) | new |
 | [A SAM client that was run again was refused, since its old session still had the place](bug-sam-closing-session-holds-place.md) | new |
 | [SAM called a name unknown when the lookup had only failed](bug-sam-denies-on-timeout.md) | new |
@@ -295,10 +321,12 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A SAM client that was run again destroyed what its last run had written](bug-sam-session-cuts-its-predecessor.md) | new |
 | [A mailbox stayed offline if its backup had the size of the damaged file](bug-same-size-backup-stays-offline.md) | new |
 | [A scanner found unlisted routers by their port, and saw them restart](bug-scanner-sees-restarts.md) | new |
+| [A second browser or profile made an upload fail](bug-second-browser-fails-upload.md) | new |
 | [A second tab made an upload fail](bug-second-tab-fails-upload.md) | new |
 | [`send` did not say that its message might have arrived](bug-send-hides-unknown-outcome.md) | new |
 | [A stranger's files made a desk warn of its own disk](bug-sender-raises-disk-alarm.md) | new |
 | [A reply that had gone out was still a draft](bug-sent-reply-stays-a-draft.md) | new |
+| [A database that its owner had set aside as `desk.db-replaced` was erased](bug-set-aside-database-erased.md) | new |
 | [Records of confirmed messages were not weighed](bug-settled-fragments-not-weighed.md) | new |
 | [Two letters that linked to the same files made them unreadable](bug-shared-files.md) | G5 |
 | [Filling addresses with streams showed which shared a router](bug-shared-memory-links-destinations.md) | new |
@@ -307,6 +335,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [On a congested network, a router reset visits through SOCKS and SAM](bug-shorter-frame-resets-visit.md) | new |
 | [Four guards that forwarded nothing stopped a router for good](bug-silent-guards.md) | new |
 | [`publish` dropped a silent host that had the last copy of confirmed mail](bug-silent-host-dropped.md) | new |
+| [A router that was sent a packet did not always count as a witness](bug-silent-witnesses.md) | new |
 | [Slow answers could confirm a time that was over 3 s off](bug-slow-answers-confirm-a-wrong-time.md) | new |
 | [A dead host held a download for a minute, and a hostile one for days](bug-slow-download.md) | new |
 | [A new network took 40 s to form](bug-slow-forming.md) | new |
@@ -316,6 +345,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A source or desk that is short of CPU gives up, with a false reason](bug-slow-router-called-failed.md) | new |
 | [An upload to a slow but steady reader was reset after five minutes](bug-slow-upload-reset.md) | new |
 | [Small holes that a peer could use](bug-small-holes.md) | K19 |
+| [At a start, a small mailbox waited for the check of a large one](bug-small-mailbox-waits-for-large.md) | new |
 | [A source dialled every floodfill, the newsroom's own host too](bug-source-dials-floodfills.md) | V2 |
 | [A source was told to try again for a reply's file that no host had](bug-source-not-told-of-lost-files.md) | new |
 | [A source could not tell that a reply was lost](bug-source-not-warned-of-lost-reply.md) | new |
@@ -327,6 +357,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A recipient that took nothing jammed a tunnel for all others](bug-stalled-recipient-jams-tunnel.md) | E5 |
 | [An uplink that stalled made an unlisted router draw new guards](bug-stalled-uplink-draws-guards.md) | new |
 | [An uplink that stalled made an unlisted router replace its holders](bug-stalled-uplink-draws-holders.md) | new |
+| [In a small network, an uplink that stalled still drew new guards](bug-stalls-shift-the-roles.md) | new |
 | [A stand-in could be the far end of an open tunnel](bug-stand-in-as-far-end.md) | new |
 | [Simulated routers found stamps twice as fast as real ones](bug-stand-in-stamps-too-easy.md) | new |
 | [A floodfill, or a failed line, made an unlisted router dial strangers](bug-stand-ins-unmask.md) | new |
@@ -347,9 +378,11 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Warnings of a stolen desk, and of tips that could not be opened, were swallowed](bug-swallowed-warnings.md) | B8 |
 | [Gateways that swallowed datagrams kept their tunnels for a minute](bug-swallowing-gateways.md) | new |
 | [One address could keep sources from starting](bug-sync-floods.md) | new |
+| [`send` exited with 0 and sent nothing if its text began with -h](bug-text-taken-for-help.md) | new |
 | [A cleaned PDF could show small print that a link's thin border covered](bug-thin-link-border-covers-a-name.md) | new |
 | [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](bug-time-lost-with-few-floodfills.md) | F9 |
 | [A tip that nobody deleted moved to "Deleted by others"](bug-tip-set-aside.md) | G7 |
+| [A mailbox restored from a copy of a running one confirmed messages that it lacked](bug-torn-copy-confirms-lost-mail.md) | new |
 | [`desk read` overwrote the only copy of a source's earlier messages](bug-transcript-overwritten.md) | new |
 | [Of two `newsroom` commands at once, one undid the other's removal](bug-two-commands-undo-a-removal.md) | new |
 | [The two quickest peers could confirm a wrong time](bug-two-peers-confirm-a-wrong-time.md) | new |
@@ -373,6 +406,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [One lying gateway held back what was sent to a slow application](bug-window-counts-the-application.md) | new |
 | [A link's window grew for one round too many](bug-window-overshoots.md) | new |
 | [Hostile destinations could fill a caller's thread with proof of work](bug-work-fills-the-thread.md) | new |
+| [Setting a wrong clock ended a mailbox's warning that it had been restored](bug-wrong-clock-ends-restore-warning.md) | new |
 | [A host that was started once with another newsroom's key erased all its mail](bug-wrong-key-erases-host.md) | new |
 | [Wrong verdicts on NAT after a wipe, and an invented guard](bug-wrong-nat-verdicts.md) | K13 |
 | [Two tests wanted `not_found` from a network that was too young to say it](bug-young-network-in-tests.md) | new |
