@@ -45,6 +45,21 @@ class SafeRouteTest {
     }
 
     @Test
+    void soDoesADeskThatStayedOpenThroughAnOutageOfAQuarterOfAnHour() throws Refused {
+        App host = host();
+        Machine laptop = laptop();
+        App desk = laptop.hostUnpublished();
+        network.run(20_000);
+        network.cutOff.add(laptop.endpoint);
+        network.run(900_000);
+        network.cutOff.clear();
+        network.run(45_000);
+
+        assertThat(desk.destination().lacksSafeRoute()).isFalse();
+        desk.tell(host, new byte[100]);
+    }
+
+    @Test
     void oneWhoseLowerHalfOfCardsIsDeadStillJoinsInTime() {
         lowestFirst.subList(0, RELAYS / 2).forEach(relay -> network.evict(relay.endpoint));
         network.run(150_000);

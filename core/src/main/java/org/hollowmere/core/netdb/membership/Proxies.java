@@ -209,6 +209,10 @@ public final class Proxies {
                 .toList();
     }
 
+    boolean isErrand() {
+        return paths.isErrand();
+    }
+
     boolean mayBeFarEnd(Contact peer) {
         return paths.mayBeFarEnd(peer);
     }

@@ -34,6 +34,9 @@ final class StandInSearch {
     /** After so long the network itself may have changed, so the cards are used, and peers of any role are tried. */
     private static final long LAST_RESORT_MILLIS = 600_000;
 
+    /** An errand can call nobody for ten minutes after that, so it must not follow a plain outage. */
+    private static final long ERRANDS_LAST_RESORT_MILLIS = 3_600_000;
+
     private final Environment env;
     private final Proxies proxies;
     private final PeerSweep sweep;
@@ -114,7 +117,7 @@ final class StandInSearch {
             return;
         }
         long shortFor = env.now() - shortSince;
-        boolean isLastResort = shortFor >= LAST_RESORT_MILLIS;
+        boolean isLastResort = shortFor >= (proxies.isErrand() ? ERRANDS_LAST_RESORT_MILLIS : LAST_RESORT_MILLIS);
         if (!hasHadEnough && !hasSwept) sweep.start();
         hasSwept = true;
         // The proxies are pinged without a pause during a sweep, so that they are the first to see the line come up.
