@@ -30,4 +30,10 @@ It must then be safe whichever relay was dialled a moment ago, and with a short 
 - *The network remembers.* Whoever is asked "has this address been here?" is a new witness, and is trusted with the answer.
 - *Every run treats all cards that it might have drawn as witnesses.* This helps only if the list is the same, and then the far end is refused again anyway. It would cost up to half of the replicas at every visit.
 
-So a cure exists only at the price of a trace or of the wait. This argument has had no second reader.
+So each of these cures costs a trace or the wait.
+
+**The second reader does not agree that no fix is possible**, so this stays open. The wait is a cure, and whether it is too dear is a choice. The list also lacks a way: to leave the witnesses in memory that outlives the program and expires by itself,
+such as a detached process or a key of the kernel with a timeout. That is a trace for ten minutes, but none on a disk. It was not tried. And the argument covers only the first of the four: a desk could mend the third by saving its witnesses as they change.
+
+**Attacked.** On real processes, the hand-over [refused the next try after a start without a line](bug-retry-refused-after-no-line.md), which is mended. A desk whose guard had become a far end was refused, and again at its next start.
+The program from before the change opened a vault that held witnesses, and fetched with it. The hand-over in the source's pages had no test. It has one now, which fails without it. Backups and clocks that are set were only read.

@@ -16,8 +16,13 @@ Whatever goes on sending to a possible far end would then prevent calls for good
 
 **What went wrong.** At first answers to other routers' dials counted too. Nobody learns the identity that such a dial takes, but one who did could have stopped every call. `PausedMachineTest` showed it, since its client had been a relay.
 
-**Cost.** Calls are refused more often, for up to ten minutes. These cases follow from the rules, and their frequency was not measured.
+**Cost.** Calls are refused more often, for up to ten minutes. These cases follow from the rules.
 
-- After an outage of over ten minutes, an open desk has tried peers of any role, and waits. Before, only the two that it was trying at the line's return counted.
+- After an outage of [over an hour](bug-outage-stops-a-desks-calls.md), an open desk has tried peers of any role, and waits. Before, only the two that it was trying at the line's return counted.
 - After a late line, every floodfill that was swept counts as a silent replica. With a list of all relays that is the lower half. With a shorter list, a swept card may be above the midpoint.
 - A guard that is really dead counts too, if the roles have shifted past it since it was saved.
+
+**Attacked.** A second reader ran `tip send` and desks on real processes, among 12 and 20 relays, with this cure and without it side by side.
+Neither was refused after a line that came 8 or 20 s late, a stop of 80 s with the line up to 100 s later still, or a restart of both hosts. Both refused a source whose line came 36 s late.
+Chosen relays, or all, then read a source's packets and withheld their answers. In nine such runs of each, no source called that had sent a packet to a far end, so the old fault did not show on real processes here either.
+The reader found [the refusal after an outage](bug-outage-stops-a-desks-calls.md), which this cure had made more likely. Guards that were saved as down, and the measuring of the uplink, were only read. No test was made weaker.

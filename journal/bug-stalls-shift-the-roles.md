@@ -19,8 +19,12 @@ All ended with 5 to 7 guards, and a sixth router without stalls kept 4. Each new
 A dial that fails during a suspected outage is not held against the guard's role. A floodfill is dropped, or its list forgotten, only if somebody has answered since it was asked. (A listed router forgets a list if it has heard somebody.)
 
 In virtual time, twelve servers in each of three networks (9, 14 and 24 relays) had eight stalls or outages each. They gained 15, 6 and 12 guards before. With the first four ways mended, 72 servers among 7 to 24 relays gained one guard, by the fifth. With that mended too, its network gained none.
-On real processes, among 24 relays, three routers whose packets were dropped eight times for 5 to 12 s each kept their four guards. That script was not run without the cure.
+On real processes, among 24 relays, three routers whose packets were dropped eight times for 5 to 12 s each kept their four guards.
 
 **What went wrong.** To spare the hops only while the link was stalled left a third of the draws among 24 relays: the last echo is often missed just after the stall has ended.
 
 **Cost.** If all guards of an unlisted router are dead, the roles make room for others one dial later, about 3 s. A relay that swallows traffic is not blamed for a tunnel whose first link has just stalled, so on a bad line it is found later.
+
+**Attacked.** A second reader ran the stalls on real processes, with the cure and without it in one network of 24 relays. Three routers with it kept four guards, and three without it ended with 6, 7 and 6.
+For promise 4, half of twenty relays were killed five times: twice the lower half, once the upper and twice at random. Unlisted servers that restarted at that moment were reached in 7 to 13 s with the cure, and in 8 to 13 s without.
+One that ran on was reached in 6 to 18 s, against 6 to 15 s. The search of 150 seeds from 113000000 found nothing, with `--unlisted` or without. A guard that stalls its link on purpose was only reasoned about. No test was made weaker.
