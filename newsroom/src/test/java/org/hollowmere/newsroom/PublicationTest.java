@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,10 +23,13 @@ import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterHistory;
 import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.Days;
+import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.JournalistStore;
@@ -35,7 +39,9 @@ import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Timeouts;
+import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.testing.Disks;
@@ -371,6 +377,77 @@ class PublicationTest {
                             Problem.class, e -> assertThat(e.hint()).contains("--force"));
             assertThat(publish(newsroom, newsroom.admin, Waiver.ALL_HOSTS)).hasSize(1);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soCanOneThatSpoilsEveryAnswerWhileTheOtherHasOnlyItsKey(boolean unreadable, @TempDir Path root)
+            throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 1)) {
+            byte[] answer = unreadable ? new byte[1] : new Response.Refused(Response.Refusal.NOT_ALLOWED).toBytes();
+            newsroom.network.services.put(newsroom.key(1).address(), (_, _) -> answer);
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.admin.removeHost(1);
+
+            assertThatThrownBy(() -> publish(newsroom, newsroom.admin)).isInstanceOf(Problem.class);
+            assertThat(publish(newsroom, newsroom.admin, Waiver.ALL_HOSTS))
+                    .containsExactly(newsroom.key(2).address());
+        }
+    }
+
+    @Test
+    void abandoningDoesNotDropAHostOfAnotherVersion(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.network.services.put(newsroom.key(2).address(), (_, _) -> new byte[] {99, 1});
+            newsroom.admin.removeHost(2);
+            assertThatThrownBy(() -> abandon(newsroom, newsroom.admin)).hasMessageContaining("still answers");
+        }
+    }
+
+    @Test
+    void hostsThatHaveOnlyTheirKeysAreGivenARosterUnderWhichTheyCanCopy(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            List<Response.Listing.Entry> items = leaveHostsWithOnlyTheirKeys(newsroom);
+            newsroom.admin.removeHost(3);
+            newsroom.start(newsroom.admin.addHost());
+
+            assertThat(abandon(newsroom, newsroom.admin)).hasSize(2);
+            assertThat(newsroom.itemsAt(4)).containsExactlyInAnyOrderElementsOf(items);
+        }
+    }
+
+    @Test
+    void butNoneThatNamesAJournalistWhoHasLeft(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ben");
+            List<Response.Listing.Entry> items = leaveHostsWithOnlyTheirKeys(newsroom);
+            newsroom.admin.removeHost(3);
+            newsroom.start(newsroom.admin.addHost());
+            newsroom.admin.removeJournalist("Ben");
+
+            assertThatThrownBy(() -> abandon(newsroom, newsroom.admin))
+                    .hasMessageNotContaining("was sent")
+                    .isInstanceOfSatisfying(
+                            Problem.class, e -> assertThat(e.hint()).contains("publish with --force"));
+            publish(newsroom, newsroom.admin, Waiver.ALL_HOSTS);
+            awaitForwarded(newsroom, 3);
+            assertThat(newsroom.itemsAt(4)).containsExactlyInAnyOrderElementsOf(items);
+        }
+    }
+
+    /** Hosts 3 and 4 have replaced the first two, and lost their disks. Host 3 has since signed for a tip. */
+    private static List<Response.Listing.Entry> leaveHostsWithOnlyTheirKeys(FakeNewsroom newsroom) throws Exception {
+        abandonBothHosts(newsroom);
+        HostGroup hosts = new HostGroup(newsroom.network.join(), newsroom.admin.invite(List.of()));
+        SourceKeys source = newsroom.newSource();
+        var letter = new Letter(source.thread(), null, 0, 0, hosts.dayForWriting(), "tip", List.of(), null);
+        Item tip = SealedLetter.tip(letter, source, hosts.directory(1), false, new SecureRandom());
+        for (int host = 3; host <= 4; host++) newsroom.stop(host);
+        for (int host = 3; host <= 4; host++) Disks.wipe(newsroom.disk(host));
+        newsroom.start(3);
+        assertThat(Upload.store(hosts, tip, Upload.ProgressListener.NONE)).isOne();
+        newsroom.start(4);
+        return List.of(new Response.Listing.Entry(tip.id(), 0));
     }
 
     @Test

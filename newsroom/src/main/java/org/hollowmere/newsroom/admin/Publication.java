@@ -110,10 +110,9 @@ public final class Publication {
             if (next.isEmpty()) {
                 // An only host refuses for longer than that after a restart, which is just when it needs this.
                 Duration limit = survey.answers().keySet().containsAll(alive) ? patience : patience.multipliedBy(2);
-                if (Futures.hasPassed(limit, movedAt)) throw refusal(survey, rule);
-                continue;
-            }
-            if (!askToCatchUp(rule, next.get())) {
+                if (!Futures.hasPassed(limit, movedAt)) continue;
+                var _ = offer(firstStep(survey).orElseThrow(() -> refusal(survey, rule)));
+            } else if (!askToCatchUp(rule, next.get())) {
                 Set<Address> informed = offer(next.get());
                 if (next.get().isSameAs(newest)) return informed;
                 // One that has missed this step would say that it had caught up before it.
@@ -235,8 +234,9 @@ public final class Publication {
     /** Of the hosts of the newest roster and of the one in use, or of all that may know which that is. */
     private Survey survey() throws Problem {
         while (true) {
+            Set<Address> waiting = ConcurrentHashMap.newKeySet();
             try {
-                var survey = new Survey(hosts.ask(List.copyOf(asked), this::question), hosts.now());
+                var survey = new Survey(hosts.ask(List.copyOf(asked), host -> question(host, waiting)), hosts.now());
                 Optional<Roster> inUse = survey.inUse();
                 boolean more = alsoAsk(inUse.isPresent() ? List.of(inUse.get()) : inDate());
                 // Nobody is taken to be silent without having been asked.
@@ -244,17 +244,27 @@ public final class Publication {
                 if (!more) return survey;
             } catch (Problem e) {
                 if (alsoAsk(inDate())) continue;
-                // Hosts that have nothing but their keys say so until they are given a roster.
-                if (e.what().equals(Text.of("problem_catching_up"))) return new Survey(Map.of(), hosts.now());
-                throw e;
+                // Hosts that have nothing but their keys say so until they are given a roster. What else went wrong
+                // may be the doing of the very host that is to be removed.
+                if (waiting.isEmpty() || e.what().equals(Text.of("problem_stopped"))) throw e;
+                return new Survey(Map.of(), hosts.now());
             }
         }
     }
 
-    private Response.Published question(HostClient host) throws IOException {
-        Response answer = host.ask(new Request.GetDirectory(0, 0));
-        alive.add(host.address());
-        return HostClient.as(Response.Published.class, answer);
+    /** Adds the host to {@code waiting} if it says that it is catching up. */
+    private Response.Published question(HostClient host, Set<Address> waiting) throws IOException {
+        try {
+            Response.Published answer = directoryOf(host);
+            alive.add(host.address());
+            return answer;
+        } catch (HostClient.Refusal | HostClient.BadResponse e) {
+            // One whose answer cannot be read may merely run another version.
+            alive.add(host.address());
+            if (e instanceof HostClient.Refusal refusal && refusal.why == Response.Refusal.CATCHING_UP)
+                waiting.add(host.address());
+            throw e;
+        }
     }
 
     /** Says whether they name any host that has not been asked. */
@@ -319,6 +329,24 @@ public final class Publication {
         return next;
     }
 
+    /**
+     * Hosts that have only their keys show no roster, and may not even know each other. So before any can leave, they need one
+     * that names it. Since nobody knows which was in use, that may name nobody else who has been removed.
+     */
+    private Optional<Roster> firstStep(Survey survey) throws Problem {
+        if (waiver != Waiver.SILENT_HOSTS || !survey.answers().isEmpty() || offered > 0) return Optional.empty();
+        Roster.Terms ours = newest.terms();
+        Set<Address> leaving = Set.copyOf(without(List.copyOf(alive), ours.hosts()));
+        if (leaving.isEmpty() || ours.hostsAddedAt() > survey.time()) return Optional.empty();
+        int today = Days.of(survey.time());
+        return inDate().stream()
+                .filter(step -> leaving.equals(Set.copyOf(without(step.terms().hosts(), ours.hosts()))))
+                .filter(step -> ours.journalists().containsAll(step.terms().journalists()))
+                .filter(step -> step.terms().hostsAddedAt() <= survey.time())
+                .filter(step -> history.upTo(step).listsAllItCan() && !history.forgetsRetention(step, today))
+                .findFirst();
+    }
+
     private Problem refusal(Survey survey, RemovalRule rule) {
         String refused = "Roster " + newest.terms().number() + " was not published";
         long addedAt = newest.terms().hostsAddedAt();
@@ -334,6 +362,13 @@ public final class Publication {
                     refused + ": it removes a host whose mail only hosts whose receipts do not count could take over.",
                     "Start any host that has been added, and publish again. If that does not help, add a host, start it, and publish"
                             + " with --force. Then keep the removed host running until it says that it can be switched off.");
+        }
+        if (waiver == Waiver.SILENT_HOSTS && survey.answers().isEmpty()) {
+            return new Problem(
+                    refused
+                            + ": it removes a host that still answers, and no host shows a roster under which to copy its mail.",
+                    "If they have all lost their disks, publish with --force. Then keep the removed host running until it"
+                            + " says that it can be switched off: it forwards its mail meanwhile.");
         }
         if (waiver == Waiver.SILENT_HOSTS) {
             return new Problem(
