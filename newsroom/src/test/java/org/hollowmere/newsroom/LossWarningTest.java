@@ -22,11 +22,13 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
@@ -396,6 +398,132 @@ class LossWarningTest {
             newsroom.awaitCaughtUp();
             assertThat(newsroom.sync(ada)).contains(WARNING);
         }
+    }
+
+    @Test
+    void aBackupFromBeforeTheFirstCheckDoesNotHideALoss(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.unlock(addJournalist(newsroom, root));
+            Backup.write(ada, root.resolve("backup"));
+            assertThat(newsroom.sync(ada)).isEmpty();
+            sendAndLoseATip(newsroom);
+
+            Backup.restore(root.resolve("backup"), root.resolve("restored"));
+            JournalistStore restored = newsroom.unlock(root.resolve("restored"));
+            assertWarnedOfLostTip(newsroom, restored);
+            restored.warnings().onShown(List.of(WARNING));
+            restored.close();
+            assertThat(newsroom.sync(newsroom.unlock(root.resolve("restored")))).isEmpty();
+        }
+    }
+
+    @Test
+    void norDoesACopyOfTheFolderFromThen(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Disks.copy(addJournalist(newsroom, root), root.resolve("copy"));
+            newsroom.sync(newsroom.unlock(root.resolve("Ada")));
+            var prekeys = new Request.PutDirectory(newsroom.dial().directory(1));
+            sendAndLoseATip(newsroom);
+            // Disks from just before the tip.
+            var _ = newsroom.dial().askAll(host -> host.ask(prekeys));
+
+            assertWarnedOfLostTip(newsroom, newsroom.unlock(root.resolve("copy")));
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-loss-with-no-earlier-checkpoint.md")
+    void evenIfTheHostsHaveLostItsPrekeysToo(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Disks.copy(addJournalist(newsroom, root), root.resolve("copy"));
+            newsroom.sync(newsroom.unlock(root.resolve("Ada")));
+            sendAndLoseATip(newsroom);
+
+            assertWarnedOfLostTip(newsroom, newsroom.unlock(root.resolve("copy")));
+        }
+    }
+
+    /** Returns the folder of a desk that has yet to make its first check. */
+    private static Path addJournalist(FakeNewsroom newsroom, Path root) throws Exception {
+        Path folder = root.resolve("Ada");
+        var joining = new BootstrapOptions(List.of(), true, 1);
+        newsroom.admin.addJournalist(
+                JournalistStore.create(folder, FakeNewsroom.PASSPHRASE, "Ada", newsroom.invitation, joining));
+        newsroom.publish();
+        return folder;
+    }
+
+    private static void sendAndLoseATip(FakeNewsroom newsroom) throws Exception {
+        assertThat(newsroom.send(newsroom.newSource(), "tip")).isEqualTo(2);
+        loseDisks(newsroom, 1, 2);
+        newsroom.publish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTipSentBetweenTwoLostDisksDoesNotHideThatEarlierMailIsLost(boolean sameVisit, @TempDir Path root)
+            throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceSession first = newsroom.visit(source);
+            first.send("earlier", List.of(), Upload.ProgressListener.NONE);
+            loseSecondDiskAndCopyNothing(newsroom, ada);
+            SourceSession second = sameVisit ? first : newsroom.visit(source);
+            second.send("later", List.of(), Upload.ProgressListener.NONE);
+
+            assertWarnedOnceTheFirstDiskIsLost(newsroom, source);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-loss-with-no-earlier-checkpoint.md")
+    void evenIfItsSourceCouldNotSeeTheEarlierTip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "earlier");
+            loseSecondDiskAndCopyNothing(newsroom, ada);
+            HostGroup hosts = newsroom.dial();
+            new SourceSession(hosts, hosts.viewDirectory(1), source)
+                    .send("later", List.of(), Upload.ProgressListener.NONE);
+
+            assertWarnedOnceTheFirstDiskIsLost(newsroom, source);
+        }
+    }
+
+    @Test
+    void aTipSentWhileAHostCatchesUpRaisesNoneByItself(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "earlier");
+            loseSecondDiskAndCopyNothing(newsroom, ada);
+            newsroom.send(source, "later");
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            loseDisks(newsroom, 1);
+            newsroom.awaitCaughtUp();
+
+            assertThat(newsroom.visit(source).read().warnings()).isEmpty();
+        }
+    }
+
+    private static void loseSecondDiskAndCopyNothing(FakeNewsroom newsroom, JournalistStore desk) throws Exception {
+        newsroom.network.tap = (_, _, request) -> {
+            if (newsroom.parse(request) instanceof Request.ListAll) throw new IOException("the hosts are cut apart");
+        };
+        loseDisks(newsroom, 2);
+        newsroom.sync(desk);
+    }
+
+    private static void assertWarnedOnceTheFirstDiskIsLost(FakeNewsroom newsroom, SourceKeys source) throws Exception {
+        loseDisks(newsroom, 1);
+        newsroom.network.tap = (_, _, _) -> {};
+        newsroom.awaitCaughtUp();
+        SourceThread thread = newsroom.visit(source).read();
+        assertThat(thread.tipsStored()).isOne();
+        assertThat(thread.warnings()).contains(Text.of("source_may_have_lost"));
     }
 
     @Test

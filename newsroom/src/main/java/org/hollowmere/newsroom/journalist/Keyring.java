@@ -90,9 +90,15 @@ final class Keyring {
         chain = stored.orElseGet(() -> new Chain(randomSeed(), entries.isEmpty() ? 0 : entries.lastKey() + 1));
     }
 
-    /** A new desk's first chain key, which must be there before any backup is made. */
+    /** A new desk's first chain key, which must be there before any backup is made, and its first generation. */
     static void create(Vault vault) throws IOException {
         vault.put(Vault.Kind.CHAIN, null, new Chain(randomSeed(), 0)::write);
+        vault.put(Vault.Kind.GENERATION, null, out -> out.u32(0));
+    }
+
+    /** A backup has no generation, and {@link #renew} then stores one. */
+    boolean isJustRestored() throws IOException {
+        return vault.get(Vault.Kind.GENERATION, null, Encoding::number).isEmpty();
     }
 
     synchronized Optional<SealedLetter.Opened> open(Item item) {

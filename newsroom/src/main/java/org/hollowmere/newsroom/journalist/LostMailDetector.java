@@ -8,6 +8,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.rpc.Checkpoint;
@@ -16,7 +17,11 @@ import org.hollowmere.newsroom.rpc.LogFetcher;
 
 /** Warns when the hosts may have lost mail since the {@link Checkpoint} from before this desk's last complete fetch. */
 final class LostMailDetector {
-    /** What the hosts said before a complete fetch, so that whatever it did not bring was stored later. */
+    /**
+     * What the hosts said before a complete fetch, so that whatever it did not bring was stored later.
+     *
+     * @param runs empty if mail may be older than any that this desk has heard of
+     */
     private record Saved(Roster roster, Map<Address, Long> runs) {
         static Saved read(WireReader in) throws Malformed {
             return new Saved(Roster.read(in), Checkpoint.readRuns(in));
@@ -29,8 +34,10 @@ final class LostMailDetector {
 
         boolean mayHaveLost(Roster now, Map<Address, Lineage> lineages) {
             Roster.Terms then = roster.terms();
-            return new Checkpoint(then.number(), then.hosts(), runs)
-                    .mayHaveLost(now, then.changes().missedOf(now.terms().changes()), lineages);
+            return runs.isEmpty()
+                    || new Checkpoint(then.number(), then.hosts(), runs)
+                            .mayHaveLost(
+                                    now, then.changes().missedOf(now.terms().changes()), lineages);
         }
     }
 
@@ -40,9 +47,19 @@ final class LostMailDetector {
         this.desk = desk;
     }
 
-    /** Before the first prekey is published, so that no letter to this desk is older than the checkpoint. */
+    /**
+     * Before the first prekey is published, so that no letter to this desk is older than the checkpoint. If another copy of
+     * the desk may have published one, it is too late for that, and the hosts may have lost the prekey with the letters.
+     */
     void begin(DirectoryView view) throws IOException {
-        if (load().isEmpty()) save(view, Map.of());
+        if (load().isPresent()) return;
+        KeyDirectory published = view.directory();
+        boolean isTooLate = desk.keyring().isJustRestored()
+                || published
+                        .prekey(desk.profile().journalist().id(), view.week())
+                        .isPresent();
+        if (isTooLate) desk.vault().put(Vault.Kind.CHECKPOINT, null, new Saved(published.roster(), Map.of())::write);
+        else save(view, Map.of());
     }
 
     /** The loss cannot be noticed from the new checkpoint, so the warning is stored first. */

@@ -46,6 +46,7 @@ import org.hollowmere.node.problem.Problem;
  * @param resumable the stored tips whose files still have a note, because their sending was not seen to end
  * @param lastTips the stored tips that have the highest number, unless a tip or a reply is known to follow them
  * @param finishedWithFiles the day of each stored tip with files that is not resumable
+ * @param oldestCheckpoint that of the first tip which is still stored
  * @param complete false if a host did not answer or had not caught up, so that there may be more
  * @param warnings what the source must be shown beside the replies
  */
@@ -58,10 +59,11 @@ public record SourceThread(
         Map<Memo, Item> resumable,
         List<Memo> lastTips,
         Map<ItemId, Integer> finishedWithFiles,
+        Optional<Checkpoint> oldestCheckpoint,
         boolean complete,
         List<String> warnings) {
-    static final SourceThread NONE =
-            new SourceThread(List.of(), 0, 0, 0, List.of(), Map.of(), List.of(), Map.of(), true, List.of());
+    static final SourceThread NONE = new SourceThread(
+            List.of(), 0, 0, 0, List.of(), Map.of(), List.of(), Map.of(), Optional.empty(), true, List.of());
 
     /** With {@code afterGap}, the reply before this one has expired, been deleted or been withheld. */
     public record Reply(ItemId id, String from, Letter letter, Tombstone tombstone, boolean afterGap) {
@@ -82,6 +84,7 @@ public record SourceThread(
                 Map.of(),
                 List.of(),
                 Map.of(),
+                Optional.empty(),
                 false,
                 List.of(Text.of("source_incomplete")));
     }
@@ -151,6 +154,11 @@ public record SourceThread(
                 .orElse(0);
     }
 
+    private record TipCheckpoint(int day, int number, Checkpoint checkpoint) {
+        static final Comparator<TipCheckpoint> IN_ORDER =
+                Comparator.comparingInt(TipCheckpoint::day).thenComparingInt(TipCheckpoint::number);
+    }
+
     private static final class Reader implements LogFetcher.Reader {
         private final Roster roster;
         private final SourceKeys keys;
@@ -163,7 +171,7 @@ public record SourceThread(
         private final List<Memo> tips = new ArrayList<>();
         private final Map<Memo, Item> withFiles = new LinkedHashMap<>();
         private final Map<ItemId, Integer> daysWithFiles = new LinkedHashMap<>();
-        private final List<Checkpoint> checkpoints = new ArrayList<>();
+        private final List<TipCheckpoint> checkpoints = new ArrayList<>();
         private int nextNumber;
         private boolean unverified;
 
@@ -198,8 +206,10 @@ public record SourceThread(
                 if (header.kind() == Item.Kind.NOTE) {
                     notes.add(ResumeNote.open(item, keys));
                 } else if (header.box().equals(keys.box(header.day()))) {
-                    readTip(item, SealedLetter.memo(item, keys));
-                    checkpoints.add(Checkpoint.read(new WireReader(SealedLetter.postscript(item, keys))));
+                    Memo tip = SealedLetter.memo(item, keys);
+                    readTip(item, tip);
+                    Checkpoint checkpoint = Checkpoint.read(new WireReader(SealedLetter.postscript(item, keys)));
+                    checkpoints.add(new TipCheckpoint(header.day(), tip.number(), checkpoint));
                 } else {
                     readReply(item.id(), SealedLetter.open(item, keys.replyKey()));
                 }
@@ -264,7 +274,7 @@ public record SourceThread(
             }
             if (unverified) warnings.add(view.qualify(Text.of("source_unverified")));
             if (!complete) warnings.add(Text.of("source_incomplete"));
-            if (checkpoints.stream().anyMatch(since -> since.mayHaveLost(roster, fetched.lineages())))
+            if (checkpoints.stream().anyMatch(tip -> tip.checkpoint.mayHaveLost(roster, fetched.lineages())))
                 warnings.add(Text.of("source_may_have_lost"));
             // If the network's clock is the wrong one, so were the boxes.
             if (!today.clocksAgree()) warnings.add(Text.of("source_clock"));
@@ -282,6 +292,7 @@ public record SourceThread(
                     withFiles,
                     tips.stream().filter(tip -> isLast(tip.number())).toList(),
                     daysWithFiles,
+                    checkpoints.stream().min(TipCheckpoint.IN_ORDER).map(TipCheckpoint::checkpoint),
                     complete && today.clocksAgree(),
                     warnings);
         }
