@@ -122,3 +122,19 @@ The judge counts no copy on a removed host, but discounted only one receipt for 
 The judge was not as strict as it could be. It discounted every removed host that ran, whether or not that held the letter. So with two of them, two receipts proved nothing.
 A trial judge that discounted only those that hold the letter passed this seed and seeds 1 to 400. There it was stricter in 28 of the 102 confirmations beside a removed host, and none had two of them, so the change weakened none of those seeds.
 The judge has since been changed to that rule. By reading, hosts that are switched off during a command still count as one, which could be a false alarm.
+
+**A second reader** of that change finds it only stricter. It can only raise the count of good receipts, and each use of that count demands more of a higher one: `RECEIPT`, both checks of `REPLACEABLE`, the reason for a lost file, and whether a loss must be warned of.
+What counts as untrusted for every other rule is unchanged.
+
+## With that judge
+
+2027-01-06. `lab newsroom --seed 11100500 --seeds 6000` failed three seeds, and an earlier search one more. All four fail at `1e7b7c09` too, and in none was the judge wrong.
+
+| seed | rule | bug |
+| --- | --- | --- |
+| 11102764 | `RECOVERY` | [A hostile host could block `publish --force`](bug-bad-answer-blocks-force.md) |
+| 11104360 | `RECOVERY` | [Hosts with nothing but their keys never copied](bug-hosts-with-only-keys-never-copy.md) |
+| 11100744 | `LOSS` | [An early backup hid a loss](bug-early-backup-hides-loss.md) |
+| 11100309 | `LOSS` | [A later tip hid a loss](bug-later-tip-hides-loss.md) |
+
+All four pass with the cures. The last two leave [a case each](bug-loss-with-no-earlier-checkpoint.md), which a search can still find.
