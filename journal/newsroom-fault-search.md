@@ -137,4 +137,5 @@ What counts as untrusted for every other rule is unchanged.
 | 11100744 | `LOSS` | [An early backup hid a loss](bug-early-backup-hides-loss.md) |
 | 11100309 | `LOSS` | [A later tip hid a loss](bug-later-tip-hides-loss.md) |
 
-All four pass with the cures. The last two leave [a case each](bug-loss-with-no-earlier-checkpoint.md), which a search can still find.
+All four pass with the cures, and so did 3,000 new seeds from 11200000. That is too few to show that failures have become rarer.
+The last two leave [a case each](bug-loss-with-no-earlier-checkpoint.md), which a search can still find.
