@@ -38,3 +38,6 @@ Restarts [among overloaded relays](bug-restart-among-overloaded-relays.md) are n
 **Tests.** `theQueueThatARushHasLeftIsServedWhileNewStreamsKeepComing` and `soIsOneThatNeedsMostOfItsMessagesTime` fail without the cure. `moreNewStreamsThanTheLineCarriesDoNotAllTimeOut` fails without the free passes.
 
 **Rerun.** The run on narrow lines, once, on three cores of a busy machine: every row was kept, and 12 of 2,479 messages failed. That shows little, since the bug showed in one run of six.
+
+**Attacked.** By a tester who wrote none of it, on real processes [together with pacing under overload](bug-restart-among-overloaded-relays.md#attacked). R14 was kept on narrow lines of the senders and of the relays, and in `narrow` and `crowd`.
+It broke among [relays that invent queues](bug-false-queues-slow-a-destination.md), as it did before. Both tests fail if new streams always pass. By reading, a stream that has sent in an urgent turn stays in the queue harmlessly. Nothing was found.

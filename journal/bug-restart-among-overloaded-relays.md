@@ -2,7 +2,7 @@
 
     Findings: K1
     Status: open
-    Test: OverloadedRestartTest, OverloadDetectorTest, SlowStartTest, LookupQueueTest, StreamAdmissionTest
+    Test: OverloadedRestartTest, OverloadDetectorTest, SlowStartTest, LookupQueueTest, StreamAdmissionTest, ReportedQueuesTest
 
 Promise 4 can be missed when the only relays left are narrow and overloaded. A restarted destination was at first reached after up to 65 s in simulation, and after 110 s or more with 400 kbit/s lines.
 [The third attempt](#the-third-attempt) brought the usual time down to 35 s, but broke the promise in another plan, and was undone. [The fourth](#the-fourth-attempt) mends that, and [is merged](#the-fourth-attempt-is-merged). The usual time is now about 35 s, but one draw in four still misses, and a few take 100 s or are never reached.
@@ -87,7 +87,7 @@ With that alone, the prober had the new leases after 23 s, and then sent nothing
 Priority for first receipts gained nothing. Waiting 3 s before believing the queues lost much of the gain, and keeping jammed tunnels lost some.
 
 **Why it was undone.** All of `core`'s tests and 200 seeds of the search passed. But three restarts in the regression `1420` then took 48 to 56 s, of which 14 to 36 s went on looking up. That was not traced.
-The guess is that one lookup a second is far too few where relays are swamped only for a while, or where some tunnels are sound. The state would also let hostile hops in both directions slow short messages, which they cannot now.
+The guess is that one lookup a second is far too few where relays are swamped only for a while, or where some tunnels are sound. The state would also let hostile hops in both directions slow short messages, which they were wrongly thought unable to do.
 
 ## The fourth attempt
 
@@ -99,7 +99,7 @@ All simulated.
 - **Requests to floodfills starved the streams.** They were charged to the tunnel's rate, and could run ahead of it. With only the first cause mended, streams that held good leases sent nothing for 13 s, and one draw took 69 s.
 
 **What was changed.** Requests are no longer charged, and stream data gets the reservation itself. Each tunnel has its own rate, which a queue of 0.3 s resets, and which grows with use from 4 s later.
-The rate of lookups doubles every 3 s while the best tunnel has no queue. So hostile hops can hold down only their own tunnels, though the others start slowly too. That was not attacked.
+The rate of lookups doubles every 3 s while the best tunnel has no queue. So hostile hops can hold down only their own tunnels, though the others start slowly too. That is little help [if every tunnel has one](bug-false-queues-slow-a-destination.md).
 
 | | draws of the test's plan | miss | slowest, s | slowest restart in draws of `1420`, s |
 | --- | --- | --- | --- | --- |
@@ -152,7 +152,7 @@ The tests were run again together with [the new order of a peer's streams](bug-n
 
 **Cost.** The restarts of `1420` are about 8 s slower, and [those of starved routers](bug-many-destinations-restart.md#with-pacing-under-overload) a second or so.
 An overloaded destination makes as little as one request a second for all of its lookups, so more of them time out. A tunnel that waits for its pace is not tested by a loop meanwhile.
-Hostile hops in both directions can now slow short messages, as [the threat model](../docs/threat-model.md) says.
+Hostile hops in both directions can now slow short messages [with a smaller lie than before](bug-false-queues-slow-a-destination.md).
 
 **The test** had nine draws, which would now all pass by chance after about one change to the router in thirteen. It has sixty, which begin with the same nine, and the same limit.
 
@@ -170,3 +170,23 @@ Hostile hops in both directions can now slow short messages, as [the threat mode
 | and an overloaded destination keeps its inbound tunnels, whatever their queues | 24 | 4 | 35 | 78 |
 
 Neither made a clear difference, so neither was kept. The guess is that each removes one way to lose the time, while every step still crosses the same four full lines. The draws of over 80 s were not traced.
+
+## Attacked
+
+By a tester who wrote none of it, together with the new order of a peer's streams. These are real processes, one run each, with one line added that logs an overload. Routers with applications were restarted in all but `crowd`.
+
+| | with pacing | 1e7b7c09 |
+| --- | --- | --- |
+| three clients on lines of 256 to 2,000 kbit/s, one with 5% loss; messages of up to 1 MiB | kept; slowest restart 14 s; 45 of 431 lookups timed out | R13 and R46 broke; 11 s; 14 of 430 |
+| eight of twelve routers on 1 Mbit/s, with visitors | R53 broke; 13 s | kept; 13 s |
+| `record narrow`, `record crowd` | kept | not run |
+| four of fourteen routers invent queues | [short messages fail](bug-false-queues-slow-a-destination.md) | they fail only for a larger lie |
+
+Without liars, each run logged an overload three times at most. R53 counted two visits whose host was killed before its site had recorded them, about a minute before the first overload.
+The lookups that timed out were not traced. Hundreds of lookups at once were only read about: each waits at most its 9 s for a turn, and then fails explicitly.
+
+**The tests.** With the pacer, its growth, either bound of 8 s, the urgent class, the order of lookups or the detector's conditions removed, a test failed for each.
+But the detector could be cut off from tunnels and lookups, which turns the whole cure off, and the four classes that test its parts still passed. Two cases of `ReportedQueuesTest` now fail then. One of them also fails if lookups take no turns, and the other if their rate never grows.
+
+**The second reading of `OverloadedRestartTest`.** It is as strict: the plan and the assertion are the same, and the sixty draws include the nine. Its first draw missed, after 45.6 s, which ended the test in 9 s.
+At one miss in four it takes four draws on average, more than twenty after one change in 300, and passes by chance after one in thirty million. As an expected failure, it would not notice if restarts became slow again.

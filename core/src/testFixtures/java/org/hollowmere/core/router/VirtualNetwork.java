@@ -37,7 +37,7 @@ public final class VirtualNetwork {
     final int upKbit;
     final FloodfillPolicy policyOfRelays;
     /** Nothing that these send arrives, and they hear nothing. */
-    final Set<Endpoint> cutOff = new HashSet<>();
+    public final Set<Endpoint> cutOff = new HashSet<>();
 
     /** What these send takes so many milliseconds longer, as behind a full modem. */
     final Map<Endpoint, Integer> uplinkDelays = new HashMap<>();
