@@ -87,21 +87,58 @@ class DuplicatedHostTest {
     }
 
     @Test
-    @ExpectedToFail("A router takes some seconds to notice a duplicate, and until then its host signs")
+    void whatTheOldMachineSignsForInTheNewOnesFirstSecondsIsKept(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            sendAndMove(newsroom, startDuplicateAndLetItRead(newsroom));
+
+            awaitCaughtUp(newsroom);
+            loseSecondDisk(newsroom);
+            newsroom.awaitCaughtUp();
+            assertThat(newsroom.sync(ada)).isEmpty();
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+        }
+    }
+
+    @Test
+    void orADeskIsWarnedIfTheNewOneHadNoTimeToCopyIt(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            loseTipBeforeNextPoll(newsroom, startDuplicateAndLetItRead(newsroom));
+
+            assertThatTipIsKeptOrMissed(newsroom, ada);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A router that cannot publish does not notice a duplicate, and its host goes on signing")
     void orBeforeEitherMachineHasNoticedTheOther(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            NewsroomHost duplicate = startDuplicate(newsroom);
-            newsroom.network.tap = (from, _, request) -> {
-                if (newsroom.parse(request) instanceof Request.ListAll) throw new IOException("no poll is due");
-            };
-            sendAndMove(newsroom, duplicate);
+            loseTipBeforeNextPoll(newsroom, startDuplicate(newsroom));
 
-            loseSecondDisk(newsroom);
-            newsroom.network.tap = (_, _, _) -> {};
-            newsroom.awaitCaughtUp();
             assertThatTipIsKeptOrMissed(newsroom, ada);
         }
+    }
+
+    private static void loseTipBeforeNextPoll(FakeNewsroom newsroom, NewsroomHost duplicate) throws Exception {
+        newsroom.network.tap = (_, _, request) -> {
+            if (newsroom.parse(request) instanceof Request.ListAll) throw new IOException("no poll is due");
+        };
+        sendAndMove(newsroom, duplicate);
+
+        loseSecondDisk(newsroom);
+        newsroom.network.tap = (_, _, _) -> {};
+        newsroom.awaitCaughtUp();
+    }
+
+    /** For much longer than it takes to read the other host's log, but not for as long as a router may take to notice it. */
+    private static NewsroomHost startDuplicateAndLetItRead(FakeNewsroom newsroom) throws Exception {
+        Timeouts usual = newsroom.network.timeouts;
+        newsroom.network.timeouts = new Timeouts(usual.retry(), usual.straggler(), Duration.ofHours(1), usual.outage());
+        NewsroomHost duplicate = newsroom.startDuplicate(1);
+        Thread.sleep(Duration.ofSeconds(1));
+        return duplicate;
     }
 
     /** It has caught up, and will not poll again during the test. */

@@ -83,6 +83,12 @@ final class LineageKeeper {
             }
         }
 
+        /** Whether the peer has copied from earlier runs of this host, and not yet from this one. */
+        boolean knowsOnlyEarlierRuns(Lineage theirs) {
+            List<Long> runs = theirs.inherited().getOrDefault(address, List.of());
+            return !runs.isEmpty() && !runs.contains(lineage.run());
+        }
+
         boolean holds(Handover handover) {
             return lineage.takenOver().stream().anyMatch(handover::saysSameAs);
         }
