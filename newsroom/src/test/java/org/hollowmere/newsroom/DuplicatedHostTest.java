@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.hollowmere.newsroom.admin.Publication;
+import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.host.HostStatus;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.JournalistStore;
@@ -49,6 +51,34 @@ class DuplicatedHostTest {
             assertThat(newsroom.send(newsroom.newSource(), "after")).isEqualTo(2);
             assertThat(newsroom.sync(ada)).isEmpty();
             assertThat(FakeNewsroom.texts(ada)).containsExactlyInAnyOrder("during", "after");
+        }
+    }
+
+    @Test
+    void itHeedsARosterAndADeletionButConfirmsNeither(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            newsroom.hire("Ben");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            newsroom.host(1).onDuplicated(true);
+            // Or it could learn of both from its peer.
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.ListAll) throw new IOException("no poll is due");
+            };
+
+            assertThat(newsroom.connect(ada).delete(List.of(source.thread().id())))
+                    .isFalse();
+            newsroom.admin.removeJournalist("Ben");
+            assertThat(Publication.give(newsroom.admin.roster(), newsroom.dial()))
+                    .containsExactly(newsroom.key(2).address());
+
+            newsroom.stop(2);
+            newsroom.network.tap = (_, _, _) -> {};
+            assertThat(newsroom.itemsAt(1)).isEmpty();
+            assertThat(newsroom.dial().directory(0).roster().terms().journalists())
+                    .hasSize(1);
         }
     }
 

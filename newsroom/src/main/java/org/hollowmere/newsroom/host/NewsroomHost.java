@@ -213,7 +213,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             case Request.PutDirectory(KeyDirectory directory) -> {
                 storage.merge(directory, today);
                 storage.saveDirectory();
-                yield new Response.Done();
+                yield unlessFenced(new Response.Done());
             }
             case Request.Put(long proof, Item item) -> {
                 Response response = storage.put(item, proof, false, today);
@@ -226,7 +226,7 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
             case Request.GetChunk(ItemId item, int index) ->
                 orAbsent(item, store.chunk(item, index).map(Response.Chunk::new));
             case Request.GetProgress(ItemId item) -> storage.progress(item);
-            case Request.Delete(Deletion deletion) -> storage.delete(deletion, false, today);
+            case Request.Delete(Deletion deletion) -> unlessFenced(storage.delete(deletion, false, today));
             case Request.GetTombstones(List<ItemId> items) -> {
                 var tombstones = new ArrayList<Tombstone>();
                 for (ItemId item : items) store.tombstone(item).ifPresent(tombstones::add);
@@ -313,6 +313,11 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
      */
     private boolean isFenced() {
         return duplicated || runMustEnd;
+    }
+
+    /** A removal or a deletion takes effect here at once, but the other machine may never hear of it. */
+    private Response unlessFenced(Response response) {
+        return response instanceof Response.Done && isFenced() ? refused(Response.Refusal.CATCHING_UP) : response;
     }
 
     private Freshness freshness() {
