@@ -71,28 +71,9 @@ final class MailFile {
         }
     }
 
-    /**
-     * With each new key. An earlier program would not know it, and would store its message again, so it must keep out. The
-     * header also gets the low bits of the key's time, for {@link #forgetKeysNewerThanHeader}.
-     */
-    static void markNewKey(Connection database, long time) throws SQLException {
-        execute(
-                database,
-                "PRAGMA user_version = " + CHECKED_KEYS_VERSION,
-                "PRAGMA application_id = " + (time & Integer.MAX_VALUE));
-    }
-
-    /**
-     * A copy that was made while mail came can have a key without its message, and would confirm that message without
-     * storing it. The header was copied first, so the keys up to the one that it names are safe.
-     */
-    static void forgetKeysNewerThanHeader(Connection database) throws SQLException {
-        long lowBits = Long.parseLong(ask(database, "PRAGMA application_id"));
-        boolean isFromEarlierProgram =
-                lowBits == 0 && Long.parseLong(ask(database, "PRAGMA user_version")) == CHECKED_KEYS_VERSION;
-        if (isFromEarlierProgram) return;
-        String named = "SELECT max(stored_at) FROM keys WHERE stored_at & " + Integer.MAX_VALUE + " = " + lowBits;
-        execute(database, "DELETE FROM keys WHERE stored_at > coalesce((" + named + "), -1)");
+    /** With each new key. An earlier program would not know it, and would store its message again, so it must keep out. */
+    static void markCheckedKeys(Connection database) throws SQLException {
+        execute(database, "PRAGMA user_version = " + CHECKED_KEYS_VERSION);
     }
 
     static SQLException damage(String what) {

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The database counts its changes, and after each one an empty file beside it, the <i>witness</i>, is renamed to that
  * count. The database also holds the witness's inode and time of creation, which a rename keeps and a copy cannot. So a
- * restore either leaves a witness that is ahead, or brings one that is not the original. A crash can only leave the
+ * restore either leaves a witness that is ahead, or brings one that is not the original, or has a torn {@link StoreStamp}. A crash can only leave the
  * witness behind by a change that was not yet confirmed, which is no alarm. A snapshot of the whole file system takes both back, and is not noticed.
  */
 final class RollbackDetector {
@@ -41,12 +41,16 @@ final class RollbackDetector {
 
     private String witnessIdentity = "";
 
+    private @Nullable StoreStamp unrepaired;
+
     RollbackDetector(Connection database, Path file) throws SQLException, IOException {
         this.database = database;
         this.file = file;
         NavigableSet<Long> counts = witnessCounts(file);
         Row row = read();
-        if (row != null && !counts.isEmpty() && isOriginal(row, counts.last())) {
+        StoreStamp stamp = StoreStamp.read(database);
+        boolean isTorn = stamp != null && stamp.isTorn();
+        if (row != null && !counts.isEmpty() && !isTorn && isOriginal(row, counts.last())) {
             continuity = row.continuity;
             witnessed = counts.last();
             witnessIdentity = row.witness;
@@ -58,10 +62,14 @@ final class RollbackDetector {
         long now = System.currentTimeMillis();
         continuity = new Continuity(
                 row == null ? now : Math.max(now, row.continuity.since() + 1), restored, Continuity.UNDATED);
+        unrepaired = stamp;
         try {
-            if (restored) MailFile.forgetKeysNewerThanHeader(database);
-            else deleteWitnesses(file);
-            begin(restored ? 1 + Math.max(row == null ? 0 : row.changes, counts.isEmpty() ? 0 : counts.last()) : 0);
+            if (stamp != null) stamp.forgetNewerKeys(database);
+            unrepaired = null;
+            if (!restored) deleteWitnesses(file);
+            long count =
+                    restored ? 1 + Math.max(row == null ? 0 : row.changes, counts.isEmpty() ? 0 : counts.last()) : 0;
+            begin(count, stamp);
         } catch (IOException | SQLException e) {
             LOG.debug("Cannot give a mailbox a witness: {}", e.getMessage()); // Mail must be readable on a full disk.
         }
@@ -82,9 +90,21 @@ final class RollbackDetector {
         return continuity;
     }
 
+    /** That of a copy which had no room to {@link StoreStamp#forgetNewerKeys} when it was opened. */
+    @Nullable
+    StoreStamp unrepaired() {
+        return unrepaired;
+    }
+
+    void onRepaired() {
+        unrepaired = null;
+    }
+
     /** Within a transaction that stores mail. If that fails, the next run dates the restore again. */
-    void dateRestore(long networkTime) throws SQLException {
-        if (witnessed == null || !continuity.restored() || continuity.restoredBy() != Continuity.UNDATED) return;
+    void onStoring(long networkTime) throws SQLException {
+        if (witnessed == null) return;
+        StoreStamp.write(database, networkTime);
+        if (!continuity.restored() || continuity.restoredBy() != Continuity.UNDATED) return;
         long time = Math.max(networkTime, Continuity.UNDATED);
         MailFile.execute(database, "UPDATE continuity SET restored = " + time);
         continuity = new Continuity(continuity.since(), true, time);
@@ -118,18 +138,19 @@ final class RollbackDetector {
     }
 
     /** After a restore the new witness is ahead until the row is written, so a crash here erases no evidence. */
-    private void begin(long count) throws IOException, SQLException {
+    private void begin(long count, @Nullable StoreStamp stamp) throws IOException, SQLException {
         Path witness = witness(file, count);
         PrivateFiles.createAnywhere(witness, new byte[0]);
         witnessIdentity = identity(witness);
-        MailFile.execute(
-                database,
-                """
+        MailFile.execute(database, """
                 CREATE TABLE IF NOT EXISTS continuity (
                     id INTEGER PRIMARY KEY, changes INTEGER NOT NULL, witness TEXT NOT NULL,
-                    since INTEGER NOT NULL, restored INTEGER NOT NULL)""",
+                    since INTEGER NOT NULL, restored INTEGER NOT NULL)""");
+        StoreStamp.addColumn(database);
+        MailFile.execute(
+                database,
                 "REPLACE INTO continuity VALUES (0, " + count + ", '" + witnessIdentity + "', " + continuity.since()
-                        + ", " + continuity.restored() + ")");
+                        + ", " + continuity.restored() + ", " + (stamp == null ? "NULL" : stamp.ofHeader()) + ")");
         witnessed = count;
         for (long older : witnessCounts(file).headSet(count)) Files.delete(witness(file, older));
     }

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.mail;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -158,6 +159,64 @@ class RollbackTest {
         assertThat(send("second", (1L << 40) + 3)).containsExactly("a", "first", "second");
     }
 
+    /** Its count of changes was read after the last one, and so agrees with the witness. */
+    @ParameterizedTest
+    @ValueSource(strings = {"keys", "continuity"})
+    void aTornCopyBesideTheOriginalWitnessIsNoticedOnce(String firstNewTree) throws Exception {
+        byte[] before = Files.readAllBytes(file);
+        send("second", 1_000);
+        Files.write(file, tornCopy(before, firstNewTree));
+
+        Continuity after = open();
+        assertThat(after.restored()).isTrue();
+        assertThat(open()).as("at the next start").isEqualTo(after);
+        assertThat(send("second", 2_000)).containsExactly("a", "second");
+    }
+
+    @Test
+    void aTornCopyThatHadNoRoomToForgetAKeyDoesNotBelieveIt() throws Exception {
+        FullDisk.limitEachTransaction(file, "keys", 0);
+        byte[] before = Files.readAllBytes(file);
+        send("second", 1_000);
+        restoreTornCopy(before, "keys");
+
+        try (var store = new MailStore(file, QUOTA)) {
+            assertThatThrownBy(() -> store.store(List.of(keyed("second")), 2_000))
+                    .hasMessageContaining("full");
+            FullDisk.liftLimit(file);
+            assertThat(store.store(List.of(keyed("second")), 2_000)).containsExactly(MailStore.Verdict.SAFE);
+            assertThat(store.read(0)).hasSize(2);
+        }
+    }
+
+    /** As when its message was late. */
+    @Test
+    void aWholeCopyKeepsItsKeysThoughTheNewestWasTakenBack() throws Exception {
+        send("first", 1_000);
+        send("second", 1_001);
+        change("DELETE FROM keys WHERE stored_at = 1001", "DELETE FROM letters WHERE stream = 'second'");
+        shell("cp -a mail new && rm -r mail && mv new mail");
+
+        assertThat(send("first", 2_000)).containsExactly("a", "first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aWholeCopyKeepsTheKeysOfAnEarlierProgram(int version) throws Exception {
+        send("first", 1_000);
+        change(
+                "CREATE TABLE earlier AS SELECT id, changes, witness, since, restored FROM continuity",
+                "DROP TABLE continuity",
+                "CREATE TABLE continuity (id INTEGER PRIMARY KEY, changes, witness, since, restored)",
+                "INSERT INTO continuity SELECT * FROM earlier",
+                "PRAGMA application_id = 0",
+                "PRAGMA user_version = " + version);
+        assertThat(open().restored()).isFalse();
+        shell("cp -a mail new && rm -r mail && mv new mail");
+
+        assertThat(send("first", 2_000)).containsExactly("a", "first");
+    }
+
     @Test
     @ExpectedToFail("A mailbox's file that fails SQLite's check is not salvaged")
     void aCopyOfARunningMailboxHasTheMailFromBeforeItBegan() throws Exception {
@@ -169,6 +228,12 @@ class RollbackTest {
     }
 
     private void restoreTornCopy(byte[] before, String firstNewTree) throws Exception {
+        byte[] torn = tornCopy(before, firstNewTree);
+        shell("cp -a mail new && rm -r mail && mv new mail");
+        Files.write(file, torn);
+    }
+
+    private byte[] tornCopy(byte[] before, String firstNewTree) throws Exception {
         int tear;
         try (Connection database = MailFile.open(file)) {
             tear = Integer.parseInt(MailFile.ask(
@@ -178,17 +243,31 @@ class RollbackTest {
         }
         byte[] torn = Files.readAllBytes(file);
         System.arraycopy(before, 0, torn, 0, tear);
-        shell("cp -a mail new && rm -r mail && mv new mail");
-        Files.write(file, torn);
+        return torn;
+    }
+
+    private Continuity open() throws Exception {
+        try (var store = new MailStore(file, QUOTA)) {
+            return store.continuity();
+        }
+    }
+
+    private void change(String... commands) throws Exception {
+        try (Connection database = MailFile.open(file)) {
+            MailFile.execute(database, commands);
+        }
+    }
+
+    private static MailStore.Arrival keyed(String name) {
+        var message = new StoredMessage(name, 0, new Address(new byte[Address.SIZE]), new byte[1]);
+        var deadline = new Deadline(Deadline.monotonicClock() + 600_000, 600_000, () -> 0);
+        return new MailStore.Arrival(message, Bytes.ascii(name), deadline);
     }
 
     /** One run of the mailbox, in which it confirms a message whose stream and key are {@code name}. Returns all streams. */
     private List<Object> send(String name, long time) throws Exception {
-        var message = new StoredMessage(name, 0, new Address(new byte[Address.SIZE]), new byte[1]);
-        var deadline = new Deadline(Deadline.monotonicClock() + 600_000, 600_000, () -> 0);
         try (var store = new MailStore(file, QUOTA)) {
-            assertThat(store.store(List.of(new MailStore.Arrival(message, Bytes.ascii(name), deadline)), time))
-                    .containsExactly(MailStore.Verdict.SAFE);
+            assertThat(store.store(List.of(keyed(name)), time)).containsExactly(MailStore.Verdict.SAFE);
             return store.read(0).values().stream().map(StoredMessage::label).toList();
         }
     }
