@@ -18,6 +18,11 @@ Only ending the run, as the tester proposed, would not do. A new router is blind
 **Cost.** For as long as a key is online twice, and two minutes more, its host counts as no copy. With two hosts a tip then has one receipt, and takes about a minute. If all hosts are duplicated, nobody can write, and sources are told so.
 A thief of a host's key can cause this, but could already take the host's calls. The new run forgets its handovers, as after damage, so a source may be warned once too often.
 
-The first seconds [remain open](bug-duplicated-host-noticed-late.md).
+The first seconds were [mended later](bug-new-machine-catches-up-too-soon.md), and a part [remains open](bug-duplicated-host-noticed-late.md).
 
 **Rerun.** On real processes, 6 of 6 moves with an overlap kept the tip, which had one receipt, and the host confirmed mail again afterwards. With two new machines, 2 of 2 runs confirmed nothing, and all four said that they had not caught up.
+
+**Attacked.** On real processes, no host believed in a duplicate after quick restarts, pauses of 28 and 40 s, a restart during a partition, or restarts with its clock off by 5 s, 40 s or an hour.
+By reading, a stranger cannot cause that, since the evidence is a fresh lease set that the host's key has signed. Real duplicates were fenced, and the fence ended, but no test covers the router's telling its host.
+Fenced hosts [confirmed a removal and a deletion](bug-fenced-host-confirms-a-removal.md). With both hosts duplicated, a desk could not fetch a file until that ended, and said so.
+Replacing a duplicated host also made the desk warn of lost mail, though none was lost.

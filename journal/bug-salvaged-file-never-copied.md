@@ -16,3 +16,6 @@ and the replicator pauses for that. `aFileThatWasLostWithItsRowIsCopiedAgain` fa
 **Cost.** None.
 
 **Rerun.** On real processes, the torn file and the zeroed page each catch up with 5 MiB received. So do four slow copies of a running host, and a new host that is seeded from one.
+
+**Attacked.** By reading, nobody can fill a host more cheaply than before. Only the replicator's own calls are free of the price, a chunk must match the manifest of an item that is stored, and every item pays the base price to be stored.
+A stranger's chunks pay as before. The torn file and the zeroed page were run again on real processes, and caught up.
