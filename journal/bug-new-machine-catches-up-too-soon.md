@@ -15,6 +15,6 @@ That lasts for at most 20 s, by when the old machine is fenced. Without that lim
 
 **Cost.** A restarted host has caught up only when its peers have read from it. On real processes five restarts took 6.3 to 7.8 s, against 5.0 to 6.6 s before. The protocol's messages are the same.
 
-**Rerun.** On real processes, every tip that was confirmed by two hosts was kept. In the other runs the source was told of one receipt.
+**Rerun.** On real processes, both tips that two hosts confirmed were kept. In five other runs the source was told of one receipt.
 
 An old machine that notices nothing [remains open](bug-duplicated-host-noticed-late.md).
