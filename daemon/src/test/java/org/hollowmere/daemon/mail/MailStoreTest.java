@@ -310,6 +310,31 @@ class MailStoreTest {
     }
 
     @Test
+    void aLateBatchIsUndoneOnADiskWithLittleRoomForAJournal() throws Exception {
+        store(stored("a", 0, "earlier"));
+        FullDisk.limitEachTransaction(file, "letters", 128);
+
+        assertThat(store.store(lateBatch(600), 0)).containsOnly(LATE);
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+        reopen();
+        assertThat(texts()).containsExactly("earlier", "sent again");
+    }
+
+    @Test
+    void anUndoThatIsCutShortLeavesNoGapAndEachMessageWithItsKey() throws Exception {
+        try (var other = MailFile.open(file)) {
+            MailFile.execute(other, """
+                    CREATE TRIGGER broken BEFORE DELETE ON letters WHEN old.seq = 3
+                    BEGIN SELECT RAISE(ABORT, 'the disk fails'); END""");
+        }
+        assertThatThrownBy(() -> store.store(lateBatch(10), 0)).hasMessageContaining("the disk fails");
+        reopen();
+
+        store(keyed(3, "kept with its key"), keyed(5, "undone with its key"));
+        assertThat(texts()).containsExactly("late 0", "late 1", "late 2", "late 3", "undone with its key");
+    }
+
+    @Test
     @ExpectedToFail("On the disk, a sync that ended late looks like one that was confirmed")
     void norIsItShownAfterACrash() throws Exception {
         storeLateAndFailToUndo();
@@ -706,6 +731,18 @@ class MailStoreTest {
     private static Arrival keyed(int sender, String text) {
         return new Arrival(
                 new StoredMessage("k", 0, sender(sender), text.getBytes(ISO_8859_1)), new byte[32], deadline(() -> 0));
+    }
+
+    /** One stream, in which each message has a key of its own. The process is frozen after it has written the last. */
+    private static List<Arrival> lateBatch(int size) {
+        var readings = new AtomicLong();
+        Deadline deadline = deadline(() -> readings.incrementAndGet() > size ? 2 * MINUTE : 0);
+        var batch = new ArrayList<Arrival>();
+        for (int seq = 0; seq < size; seq++) {
+            var message = new StoredMessage("late", seq, sender(seq), Bytes.ascii("late " + seq));
+            batch.add(new Arrival(message, new byte[32], deadline));
+        }
+        return batch;
     }
 
     private static Arrival withClock(Arrival arrival, LongSupplier clock) {
