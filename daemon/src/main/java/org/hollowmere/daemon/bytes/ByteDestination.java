@@ -122,6 +122,11 @@ public final class ByteDestination {
         return streams.isEmpty();
     }
 
+    /** Whether all its streams have long been waiting for answers that nobody may want. */
+    public boolean seemsAbandoned() {
+        return streams.values().stream().allMatch(ByteStream::seemsAbandoned);
+    }
+
     /** Whether a local application may still write to one of its streams, and so has not left. */
     public boolean isInUse() {
         return !streams.values().stream().allMatch(ByteStream::isOverForWriting);

@@ -4,6 +4,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.time.Timer;
@@ -16,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The destinations that SOCKS connections come from: one for each pair of site and SOCKS login, never used for another.
- * When there are too many, the least recently used idle one is closed; if all are busy, the connection is refused.
+ * When there are too many, the least recently used idle one is closed, or else one that seems abandoned; if all are
+ * busy, the connection is refused.
  *
  * <p>A web page chooses which names the browser requests, and every new destination builds tunnels, each of which
  * reveals a guard to another relay. So a token bucket limits new destinations, and a connection that finds it empty is
@@ -102,9 +104,13 @@ final class ClientDestinations {
     }
 
     private boolean dismissOne() {
+        return dismissOne(ByteDestination::isIdle) || dismissOne(ByteDestination::seemsAbandoned);
+    }
+
+    private boolean dismissOne(Predicate<ByteDestination> mayGo) {
         for (Iterator<Entry> each = oldestFirst.values().iterator(); each.hasNext(); ) {
             ByteDestination byteDestination = each.next().byteDestination;
-            if (byteDestination.isIdle()) {
+            if (mayGo.test(byteDestination)) {
                 each.remove();
                 byteDestination.close();
                 return true;
