@@ -129,6 +129,23 @@ class MailboxesTest {
     }
 
     @Test
+    @ExpectedToFail("A connection is not read while it waits, so the newest is taken to be still there")
+    void norTheReaderThatCameBeforeIt() throws Exception {
+        try (var first = new Wire(daemon.directory().root())) {
+            try (var _ = holdUpTheLoader()) {
+                first.say(OPEN, "{'id':1,'op':'credit','bytes':1}");
+                passThroughTheDisksThread();
+                try (var later = new Wire(daemon.directory().root())) {
+                    later.say(OPEN);
+                    passThroughTheDisksThread();
+                }
+            }
+
+            assertThat(first.readLine()).containsEntry("id", 1L).containsEntry("ok", true);
+        }
+    }
+
+    @Test
     void aMailboxThatWaitsToBeMadeKeepsItsName() throws Exception {
         try (var _ = holdUpTheLoader();
                 var reader = new Wire(daemon.directory().root());
