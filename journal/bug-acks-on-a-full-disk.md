@@ -16,3 +16,6 @@ The steps go on when the reader leaves, so the acks now wait in the mailbox's `A
 **Tests.** `manyAcksShareASync`, `otherMailboxesAreServedBetweenTheSteps` and `ifAStepFailsOnlyTheAcksOfEarlierStepsSucceed` fail without the cure. The other three hold the order that the one job used to give.
 
 **Cost.** An orderly stop no longer finishes the acks that it has not answered, so their messages are shown again.
+
+**Attacked** by a second reader, on real processes. Thousands of acks, single or cumulative, were under way on a full disk beside new mail, when the reader left (twice), the router was killed (twice) or the power was cut (four times).
+No message without an ack was lost, none came back after its ack was confirmed, and none was shown twice in one pass. In the tester's case, on a smaller disk, all 13,711 acks were answered in 8 s. The order of `AckQueue` at a stop and at `delete_mailbox` was only read. The changed tests assert what they did before. Nothing was found.

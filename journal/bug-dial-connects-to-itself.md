@@ -11,3 +11,5 @@
 **Fix.** `LocalPorts`, through which `serve` and SAM's forwarding dial, resets a connection whose two ends are the same, and reports a failure. That costs nothing.
 
 **Rerun.** The same load on port 45678: all 135,647 visits were refused, and the service could then start.
+
+**Attacked** by a second reader, who read it and reran the tester's script on real processes. All 90,999 visits got SOCKS error 5. Nothing was found.

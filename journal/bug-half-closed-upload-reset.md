@@ -17,3 +17,6 @@ The proxy gives a new destination to a visit that comes five minutes after the l
 The wait must end somewhere: a half-closed stream is still reset if its reader is five minutes behind that pace.
 
 **Rerun.** The tester's script: both half-closed uploads got their answer after 394 s, as did those that stayed open.
+
+**Attacked** by a second reader, on real processes. The tester's half-closed uploads were answered after 395 s, two of two. But [abandoned uploads could now fill the proxy](bug-abandoned-uploads-fill-the-proxy.md) for hours, which is fixed.
+That a later visit comes from a new destination was only read, and run in its unit test.

@@ -11,3 +11,5 @@
 **Fix.** The first windows keep their 4 MiB, and the growth of windows gets the other 4.
 
 **Cost.** A lone window of such an address grows to 1.06 MiB, where it grew to 1.40. An upload to it that only the window limits is a quarter slower, by arithmetic. Downloads from it use the visitor's window. Nothing was run on real processes.
+
+**Attacked** by a second reader, who only read the change and checked its arithmetic. Nothing was found.

@@ -13,3 +13,6 @@
 **Cost.** While the draft cannot be saved, as on a full disk, the page goes on saying that the program is not answering, and tries again every two seconds.
 
 **Rerun.** The tester's script: both pages kept all the text after a pause of 36 s.
+
+**Attacked** by a second reader, in Chromium on real processes, with pauses of 38 s. Text that was typed in the pause was kept on both pages, also when the source had pressed Send meanwhile.
+When the pause began just after Send, both pages showed the receipt, and the text did not come back as a draft. Nothing was found.

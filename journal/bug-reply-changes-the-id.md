@@ -11,3 +11,5 @@
 **Fix.** An `id` keeps its nulls and the digits of its numbers. A number that is too large for another field is refused under the request's id, with that field's hint. The page on the socket now states the parser's bounds, and that of a numeric label.
 
 **Rerun.** The tester's six ids came back unchanged. Eight of the nine cases in `JsonTest` fail without the cure. It costs nothing.
+
+**Attacked** by a second reader, on a real router, with eleven ids: 1,000 digits, `1E400`, `1.50` within nested nulls, and an unpaired surrogate among them. Each came back with its value, except one of 1,001 digits, which was refused as documented. `-0` comes back as `0`.

@@ -28,3 +28,5 @@ All 371 confirmed messages were shown once. With the loading held up, two things
 **Cost.** One more thread. A stop may wait for each of the two in turn.
 
 **What remains** is in [the large mailbox's own entry](bug-large-mailbox-starts-late.md), which is open.
+
+**Attacked again** by a second reader of those two cures. On real processes, [a later reader that leaves now keeps out an earlier one](bug-departed-reader-keeps-out-an-earlier.md), which is open. The cure for the name was only read, and nothing was found.

@@ -16,3 +16,5 @@ The same held for any operand of any command, such as a file of `tip send` or `d
 **Cost.** `hollowmere send ADDRESS --help` no longer prints the help. It names the command that does.
 
 **Rerun.** The tester's script: the three texts exit with 2, and one after `--` arrives.
+
+**Attacked** by a second reader, on real processes: the tester's script, and a dash before `h` in an operand, in an option's value and before the address. None exited with 0 without doing its work. Nothing was found.

@@ -11,3 +11,5 @@
 **Fix.** The first mail after a restore notes the network's time, and the warning lasts until 7 days after both times. `theWarningOfARestoreOutlastsTheSettingOfAClockThatWasFarBehind` fails without the cure.
 
 **Cost.** A mailbox that gets no mail goes on warning, and one that an earlier version found restored warns for another week. The time is kept in the column `restored`, where earlier versions read it as true.
+
+**Attacked** by a second reader, who only read the change and its tests. Nothing was found.
