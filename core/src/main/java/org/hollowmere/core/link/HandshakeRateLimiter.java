@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.flow.FairTokenBucket;
 import org.hollowmere.core.flow.TokenBucket;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Endpoint;
@@ -32,7 +33,7 @@ final class HandshakeRateLimiter {
     private final long salt;
     private final TokenBucket open;
     private final TokenBucket cookied;
-    private final TokenBucket cookies;
+    private final FairTokenBucket cookies;
     /** Indexed by a keyed hash of the subnet, which bounds the number of buckets. */
     private final Map<Integer, TokenBucket> subnets = new HashMap<>(0);
 
@@ -43,7 +44,7 @@ final class HandshakeRateLimiter {
         cookieKey = Bytes.random(random, Crypto.KEY);
         salt = random.nextLong() | 1;
         int perSecond = Math.clamp(upKbit / KBIT_PER_COOKIE, 10, 100_000);
-        cookies = new TokenBucket(context.timers(), perSecond, perSecond / 10.0);
+        cookies = new FairTokenBucket(context.timers(), perSecond, perSecond / 10.0);
         open = new TokenBucket(context.timers(), OPEN_PER_SECOND, OPEN_PER_SECOND / 2.0);
         cookied = new TokenBucket(context.timers(), COOKIED_PER_SECOND, COOKIED_PER_SECOND / 2.0);
     }
@@ -59,7 +60,7 @@ final class HandshakeRateLimiter {
         byte[] cookie = cookie(from, id, period);
         if (hasCookie(initiation, cookie) || hasCookie(initiation, cookie(from, id, period - 1))) {
             if (subnetLimit(from).take() && cookied.take()) return true;
-        } else if (cookies.take()) {
+        } else if (cookies.take(internet.subnet(from))) {
             var reply = new WireWriter().u8(Packets.COOKIE).i64(id).bytes(cookie, 0, Packets.COOKIE_SIZE);
             context.uplink().emit(from, reply.toBytes(), reply.length());
             context.counters().cookiesSent++;

@@ -207,6 +207,24 @@ class AttackTest {
                         3 * HandshakeRateLimiter.OPEN_PER_SECOND / 2 + 3 * HandshakeRateLimiter.SUBNET_PER_SECOND);
     }
 
+    /** Each of the flood's initiations has the right MAC, and would fail its key agreement. */
+    @Test
+    void oneAddressCannotUseUpTheCookies() throws Malformed {
+        byte[] junk = new InitiatorHandshake(
+                        network.crypto, network.random, a, b.contact().withoutZeroRttKey())
+                .initiation();
+        junk[Packets.MAC_AT - 1] ^= 1;
+        network.crypto.seal(
+                Packets.macKey(network.crypto, b.contact().id()), Packets.id(junk), junk, 0, Packets.MAC_AT, 0);
+        Node flooder = network.add();
+        for (int millis = 0; millis < 1_500; millis++) {
+            for (int i = 0; i < 50; i++) network.send(flooder, b.endpoint, junk, junk.length);
+            if (millis == 500) a.dial(b).send(Node.frame(0, 4));
+            network.run(1);
+        }
+        assertThat(b.received).containsExactly(0);
+    }
+
     @Test
     void aSubnetThatHoldsTheWholeTableCannotKeepOthersOutOrPushThemOut() {
         Link honest = network.add().connect(b);

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.hollowmere.core.env.Environment;
+import org.hollowmere.core.flow.FairTokenBucket;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Internet;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipServer {
     private static final int MAX_QUEUED = 700;
 
+    /** Checking a router info's signature takes the router's thread, and one packet holds nine. */
+    static final int CHECKS_PER_SECOND = 500;
+
     private final FloodfillTable table;
     private final MembershipGossip gossip;
     private final LocalRouterInfo localInfo;
@@ -26,6 +30,7 @@ public final class MembershipServer {
     private final Registrations registrations;
     private final DialBackServer dialBacks;
     private final AnswerBudget budget;
+    private final FairTokenBucket checks;
 
     public MembershipServer(
             Environment env,
@@ -46,6 +51,7 @@ public final class MembershipServer {
         this.peerRpc = peerRpc;
         this.routerInfoReader = routerInfoReader;
         budget = new AnswerBudget(env.timers(), internet, upKbit);
+        checks = new FairTokenBucket(env.timers(), CHECKS_PER_SECOND, 4 * CHECKS_PER_SECOND);
     }
 
     /** Whether a signed call on this link is to be answered. If so, it is counted. */
@@ -87,14 +93,16 @@ public final class MembershipServer {
         if (routerInfo != null) registrations.add(routerInfo, localInfo.id().revealPrefix());
     }
 
-    /** Null unless it came from the address that it names. */
+    /** Null unless it came from the address that it names, and can be checked now. */
     private @Nullable RouterInfo readOwnRouterInfo(Link link, byte[] bytes) throws Malformed {
         long position = table.position(link.endpoint());
         // The same router info is sent repeatedly, so skip the signature check if it is already held.
         RouterInfo routerInfo = registrations.at(position);
         if (routerInfo == null || !Arrays.equals(routerInfo.toBytes(), bytes)) routerInfo = table.at(position);
-        if (routerInfo == null || !Arrays.equals(routerInfo.toBytes(), bytes))
+        if (routerInfo == null || !Arrays.equals(routerInfo.toBytes(), bytes)) {
+            if (!checks.take(table.position(link.origin()))) return null;
             routerInfo = routerInfoReader.read(bytes);
+        }
         return routerInfo.contact().endpoint().equals(link.endpoint()) ? routerInfo : null;
     }
 }

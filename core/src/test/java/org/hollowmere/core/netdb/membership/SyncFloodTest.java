@@ -71,6 +71,20 @@ class SyncFloodTest {
         assertThat(answers).isBetween(1_000, 8_000);
     }
 
+    @Test
+    void oneAddressCannotKeepARouterCheckingSignatures() {
+        Machine router = network.relays.getFirst();
+        byte[] forged = router.introduction().toBytes().clone();
+        forged[forged.length - 1] ^= 1;
+        byte[] question = new MembershipSync.Question(0, new int[1], false, false, forged).toBytes();
+        Link link = attacker.dial(router);
+        for (long end = network.now() + 4_000; network.now() < end; network.run(5)) {
+            for (int i = 0; i < 10; i++) link.send(PeerRpc.frame(NetDbFrame.SYNC, 0, question));
+        }
+        assertThat(router.router().status().counters().get("frames_malformed"))
+                .isBetween(1_000L, 8L * MembershipServer.CHECKS_PER_SECOND);
+    }
+
     private void askEveryFloodfillThrough(Machine proxy, int seconds) {
         for (long end = network.now() + 1000L * seconds; network.now() < end; ) {
             var at = new Endpoint(attacker.endpoint.high(), attacker.endpoint.low(), nextPort++);
