@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.time.Timer;
 import org.hollowmere.daemon.bytes.I2pKeys;
 import org.hollowmere.daemon.bytes.LocalSocket;
 import org.hollowmere.daemon.sam.SamError.Result;
@@ -21,10 +22,14 @@ final class SamConnection implements LocalSocket.Handler {
     /** A client that does not read its replies is not read from. */
     private static final int MAX_BACKLOG = 256 << 10;
 
+    /** A client that writes without a pause must not keep the router's thread. */
+    static final int COMMANDS_PER_TURN = 64;
+
     private final LocalSocket socket;
     private final SamBridge bridge;
     private final SessionCommands sessions;
     private final StreamCommands streams;
+    private final Timer nextTurn;
     private @Nullable Version version;
     private boolean answering;
     private boolean reading;
@@ -35,6 +40,7 @@ final class SamConnection implements LocalSocket.Handler {
         this.bridge = bridge;
         sessions = new SessionCommands(socket, bridge, this::answerLate);
         streams = new StreamCommands(socket, bridge);
+        nextTurn = bridge.ports.reactor().timer(socket::wake);
     }
 
     static int endOfLine(byte[] input) {
@@ -52,14 +58,17 @@ final class SamConnection implements LocalSocket.Handler {
     public void onReady() throws IOException {
         reading = true;
         byte[] input = socket.peek(MAX_INPUT);
-        while (!over && !answering && socket.backlog() < MAX_BACKLOG && takeCommand(input)) {
+        int left = COMMANDS_PER_TURN;
+        while (left > 0 && !over && !answering && socket.backlog() < MAX_BACKLOG && takeCommand(input)) {
+            left--;
             if (!over) input = socket.peek(MAX_INPUT);
         }
         reading = false;
         if (over) return;
         socket.watchInput(input.length < MAX_INPUT);
+        if (left == 0) nextTurn.after(1);
         // A client may shut its output and still wait for a name. One that waits for a session has given up.
-        if (socket.hasInputEnded() && (!answering || sessions.isInUse())) socket.closeWith(new byte[0]);
+        else if (socket.hasInputEnded() && (!answering || sessions.isInUse())) socket.closeWith(new byte[0]);
     }
 
     @Override

@@ -49,6 +49,18 @@ class SamSessionTest {
     }
 
     @Test
+    void aClientWithManyCommandsLetsOthersHaveTheirTurnAndGetsEveryReply() throws IOException {
+        TcpApp busy = sam.hello();
+        int commands = 20 * SamConnection.COMMANDS_PER_TURN;
+        busy.write("PING\n".repeat(commands)).shutOutput();
+
+        assertThat(sam.hello().ask("PING")).isEqualTo("PONG");
+        assertThat(busy.poll()).isLessThan(commands * "PONG\n".length());
+        assertThat(busy.ending()).isEqualTo(TcpApp.Ending.CLOSED);
+        assertThat(busy.poll()).isEqualTo(commands * "PONG\n".length());
+    }
+
+    @Test
     void anUnterminatedLineClosesTheConnection() throws IOException {
         assertThat(sam.hello().write("x".repeat(SamConnection.MAX_LINE)).ending())
                 .isEqualTo(TcpApp.Ending.RESET);
