@@ -9,7 +9,9 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,10 +24,25 @@ import org.jspecify.annotations.Nullable;
  * must repeat it: nulls within it are kept, and so are the digits of its numbers.
  */
 public final class Json {
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .streamReadConstraints(
-                    StreamReadConstraints.builder().maxNestingDepth(16).build())
-            .build();
+    private static final JsonFactory FACTORY = factory(StreamReadConstraints.builder());
+
+    /** A parsed token takes dozens of bytes, and a factory remembers thousands of the names that it has read. */
+    private static final JsonFactory REQUESTS =
+            factory(StreamReadConstraints.builder().maxTokenCount(1024).maxNameLength(256));
+
+    /** A value that is ready to be written. It takes far less memory than its maps and lists would. */
+    public static final class Encoded {
+        private final byte[] text;
+
+        public Encoded(Object value) {
+            byte[] line = toLine(value);
+            text = Arrays.copyOf(line, line.length - 1);
+        }
+
+        public int length() {
+            return text.length;
+        }
+    }
 
     /** A number as it was written. */
     private record Numeral(String text) {}
@@ -43,18 +60,38 @@ public final class Json {
 
     /** Reads one object. If that fails, {@code fields} has those that came before the mistake. */
     public static void read(byte[] bytes, int offset, int length, Map<String, Object> fields) throws IOException {
-        try (JsonParser in = FACTORY.createParser(bytes, offset, length)) {
+        readObject(FACTORY.createParser(bytes, offset, length), fields);
+    }
+
+    /** As {@link #read}, within the limits that a router sets to a request. */
+    public static void readRequest(byte[] bytes, int offset, int length, Map<String, Object> fields)
+            throws IOException {
+        readObject(REQUESTS.createParser(bytes, offset, length), fields);
+    }
+
+    /** The object and a newline. */
+    public static byte[] line(Map<String, ?> object) {
+        return toLine(object);
+    }
+
+    private static JsonFactory factory(StreamReadConstraints.Builder limits) {
+        return JsonFactory.builder()
+                .streamReadConstraints(limits.maxNestingDepth(16).build())
+                .build();
+    }
+
+    private static void readObject(JsonParser in, Map<String, Object> fields) throws IOException {
+        try (in) {
             if (in.nextToken() != JsonToken.START_OBJECT) throw new IOException("not an object");
             readFields(in, fields, false);
             if (in.nextToken() != null) throw new IOException("more than one object");
         }
     }
 
-    /** The object and a newline. */
-    public static byte[] line(Map<String, ?> object) {
+    private static byte[] toLine(Object value) {
         var bytes = new ByteArrayOutputStream(128);
         try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
-            write(object, out);
+            write(value, out);
             out.writeRaw('\n');
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -109,6 +146,7 @@ public final class Json {
                 out.writeEndArray();
             }
             case Numeral(String text) -> out.writeNumber(text);
+            case Encoded encoded -> out.writeRawValue(new String(encoded.text, StandardCharsets.UTF_8));
             case null, default -> out.writeObject(value);
         }
     }

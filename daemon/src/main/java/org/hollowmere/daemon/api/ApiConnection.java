@@ -5,13 +5,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.HashMap;
-import java.util.Map;
 import org.hollowmere.client.Json;
 import org.hollowmere.client.LineBuffer;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.Timer;
 import org.hollowmere.node.Budget;
 import org.hollowmere.node.RouterLoop;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +20,9 @@ final class ApiConnection implements LongLines.Connection {
     private static final Logger LOG = LoggerFactory.getLogger("api");
     /** The largest message in base64, even from an encoder that escapes every slash. */
     static final int MAX_LINE = 3 << 20;
+    /** A request keeps its id for as long as it waits, and no queue counts that. */
+    private static final int MAX_ID = 256;
+
     /** While a connection is not read, only a write shows that its application has gone. */
     private static final long KEEPALIVE_MILLIS = 250;
 
@@ -113,17 +116,19 @@ final class ApiConnection implements LongLines.Connection {
         if (length == 0) return;
         var fields = new HashMap<String, Object>();
         try {
-            Json.read(bytes, offset, length, fields);
+            Json.readRequest(bytes, offset, length, fields);
         } catch (IOException _) {
             var mistake = Rejection.badRequest("A request is one JSON object on one line, with \"id\" and \"op\".");
-            replyTo(fields).reject(whole ? mistake : Rejection.of(Reason.TOO_LARGE));
+            replyTo(fields.get("id")).reject(whole ? mistake : Rejection.of(Reason.TOO_LARGE));
             return;
         }
-        session.onRequest(new ApiRequest(fields, replyTo(fields)));
+        Json.Encoded id = fields.containsKey("id") ? new Json.Encoded(fields.get("id")) : null;
+        if (id == null || id.length() <= MAX_ID) session.onRequest(new ApiRequest(fields, replyTo(id)));
+        else replyTo(id).reject(Rejection.badRequest("\"id\" must take at most " + MAX_ID + " bytes."));
     }
 
-    private ApiReply replyTo(Map<String, Object> request) {
-        return new ApiReply(request.get("id"), outputQueue, () -> loop.router().networkSize());
+    private ApiReply replyTo(@Nullable Object id) {
+        return new ApiReply(id, outputQueue, () -> loop.router().networkSize());
     }
 
     /** Ends the session now, and the connection once its output is written, since the last line says why. */

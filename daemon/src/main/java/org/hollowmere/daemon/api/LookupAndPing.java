@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Lookups and pings. They need tunnels too, so a connection gets a throwaway destination for them when it first asks.
  */
 final class LookupAndPing implements Destination.Listener {
-    private static final int MAX_WAITING = 1024;
+    static final int MAX_WAITING = 1024;
     private static final long TIMEOUT_MILLIS = 30_000;
 
     private record PendingRequest(Consumer<Destination> action, ApiReply reply) {}
@@ -35,6 +35,7 @@ final class LookupAndPing implements Destination.Listener {
     private final Timer timeout;
     private @Nullable Destination throwaway;
     private boolean ready;
+    private int lookups;
 
     LookupAndPing(RouterLoop loop) {
         this.loop = loop;
@@ -43,7 +44,11 @@ final class LookupAndPing implements Destination.Listener {
     }
 
     void lookup(Address address, @Nullable Destination own, ApiReply reply) throws Rejection {
-        Consumer<Destination> action = from -> from.resolve(address, Resolver.UNCACHED, new LookupAnswer(reply));
+        if (lookups >= MAX_WAITING) throw Rejection.of(Reason.NO_CAPACITY);
+        Consumer<Destination> action = from -> {
+            lookups++;
+            from.resolve(address, Resolver.UNCACHED, new LookupAnswer(reply));
+        };
         if (own != null) action.accept(own);
         else whenReady(new PendingRequest(action, reply));
     }
@@ -121,15 +126,23 @@ final class LookupAndPing implements Destination.Listener {
         waiting.clear();
     }
 
-    private record LookupAnswer(ApiReply reply) implements Resolver.Answer {
+    private final class LookupAnswer implements Resolver.Answer {
+        private final ApiReply reply;
+
+        LookupAnswer(ApiReply reply) {
+            this.reply = reply;
+        }
+
         @Override
         public void onFound(LeaseSet found) {
+            lookups--;
             var leases = found.leases().stream().map(lease -> Json.object("expires_at", lease.expiresAt()));
             reply.ok("version", found.version(), "leases", leases.toList());
         }
 
         @Override
         public void onFailed(Reason reason) {
+            lookups--;
             reply.reject(Rejection.of(reason));
         }
     }

@@ -3,6 +3,7 @@ package org.hollowmere.daemon.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.hollowmere.client.Client;
@@ -19,6 +20,33 @@ import org.junit.jupiter.api.io.TempDir;
 /** The router is alone, so nothing that is sent ever leaves. */
 @Timeout(240)
 class ApiConnectionTest {
+    @Test
+    void aRequestThatWouldHoldMuchMemoryIsRefused(@TempDir Path data) throws Exception {
+        try (Daemon _ = LoneRouter.start(data);
+                var application = new Wire(data)) {
+            for (String fields : List.of(
+                    "'id':'" + "x".repeat(300) + "'",
+                    "'id':1,'" + "x".repeat(300) + "':1",
+                    "'id':1,'more':[" + "{},".repeat(1_000) + "{}]")) {
+                assertThat(application.say("{'op':'status'," + fields + "}").readLine())
+                        .containsEntry("error", "bad_request")
+                        .containsKey("id");
+            }
+        }
+    }
+
+    @Test
+    void aShortIdOfAnyKindComesBack(@TempDir Path data) throws Exception {
+        try (Daemon _ = LoneRouter.start(data);
+                var application = new Wire(data)) {
+            assertThat(application
+                            .say("{'op':'status','id':[1,2.5,{'é':'😀\\n\\ud800'}]}")
+                            .readLine())
+                    .containsEntry("ok", true)
+                    .containsEntry("id", List.of(1L, 2.5, Map.of("é", "😀\n\ud800")));
+        }
+    }
+
     /** Otherwise its hang-up would be seen only when the first message fails. */
     @Test
     void aConnectionThatIsNotReadIsProbedUntilItsApplicationLeaves(@TempDir Path data) throws Exception {

@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.DriverManager;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +84,20 @@ class MailboxesTest {
         try (var restarted = new MailStore(Files.copy(file, afterACrash.resolve("box.db")), QUOTA)) {
             assertThat(restarted.read(0)).hasSize(1);
         }
+    }
+
+    @Test
+    void onlyOneRequestToDeleteAMailboxWaitsForTheDisk() throws Exception {
+        openNow();
+        var deleted = new CompletableFuture<Boolean>();
+        var refusedAtOnce = daemon.loop().submit(() -> {
+            var refusals = new ArrayList<Exception>();
+            for (int i = 0; i < 3; i++) mailboxes.delete("box", () -> deleted.complete(true), refusals::add);
+            return List.copyOf(refusals);
+        });
+
+        assertThat(refusedAtOnce.get()).hasSize(2).hasOnlyElementsOfType(Mailboxes.InUse.class);
+        assertThat(deleted.get()).isTrue();
     }
 
     @Test

@@ -40,7 +40,8 @@ class RequestFloodTest {
     @Test
     @ExpectedToFail("The tunnels that end at one relay have one share at a floodfill, and one of them can spend it.")
     void norThoseThatComeThroughOneEndpoint() throws Malformed {
-        assertThat(storedDuringAFloodFrom(new Endpoint(endpoint.endpoint.high(), endpoint.endpoint.low(), 1))).isEqualTo(STORES);
+        assertThat(storedDuringAFloodFrom(new Endpoint(endpoint.endpoint.high(), endpoint.endpoint.low(), 1)))
+                .isEqualTo(STORES);
     }
 
     private int storedDuringAFloodFrom(Endpoint source) throws Malformed {
