@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.hollowmere.client.Json;
 import org.hollowmere.node.Budget;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutputQueueTest {
     private static final byte[] DATA = "forty bytes that must not arrive late...".getBytes(UTF_8);
@@ -170,6 +171,20 @@ class OutputQueueTest {
         stuck.close();
 
         assertThat(other.addMessage("s", "x", 1, DATA, new Fate())).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("Nothing is taken back from an application that does not read, until its messages expire.")
+    void threeApplicationsThatDoNotReadLeaveRoomForAnothersLongestMessage() {
+        var all = new Budget(19 << 20);
+        byte[] large = new byte[1 << 20];
+        for (int i = 0; i < 3; i++) {
+            var stuck = new OutputQueue(all, () -> {});
+            for (int seq = 0; seq < 6; seq++) stuck.addMessage("s", "x", seq, large, new Fate());
+        }
+
+        assertThat(new OutputQueue(all, () -> {}).addMessage("s", "x", 0, large, new Fate()))
+                .isTrue();
     }
 
     @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SamSessionTest {
     @RegisterExtension
@@ -58,6 +59,16 @@ class SamSessionTest {
         assertThat(busy.poll()).isLessThan(commands * "PONG\n".length());
         assertThat(busy.ending()).isEqualTo(TcpApp.Ending.CLOSED);
         assertThat(busy.poll()).isEqualTo(commands * "PONG\n".length());
+    }
+
+    /** Together these are 16 MB, and the bridge takes forty times as many connections. */
+    @Test
+    @ExpectedToFail("Each connection's buffers have a limit, but their sum has none.")
+    void notEveryConnectionMayHoldAnUnfinishedDatagram() throws IOException {
+        String unfinished = "DATAGRAM SEND SIZE=32768 " + "x".repeat(8_000) + "\n" + "x".repeat(32_000);
+        TcpApp last = sam.hello();
+        for (int i = 0; i < 400; i++) last = sam.hello().write(unfinished);
+        assertThat(last.ending()).isEqualTo(TcpApp.Ending.RESET);
     }
 
     @Test
