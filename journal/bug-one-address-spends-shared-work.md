@@ -18,7 +18,7 @@ Links that are not proven have shares of their own at a floodfill, since their a
 
 **Cost.** One subnet's burst is a little over half of what it was. A router info that cannot be checked now is ignored until it is sent again.
 
-**Rerun.** RERUN
+**Rerun.** Under the first two floods all 100 dials were answered, with medians of 7 and 10 ms. With all eight relays flooded, 60 of 60 messages were delivered. The third was not run again. The test of each flood fails without its cure.
 
 **What is left.** Sixteen subnets, or forged sources, can still empty a reserve. [A flood through an endpoint](bug-flood-spends-endpoints-share.md) has its own file.
 

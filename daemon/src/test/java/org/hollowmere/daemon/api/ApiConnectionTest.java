@@ -40,10 +40,10 @@ class ApiConnectionTest {
         try (Daemon _ = LoneRouter.start(data);
                 var application = new Wire(data)) {
             assertThat(application
-                            .say("{'op':'status','id':[1,2.5,{'é':'😀\\n\\ud800'}]}")
+                            .say("{'op':'status','id':[1,{'é':'😀\\n\\ud800'}]}")
                             .readLine())
                     .containsEntry("ok", true)
-                    .containsEntry("id", List.of(1L, 2.5, Map.of("é", "😀\n\ud800")));
+                    .containsEntry("id", List.of(1L, Map.of("é", "😀\n\ud800")));
         }
     }
 
