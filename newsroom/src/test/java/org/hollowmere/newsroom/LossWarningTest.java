@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Handover;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.KeyDirectory;
@@ -144,6 +145,23 @@ class LossWarningTest {
                         .isOne();
                 newsroom.stop(2);
             }
+        }
+    }
+
+    @Test
+    void norOnAMachineWhoseClockSays1970(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.hire("Ada");
+            removeFirstHostUnawares(newsroom, root);
+            newsroom.stop(2);
+            Disks.wipe(newsroom.disk(2));
+            int today = Days.of(newsroom.network.now());
+            newsroom.network.networkErrorDays = today;
+            newsroom.network.daysAhead = -today;
+            startSecondHostWithoutThird(newsroom);
+            newsroom.network.daysAhead = 0;
+            newsroom.network.networkErrorDays = 0;
+            assertThat(newsroom.send(newsroom.newSource(), "on hosts 1 and 2")).isOne();
         }
     }
 

@@ -39,7 +39,8 @@ final class Recovery {
     synchronized boolean onRosterOf(Address peer, List<Address> hosts, Today today) {
         heard.add(peer);
         // A first start looks the same, and a host is often added because another is dead.
-        boolean isNew = today.network() <= addedOn + 1;
+        // Both clocks must say so, since a new machine's may say 1970.
+        boolean isNew = today.latest() <= addedOn + 1;
         if (!pending || !(isNew || heard.containsAll(hosts))) return false;
         pending = false;
         return true;
