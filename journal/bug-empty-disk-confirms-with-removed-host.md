@@ -25,3 +25,9 @@ So on the day of its addition and the next, one peer is enough. Treating every r
 **Rerun.** `anEmptyDiskConfirmsNothingWithARemovedHostEvenAfterARestart` fails without the cure. On real processes the source is now told of one server, in both cases.
 The newsroom search passes 200 seeds, and six stories of the promise record that lose disks or replace hosts pass on real processes.
 The three tests of the open bug now give host 2 an old disk in place of an empty one, and assert what they did.
+
+**Attacked.** By someone who did not write it, on real processes. [A clock that said 1970 undid it](bug-wrong-clock-ends-recovery.md), which is mended. The rest held:
+the host was killed at the sync of `recovering` and at its deletion, and gave one copy until it had heard from all, and then two, even after a restart with a peer down.
+Three disks were replaced in turn with no alarm. A recovering host that was left alone counted again once another was added. Hosts of `1e7b7c09` that were upgraded while one was down gave two receipts.
+A source of `1e7b7c09` does count a recovering host, as said above. A desk is warned if one host loses its disk while another is down, and was under `1e7b7c09` too.
+Only read: the deletion of `recovering` is not synced, so a power cut just after it can make a host wait for every peer once more. A removed host that forwards its mail takes a recovering host for one of the two that have it.
