@@ -12,8 +12,9 @@ Read by someone who wrote none of them, and none of the fixes. Tests that were o
 | `LoadTest`, the queue that a rush has left | The mark is removed, and the load is in a helper | As strict: the same line, 60 streams and 3 a second |
 | `HiddenServerTest`, `AdministrationTest`, `SpareFolderTest` | Marks removed, and the bodies untouched | Stricter |
 | `MailStoreTest`, `RollbackTest` | Acknowledged mail is deleted in steps until none is left. The full disk is in `FullDisk`, with the same trigger | As strict. An empty removal still makes the transaction that one test needs |
+| `DuplicatedHostTest`, the expected failure | Its steps are in a helper, and its mark gives a narrower reason | As strict: the same steps and assertion. Only read |
 | `CommandsIT`, the script for the pages | Steps were added | Stricter |
-| `SlowStartTest`, `AbandonedStreamTest`, `SecondRoleTest`, `Machine`, `FakeDestination`, `FakeNewsroom` | Helpers were drawn out or added, an option has the old default, and a comment changed | As strict |
+| `SlowStartTest`, `AbandonedStreamTest`, `SecondRoleTest`, `Machine`, `VirtualNetwork`, `FakeDestination`, `FakeNewsroom` | Helpers were drawn out or added, an option has the old default, and a comment changed | As strict |
 | `RepeatsTest`, `LetterCostTarget` | New signatures | As strict |
 
-Nothing else changed in `verify`, and nothing in `check`, `scripts` or `scenarios`.
+Nothing else changed in `verify`, and nothing in `check`, `scripts` or `scenarios`. The reading ends at `6c279b24c`.
