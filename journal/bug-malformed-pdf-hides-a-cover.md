@@ -12,7 +12,7 @@ Four have a broken dictionary: a stray `]`, a `>>` in an array, a `>>` as a valu
 **Fix.** A file is held back where it can be read in more than one way:
 
 - Its brackets do not match, a key has no value, or a hexadecimal string has other characters.
-- An annotation has a stray token, or two values for one key. Other dictionaries may, since some programs write a font's name with a space in it.
+- An annotation, an object stream or the state of a layer has a stray token, or two values for one key. Other dictionaries may, since some programs write a font's name with a space in it.
 - An object may begin inside a comment, a string or a stream (`HiddenObjects`). So a table of offsets cannot lead to a dictionary that was not read.
 - An object stream is not compressed, so that its end is in doubt. Any stream with `/First` counts as one, since Poppler does not ask for its type.
 
@@ -32,4 +32,10 @@ Four have a broken dictionary: a stray `]`, a `>>` in an array, a `>>` as a valu
 
 All nine are now held back on real processes. The reader then drew 800,000 annotations with up to four wrong tokens, and kept the 100,000 that Poppler draws differently for the screen and for paper. That showed one more kind: a `)`, `>`, `{` or `}` as a value ends the dictionary.
 It is held back too. `andWhereAViewerSplitsOrSkipsTokens` has the cases, and the ten real files still pass. The test that had been expected to fail is as strict as before.
-One drawn file still differs and passes, a square whose broken `/Rect` makes it under a point high. Only Poppler was compared, and object streams and layers were not drawn. Each reader so far has found another way past this parser.
+One drawn file still differs and passes, a square whose broken `/Rect` makes it under a point high.
+
+**Attacked again.** The next reader found that this square loses no cover. Poppler rounds it to no pixel on a screen of 72 dots an inch, and draws the same for screen and paper at 144 and 720. A well-formed square of that size does likewise.
+The nine files were held back again on real processes. Of 355 new ones, with 28 kinds of annotation and 12 sets of flags, one passed and lost its cover, also on real processes, 2 times of 2.
+Its border's style had the width twice, among 40 other entries. Poppler sorts so large a dictionary, and took the first width where the parser took the last.
+Such a style now counts as a border, and that file is held back on real processes. By reading, the states of layers and an object stream's dictionary had the same gap, so they must be regular too. `andWhereAKeyHasTwoValues` failed before, and the real files still pass.
+Only Poppler was compared, and object streams and layers were not drawn. No file is known to pass, but each reader so far has found another way past this parser.

@@ -32,6 +32,11 @@ final class PdfDictionaries {
     private static final String DELIMITERS = SPACES + "()<>[]{}/%";
     private static final String END_OF_STREAM = "endstream";
     private static final Set<String> NO_VALUES = Set.of(")", ">", "{", "}");
+
+    /** The keys of an annotation, of an object stream, and of the states of layers. */
+    private static final Set<String> DECISIVE_KEYS =
+            Set.of("/Rect", "/First", "/OFF", "/BaseState", "/ViewState", "/PrintState");
+
     private static final Pattern ESCAPE = Pattern.compile("#(\\p{XDigit}{2})");
     private static final int ESCAPE_DIGITS = 2;
     private static final Pattern BROKEN_ESCAPE = Pattern.compile("00|\\p{XDigit}\\P{XDigit}");
@@ -71,11 +76,12 @@ final class PdfDictionaries {
             if (value.length() < MAX_TEXT) entries.put(key, value.isEmpty() ? token : value + " " + token);
         }
 
-        /** Some programs write a font's name with a space in it, so only an annotation must be regular. */
+        /** Some programs write a font's name with a space in it, so only those that decide what is drawn must be regular. */
         void close() throws IOException {
             endValue();
-            if (openArrays > 0 || "".equals(entries.get(key)) || (isIrregular && entries.containsKey("/Rect")))
-                throw malformed();
+            if (openArrays > 0
+                    || "".equals(entries.get(key))
+                    || (isIrregular && DECISIVE_KEYS.stream().anyMatch(entries::containsKey))) throw malformed();
         }
 
         private void endValue() {
@@ -84,14 +90,14 @@ final class PdfDictionaries {
                     || (earlierValue != null && !earlierValue.equals(value));
         }
 
-        /** Only its numbers, so that no array can pass for more entries. A long one is given as empty. */
+        /** Only its numbers, so that no array can pass for more entries. A long or irregular one is given as empty. */
         String asValue() {
             var text = new StringBuilder("<<");
             entries.forEach((name, value) -> {
                 if (NUMBER.matcher(value).matches())
                     text.append(' ').append(name).append(' ').append(value);
             });
-            return text.length() < MAX_TEXT ? text + " >>" : "<< >>";
+            return text.length() < MAX_TEXT && !isIrregular ? text + " >>" : "<< >>";
         }
     }
 
