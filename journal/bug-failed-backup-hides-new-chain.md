@@ -13,3 +13,5 @@
 **Cost.** The warning also follows a backup that succeeds, so it asks for a new one "unless you have just done so".
 
 **Rerun.** A backup that fails and one that succeeds, on real processes. Both left the warning.
+
+**Attacked.** A second reader ran the backup onto a full disk again, on real processes, and killed three more at each sync of the desk's database. The next command always warned, of the damage or of the new chain. Nothing was found. No power was cut.

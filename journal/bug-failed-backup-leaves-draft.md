@@ -12,6 +12,6 @@ A restore onto a full disk also left its draft, and blamed the backup's file.
 **Fix.** A backup that fails overwrites and removes its draft. A restore removes its drafts, and names the folder that it could not write. `aBackupThatFailsLeavesNoCopyOfTheDesk` and `aRestoreThatCannotWriteNamesTheFolderAndLeavesNoDraft` fail without that.
 The tester's full disk is now left empty.
 
-**Cost.** None. A backup that is killed still leaves its draft, since nothing then runs to remove it.
+**Cost.** None. [A backup that is killed](bug-killed-backup-leaves-draft.md) is another bug.
 
 **Attacked.** A second reader ran a backup, and a restore, onto full disks, on real processes. Neither left a draft, and the restore named its folder.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Rerun.** Both stories, and the kills of a salvage, on real processes.
+
+**Attacked.** A second reader ran both stories again on real processes, and the files stayed. A real desk that was killed just after a salvage still zeroed the old file under the new ending. Nothing was found.

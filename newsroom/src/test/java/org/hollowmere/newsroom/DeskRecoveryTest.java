@@ -39,6 +39,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A desk that is lost, copied or damaged. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -447,6 +448,26 @@ class DeskRecoveryTest {
             Files.createDirectory(root.resolve("Ada/attachments").resolve("0".repeat(64)));
             Path stick = Files.createDirectory(root.resolve("stick"));
             assertThatThrownBy(() -> Backup.write(ada, stick.resolve("backup"))).isInstanceOf(Problem.class);
+            assertThat(stick).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-killed-backup-leaves-draft.md")
+    void norDoesOneThatIsKilledOnceTheDeskHasBeenOpenedAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            Path stick = Files.createDirectory(root.resolve("stick"));
+            // No handler takes this, so nothing is tidied up, as after a kill.
+            var kill = new CancellationException();
+            assertThatThrownBy(() -> FaultyDisk.failingFor("publish", stick, kill, () -> {
+                        Backup.write(ada, stick.resolve("backup"));
+                        return true;
+                    }))
+                    .isSameAs(kill);
+            ada.close();
+
+            newsroom.unlock(root.resolve("Ada"));
             assertThat(stick).isEmptyDirectory();
         }
     }

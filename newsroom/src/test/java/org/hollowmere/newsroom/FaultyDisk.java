@@ -5,7 +5,9 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.hollowmere.newsroom.platform.Disk;
 import org.hollowmere.newsroom.platform.Platform;
 
@@ -20,9 +22,22 @@ public final class FaultyDisk {
     public static <T> T failing(String name, int times, Exception failure, ScopedValue.CallableOp<T, Exception> action)
             throws Exception {
         var calls = new AtomicInteger();
+        return failingIf(name, _ -> calls.getAndIncrement() < times, failure, action);
+    }
+
+    /** Only where the method's first argument is a file in that folder. */
+    static <T> T failingFor(String name, Path folder, Exception failure, ScopedValue.CallableOp<T, Exception> action)
+            throws Exception {
+        return failingIf(
+                name, arguments -> arguments[0] instanceof Path file && file.startsWith(folder), failure, action);
+    }
+
+    private static <T> T failingIf(
+            String name, Predicate<Object[]> fails, Exception failure, ScopedValue.CallableOp<T, Exception> action)
+            throws Exception {
         Platform real = Platform.current();
         Disk disk = proxy(Disk.class, (_, method, arguments) -> {
-            if (method.getName().equals(name) && calls.getAndIncrement() < times) throw failure;
+            if (method.getName().equals(name) && fails.test(arguments)) throw failure;
             return invoke(method, real.disk(), arguments);
         });
         Platform faulty = proxy(

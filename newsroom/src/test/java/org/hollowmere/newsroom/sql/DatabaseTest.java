@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DatabaseTest {
     @Test
@@ -89,6 +90,17 @@ class DatabaseTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aFileIsOverwrittenAfterAKillOnlyIfItHadBeenReplaced(boolean renamed, @TempDir Path root) throws Exception {
+        killAReplacement(root, renamed, _ -> {});
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-killed-salvage-without-links.md")
+    void soItIsOnADiskThatRefusesHardLinks(@TempDir Path root) throws Exception {
+        // A link is refused if its name is taken.
+        killAReplacement(root, true, _ -> Files.createFile(root.resolve("running/a.db.scratch-for-salvage")));
+    }
+
+    private static void killAReplacement(Path root, boolean renamed, Database.Contents contents) throws Exception {
         Path folder = Files.createDirectory(root.resolve("running"));
         Path killed = Files.createDirectory(root.resolve("killed"));
         Path file = folder.resolve("a.db");
@@ -110,7 +122,7 @@ class DatabaseTest {
         try (var blocks = Files.newInputStream(file)) {
             assertThatThrownBy(() -> ScopedValue.where(Platform.SIMULATED, killing)
                             .call(() -> {
-                                Database.replace(file, 1, List.of(), _ -> {});
+                                Database.replace(file, 1, List.of(), contents);
                                 return true;
                             }))
                     .hasMessage("killed");
