@@ -19,5 +19,5 @@ A tip's `seen` now also names the last one that its program got a receipt for, s
 
 **Rerun.** The same story, on real processes. Both tips had the mark, and the two threads whose order was known had none.
 
-**Attacked.** A second reader repeated the story on real processes, from a page and the command, and both tips had the mark. The mark needs a number that is used twice, so [a deletion can leave a wrong order without it](bug-unseen-tip-shown-last.md).
+**Attacked.** A second reader repeated the story on real processes, from a page and the command, and both tips had the mark. The mark needed a number that is used twice, so [a deletion could leave a wrong order without it](bug-wrong-order-after-a-deletion.md).
 The changes to `RepeatsTest` and the fuzz target only add an argument.

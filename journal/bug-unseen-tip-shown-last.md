@@ -4,16 +4,14 @@
     Status: open
     Test: SendingAgainTest
 
-If a tip is only on a host that is away, and its source writes again on another visit that day, a desk may show "publish" after "stop", against T7. [It now says at both that their order is not known](bug-guessed-order-shown-as-known.md), if they used the same number.
+If a tip is only on a host that is away, and its source writes again on another visit that day, a desk may show "publish" after "stop", against T7. [It now says at both that their order is not known](bug-guessed-order-shown-as-known.md).
 Nothing is lost, and the source has been told that only one host, or none, confirmed the first. A source who takes something back should say what it was.
 
 **How it showed.** Found by the reader who mended [its sibling within one visit](bug-unconfirmed-tip-shown-last.md), on real processes, 2 times of 2. `soDoesATipThatALaterVisitCouldNotSee` shows it.
 
 **Cause.** A source keeps nothing but the phrase, so the second visit knows nothing of the first tip. Letters have no time finer than the day, since that could be matched with a network's logs.
 
-**The mark can be missing.** Found by the second reader of that cure, on real processes, 2 times of 2. A desk deletes a thread while its source's page stays open. That page's next tip has number 1 and reaches only host 1. A later visit reaches only host 2, and uses number 0.
-The desk shows "stop" and then "publish", with no mark and no gap. `orTheDoubtIsShownThoughTheirNumbersDiffer` shows it. A desk cannot tell this from a visit that saw the tip before its own, since `seen` does not name an earlier visit's tips without files.
-Naming the last one that a visit saw should let a desk mark it. That was not built, since every tip from an earlier program's second visit would then get the mark.
+**The mark can be missing.** After a deletion the two tips need not share a number. [That is marked too](bug-wrong-order-after-a-deletion.md), unless the tip with the higher number is from an earlier program, or its `seen` would have had more than 127 entries.
 
 **If both visits may send, only a clock could tell the true order.** Let one visit reach only host 1, and another only host 2. Whichever comes first, each sends the same requests, gets the same answers, and has heard from one host of two. Each host stores its own tip first, and copies the other later.
 So nothing that a source or a host holds differs between the two histories, except a time within the day. A desk can get the tips in either order in both.

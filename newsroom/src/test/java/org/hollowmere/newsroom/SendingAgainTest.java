@@ -941,7 +941,6 @@ class SendingAgainTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-unseen-tip-shown-last.md")
     void orTheDoubtIsShownThoughTheirNumbersDiffer(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -959,6 +958,48 @@ class SendingAgainTest {
             syncBeforeAndAfterTheCutHeals(newsroom, ada);
             assertThat(transcript(ada, source, root.resolve("saved")))
                     .containsPattern("(?s)publish.*stop|" + Pattern.quote(UNCERTAIN));
+        }
+    }
+
+    @Test
+    void soItIsIfThePageHadOnlyReadTheDeletedTip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "hello");
+            SourceSession visit = newsroom.visit(source);
+            visit.allowProvisional(true);
+            newsroom.sync(ada);
+            newsroom.connect(ada).delete(List.of(source.thread().id()));
+            cutOff(newsroom, 2);
+            visit.send("publish", List.of(), QUIET);
+            cutOff(newsroom, 1);
+            newsroom.send(source, "stop");
+
+            syncBeforeAndAfterTheCutHeals(newsroom, ada);
+            assertThat(transcript(ada, source, root.resolve("saved")))
+                    .contains("publish\n" + UNCERTAIN, "stop\n" + UNCERTAIN);
+        }
+    }
+
+    @Test
+    void theOrderOfVisitsThatSawEachOtherIsNotDoubted(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "plain");
+            newsroom.send(source, "with a file", FILE);
+            newsroom.send(source, "with another", InMemory.random("b", 100));
+            reply(newsroom, ada, source, "thanks");
+            sendAndDie(newsroom, source, "unfinished");
+            newsroom.send(source, "plain again");
+            SourceSession visit = newsroom.visit(source);
+            visit.send("first", List.of(), QUIET);
+            visit.read();
+            visit.send("second", List.of(), QUIET);
+
+            newsroom.sync(ada);
+            assertThat(transcript(ada, source, root.resolve("saved"))).doesNotContain(UNCERTAIN);
         }
     }
 

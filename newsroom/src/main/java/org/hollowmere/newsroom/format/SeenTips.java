@@ -5,18 +5,23 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
 /**
  * A tip's causal history: the recent tips with files that its source knew to have arrived, the last that its program got
- * a receipt for, and the different ones that it had offered since. So it follows those, and is no repeat of them.
+ * a receipt for, the different ones that it had offered since, and the last that the hosts showed. So it follows those,
+ * and is no repeat of them.
  * Each is named by the start of its id. A collision can show a repeat twice, but hides nothing.
  */
 public final class SeenTips {
     /** Of a reply, of a tip by an earlier version, and of one whose list did not fit. */
     public static final SeenTips UNKNOWN = new SeenTips(false, List.of());
+
+    /** In a list, this is no tip. It says that the last which the hosts showed are named, as earlier versions did not. */
+    public static final ItemId NAMES_LAST_SHOWN = new ItemId(new byte[Id.SIZE]);
 
     private static final int MAX_TIPS = 127;
     static final int MAX_BYTES = 1 + Short.BYTES + MAX_TIPS * Integer.BYTES;

@@ -1,17 +1,21 @@
 package org.hollowmere.newsroom.journalist;
 
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 
 /**
  * Finds the tips that {@link LetterOrder} can only guess at. A visit that cannot see a tip uses its number again, and each
  * of the two branches may go on counting. From that number on, only their days would tell which tip came first.
+ * If the tips before one branch have been deleted, no number is used twice, but a tip does not name the one below it.
  */
 final class UnknownOrder {
     private UnknownOrder() {}
@@ -21,13 +25,37 @@ final class UnknownOrder {
         var unknown = new HashSet<ItemId>();
         for (List<Entry> day :
                 tips.stream().collect(Collectors.groupingBy(Entry::day)).values()) {
-            int fork = lowestNumberUsedAgain(day, tips);
+            int fork = hasBrokenLink(day) ? 0 : lowestNumberUsedAgain(day, tips);
             if (fork < 0) continue;
             List<Entry> branches =
                     day.stream().filter(tip -> tip.number() >= fork).toList();
             if (!isChain(branches) && !areEqual(branches)) branches.forEach(tip -> unknown.add(tip.id()));
         }
         return unknown;
+    }
+
+    /** Whether a tip has its number from none of those with the next lower one. */
+    private static boolean hasBrokenLink(List<Entry> day) {
+        List<Entry> below = List.of();
+        for (List<Entry> tips : day.stream()
+                .collect(Collectors.groupingBy(Entry::number, TreeMap::new, Collectors.toList()))
+                .values()) {
+            if (!below.isEmpty() && !eachFollowsOneOf(tips, below)) return true;
+            below = tips;
+        }
+        return false;
+    }
+
+    /** It uses a sorted array, since a stranger chooses how many tips there are and how many each names. */
+    private static boolean eachFollowsOneOf(List<Entry> tips, List<Entry> below) {
+        var tags = new int[below.size()];
+        Arrays.setAll(tags, i -> SeenTips.tagOf(below.get(i).id()));
+        Arrays.sort(tags);
+        for (Entry tip : tips) {
+            if (!tip.seen().contains(SeenTips.NAMES_LAST_SHOWN)) continue;
+            if (tip.seen().tags().noneMatch(tag -> Arrays.binarySearch(tags, tag) >= 0)) return false;
+        }
+        return true;
     }
 
     /** Or -1. Numbers also start again once the earlier tips have left the hosts, which is no fork. */

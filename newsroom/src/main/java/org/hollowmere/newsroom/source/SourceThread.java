@@ -5,9 +5,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.hollowmere.core.crypto.Address;
@@ -46,6 +48,7 @@ import org.hollowmere.node.problem.Problem;
  * @param resumable the stored tips whose files still have a note, because their sending was not seen to end
  * @param lastTips the stored tips that have the highest number, unless a tip or a reply is known to follow them
  * @param finishedWithFiles the day of each stored tip with files that is not resumable
+ * @param highestTips the stored tips that have the highest number, whatever follows them
  * @param oldestCheckpoint that of the first tip which is still stored
  * @param complete false if a host did not answer or had not caught up, so that there may be more
  * @param warnings what the source must be shown beside the replies
@@ -59,11 +62,12 @@ public record SourceThread(
         Map<Memo, Item> resumable,
         List<Memo> lastTips,
         Map<ItemId, Integer> finishedWithFiles,
+        Map<ItemId, Memo> highestTips,
         Optional<Checkpoint> oldestCheckpoint,
         boolean complete,
         List<String> warnings) {
     static final SourceThread NONE = new SourceThread(
-            List.of(), 0, 0, 0, List.of(), Map.of(), List.of(), Map.of(), Optional.empty(), true, List.of());
+            List.of(), 0, 0, 0, List.of(), Map.of(), List.of(), Map.of(), Map.of(), Optional.empty(), true, List.of());
 
     /** With {@code afterGap}, the reply before this one has expired, been deleted or been withheld. */
     public record Reply(ItemId id, String from, Letter letter, Tombstone tombstone, boolean afterGap) {
@@ -83,6 +87,7 @@ public record SourceThread(
                 List.of(),
                 Map.of(),
                 List.of(),
+                Map.of(),
                 Map.of(),
                 Optional.empty(),
                 false,
@@ -171,6 +176,7 @@ public record SourceThread(
         private final List<Memo> tips = new ArrayList<>();
         private final Map<Memo, Item> withFiles = new LinkedHashMap<>();
         private final Map<ItemId, Integer> daysWithFiles = new LinkedHashMap<>();
+        private final NavigableMap<Integer, Map<ItemId, Memo>> byNumber = new TreeMap<>();
         private final List<TipCheckpoint> checkpoints = new ArrayList<>();
         private int nextNumber;
         private boolean unverified;
@@ -224,6 +230,7 @@ public record SourceThread(
                 daysWithFiles.put(item.id(), item.header().day());
             }
             tips.add(tip);
+            byNumber.computeIfAbsent(tip.number(), _ -> new LinkedHashMap<>()).put(item.id(), tip);
             nextNumber = Math.max(nextNumber, Letter.after(tip.number()));
         }
 
@@ -292,6 +299,7 @@ public record SourceThread(
                     withFiles,
                     tips.stream().filter(tip -> isLast(tip.number())).toList(),
                     daysWithFiles,
+                    byNumber.isEmpty() ? Map.of() : byNumber.lastEntry().getValue(),
                     checkpoints.stream().min(TipCheckpoint.IN_ORDER).map(TipCheckpoint::checkpoint),
                     complete && today.clocksAgree(),
                     warnings);

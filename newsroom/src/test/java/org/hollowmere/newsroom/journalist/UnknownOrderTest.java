@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BinaryOperator;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.SeenTips;
@@ -26,11 +29,41 @@ class UnknownOrderTest {
     /** As they were written. They arrive in any order. */
     private final List<Entry> written = new ArrayList<>();
 
+    private int lastTag;
+
     @Test
     void aTipIsInItsTruePlaceUnlessThatIsShownAsUnknown() {
         for (int thread = 0; thread < 5_000; thread++) {
             written.clear();
             for (int visit = 0, day = 0; visit < 4; visit++, day += random.nextInt(4) / 3) visit(day);
+
+            List<Copies> shown = Repeats.in(written);
+            for (int i = 0; i < shown.size(); i++) {
+                if (!shown.get(i).orderUnknown())
+                    assertThat(shown.get(i).last()).isSameAs(written.get(i));
+            }
+        }
+    }
+
+    @Test
+    void soItIsIfPagesStayOpenWhileTipsAreDeleted() {
+        for (int thread = 0; thread < 20_000; thread++) {
+            written.clear();
+            // Each page knows the tip with the highest number that it has read or sent.
+            var pages = new HashMap<Integer, Entry>();
+            for (int step = 0; step < 8; step++) {
+                int page = random.nextInt(4);
+                for (Entry tip : written) {
+                    if (random.nextInt(3) == 0)
+                        pages.merge(page, tip, BinaryOperator.maxBy(Comparator.comparingInt(Entry::number)));
+                }
+                Entry last = pages.get(page);
+                var seen = new ArrayList<>(List.of(SeenTips.NAMES_LAST_SHOWN));
+                if (last != null) seen.add(last.id());
+                write(0, last == null ? 0 : last.number() + 1, Set.of(), seen);
+                pages.put(page, written.getLast());
+                if (random.nextInt(4) == 0) written.removeIf(_ -> random.nextInt(4) > 0);
+            }
 
             List<Copies> shown = Repeats.in(written);
             for (int i = 0; i < shown.size(); i++) {
@@ -76,7 +109,7 @@ class UnknownOrderTest {
     }
 
     private void write(int day, int number, Set<Mark> marks, List<ItemId> seen) {
-        var id = new ItemId(ByteBuffer.allocate(Id.SIZE).putInt(written.size()).array());
+        var id = new ItemId(ByteBuffer.allocate(Id.SIZE).putInt(++lastTag).array());
         written.add(new Entry(
                 id,
                 THREAD,
