@@ -9,6 +9,6 @@ It takes `--sam`, and a program on the same machine that means harm, which [the 
 
 **Cause.** Up to 16,384 local sockets may each hold 40 KB of input and 256 KiB of replies. `MemoryPlan` counts neither, and the replies' count leaves out their buffers' overhead.
 
-**A sibling.** Each connection of the application socket remembers 32,768 ended labels, which nothing counts either. A program that used long labels on one connection after another grew a router to 368 MiB in 45 s. That run was not continued until it stopped.
+**A sibling.** Each connection of the application socket remembers 32,768 ended labels, which nothing counts either. A program that used long labels on one connection after another filled a router's heap within 110 s, and another application's messages then took up to 42 s. That needs no `--sam`, and has no test.
 
 **To try next.** No cure was built, for lack of time to test it. `LocalSocket` could charge what it holds to one `Budget`, and reset a socket without a session or a stream that finds no room. Labels could be remembered as hashes.
