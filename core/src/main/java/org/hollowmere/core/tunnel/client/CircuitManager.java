@@ -205,7 +205,8 @@ public final class CircuitManager {
         if (witnesses == null) return false;
         long operator = roles().operatorOf(router);
         return witnesses.get().stream()
-                .anyMatch(witness -> roles().operatorOf(witness) == operator || roles().mayBeAnyonesFarEnd(witness));
+                .anyMatch(witness ->
+                        roles().operatorOf(witness) == operator || roles().mayBeFarEndEvenIfNoneIsDead(witness));
     }
 
     boolean hasAnyoneAnsweredSince(long time) {
@@ -274,14 +275,14 @@ public final class CircuitManager {
     void reviewRoles() {
         roles().update(relays);
         for (Circuit circuit : List.copyOf(all)) circuit.checkRoles();
-        if (witnesses != null) links.dropReflectors(roles()::mayBeAnyonesFarEnd);
+        if (witnesses != null) links.dropReflectors(roles()::mayBeFarEndEvenIfNoneIsDead);
         // With too few relays to place them, the bounds are the usual ones only for the time being.
         if (!roles().areUsual() || relays.counted().size() < Onion.HOPS) review.after(REVIEW_ROLES_MILLIS);
     }
 
     /** A guard that may have become a far end would prevent an errand's calls, now and at each start. */
     private boolean mayDial(Contact guard) {
-        return witnesses == null || !mayBeAnyonesFarEnd(guard);
+        return witnesses == null || !roles().mayBeFarEndEvenIfNoneIsDead(guard.endpoint());
     }
 
     private long farEndSubnet(Circuit circuit) {

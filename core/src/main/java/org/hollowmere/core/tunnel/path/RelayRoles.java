@@ -60,6 +60,9 @@ public final class RelayRoles {
     /** Halfway between the bounds, by count. A tunnel is kept until its guard or far end is on the wrong side of it. */
     private long midpoint = USUAL_BOUND;
 
+    /** The bound of a router to which no listed relay seems dead. */
+    private long listedFarEndsFrom = USUAL_BOUND;
+
     private boolean scarce;
 
     /** True for a relay that is one of only two that are no far ends. It has no other middle hop. */
@@ -106,8 +109,8 @@ public final class RelayRoles {
                 capacities.keySet().stream().mapToLong(Long::longValue).toArray();
         int count = positions.length;
         if (count < Onion.HOPS) return;
-        int inRole = Math.min(Math.ceilDiv(count, 3), ENOUGH_IN_ROLE);
-        int withMargin = Math.min(count - inRole, 2 * ENOUGH_IN_ROLE);
+        int inRole = inRoleAmong(count);
+        int withMargin = withMarginAmong(count);
         guardsBelow = boundLeaving(positions, inRole, withMargin);
         farEndsFrom = boundLeaving(positions, withMargin, inRole);
         widenNarrowRoles(capacities);
@@ -118,6 +121,7 @@ public final class RelayRoles {
                         .isPresent();
         long halfway = boundLeaving(positions, Math.ceilDiv(inRole + withMargin, 2), (inRole + withMargin) / 2);
         midpoint = Math.clamp(halfway, guardsBelow, farEndsFrom);
+        listedFarEndsFrom = farEndsIfAllWork(relays);
         assert guardsBelow <= farEndsFrom : "no relay may be both a guard and a far end";
         possibleGuards = areUsual()
                 ? Set.of()
@@ -150,6 +154,11 @@ public final class RelayRoles {
     /** Also true of the upper half of the margin, since another router may list other relays, or keep an older path. */
     public boolean mayBeAnyonesFarEnd(Endpoint relay) {
         return position(relay, internet) >= midpoint;
+    }
+
+    /** Also if the relays that seem dead to us are not, since a stall of our own makes them seem so. */
+    public boolean mayBeFarEndEvenIfNoneIsDead(Endpoint relay) {
+        return mayBeAnyonesFarEnd(relay) || position(relay, internet) >= listedFarEndsFrom;
     }
 
     /** Whether a path that was drawn under earlier bounds may stay in use. */
@@ -193,6 +202,23 @@ public final class RelayRoles {
 
     public long operatorOf(Endpoint relay) {
         return areUsual() ? internet.site(relay) : internet.subnet(relay);
+    }
+
+    private long farEndsIfAllWork(RelayList relays) {
+        long[] positions = Stream.concat(relays.self().stream(), relays.counted().stream())
+                .mapToLong(relay -> position(relay.contact()))
+                .distinct()
+                .sorted()
+                .toArray();
+        return boundLeaving(positions, withMarginAmong(positions.length), inRoleAmong(positions.length));
+    }
+
+    private static int inRoleAmong(int count) {
+        return Math.min(Math.ceilDiv(count, 3), ENOUGH_IN_ROLE);
+    }
+
+    private static int withMarginAmong(int count) {
+        return Math.min(count - inRoleAmong(count), 2 * ENOUGH_IN_ROLE);
     }
 
     /** Moves each bound into the margin, one subnet at a time, until its role has enough of the capacity. */

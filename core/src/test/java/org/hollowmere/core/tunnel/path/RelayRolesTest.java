@@ -48,6 +48,24 @@ class RelayRolesTest {
         }
     }
 
+    /** A source calls unless one who saw it start may be a far end, and the host need not have shared its stall. */
+    @Test
+    void aFarEndStaysPossibleThoughTheLowerHalfOnlySeemsDead() {
+        List<Entry> all = relays(12);
+        RelayRoles hosts = rolesAmong(all);
+        List<Contact> contacts = all.stream().map(Entry::contact).toList();
+        for (Contact lower : RelayRoles.unlikelyFarEnds(contacts, 6, Internet.PUBLIC))
+            reputation.onUnreachable(lower.id());
+
+        RelayRoles sources = rolesAmong(all);
+        assertThat(having(Role.FAR_END, hosts, all))
+                .allMatch(farEnd ->
+                        sources.mayBeFarEndEvenIfNoneIsDead(farEnd.contact().endpoint()));
+        assertThat(having(Role.GUARD, sources, all))
+                .noneMatch(guard ->
+                        sources.mayBeFarEndEvenIfNoneIsDead(guard.contact().endpoint()));
+    }
+
     @Test
     void sixRoutersThatEachLeaveThemselvesOutStillAgree() {
         List<Entry> all = relays(6);
