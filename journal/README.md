@@ -11,8 +11,8 @@ then cost more. [Now there is one set](router-cpu-and-memory.md).
 - [The bugs](bugs.md): one entry for each, open or mended.
 - [The checks of every promise](promise-checks.md) on real processes, the bad runs too.
 - [What the fixes cost](cost-of-the-fixes.md), [the fault search after them](fault-search-after-the-merge.md), and [the review's attacks, repeated](attacks-repeated.md).
-- Fresh attempts [to unmask](unmasking-again.md) and [to silence](floods-second-attempt.md) with one machine.
-- Second readings of the tests that changed: [daemon](changed-tests-daemon.md), [desk](changed-tests-desk.md), [hosts](changed-tests-hosts.md), [membership](changed-tests-membership.md), [relays](changed-tests-relays.md), [second reading](changed-tests-second-reading.md), [sources](changed-tests-sources.md), [streams](changed-tests-streams.md), [time](changed-tests-time.md), [tunnels](changed-tests-tunnels.md), [transfers](changed-tests-transfers.md), [moving hosts](changed-tests-moving-hosts.md), [after the testers](changed-tests-after-testers.md).
+- Fresh attempts [to unmask](unmasking-again.md) and [to silence](floods-second-attempt.md) with one machine, and [a third at floods](floods-third-attempt.md).
+- Second readings of the tests that changed: [the last fixes](changed-tests-last.md), [daemon](changed-tests-daemon.md), [desk](changed-tests-desk.md), [hosts](changed-tests-hosts.md), [membership](changed-tests-membership.md), [relays](changed-tests-relays.md), [second reading](changed-tests-second-reading.md), [sources](changed-tests-sources.md), [streams](changed-tests-streams.md), [time](changed-tests-time.md), [tunnels](changed-tests-tunnels.md), [transfers](changed-tests-transfers.md), [moving hosts](changed-tests-moving-hosts.md), [after the testers](changed-tests-after-testers.md).
 
 ## The job, and how well it is done
 

@@ -7,9 +7,14 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | bug | findings |
 | --- | --- |
 | [A flood that the application answers can end a stream without notice](bug-answered-flood-ends-transfers.md) | new |
-| [A tip that is confirmed before two machines with one key notice each other can be lost with no warning](bug-duplicated-host-noticed-late.md) | new |
+| [A reader of a loading mailbox gets `in_use` if a later one came and left](bug-departed-reader-keeps-out-an-earlier.md) | new |
+| [A tip that is confirmed by a machine which has not noticed its duplicate can be lost with no warning](bug-duplicated-host-noticed-late.md) | new |
 | [A card of one visit can see the call of the next](bug-earlier-visit-dates-a-call.md) | new |
+| [Relays that invent queues make short messages fail](bug-false-queues-slow-a-destination.md) | new |
 | [In a small network ten relays can find a published address at its restart](bug-few-see-every-restart.md) | new |
+| [A flood through a tunnel can spend its endpoint's share at a floodfill](bug-flood-spends-endpoints-share.md) | new |
+| [A backup that is killed leaves a copy of the desk, and nobody is told](bug-killed-backup-leaves-draft.md) | new |
+| [Without hard links, a kill right after a salvage leaves the old database in free blocks](bug-killed-salvage-without-links.md) | new |
 | [A host with very many letters can take more than 45 s to come back](bug-large-host-starts-late.md) | new |
 | [A large mailbox can take more than 45 s to come back](bug-large-mailbox-starts-late.md) | new |
 | [A router does not come back while one floodfill is left and no relay may become one](bug-last-floodfill.md) | new |
@@ -17,11 +22,15 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A router whose round trips take over 2.4 s cannot join](bug-line-too-slow-to-join.md) | new |
 | [On a narrow line, the longest messages fail beside a flow of shorter ones](bug-longest-messages-lose-to-shorter.md) | new |
 | [A desk is not warned when a tip is lost that a removed host had confirmed unawares](bug-loss-beside-a-removed-host.md) | new |
+| [A reader who looks like a newcomer is not warned of mail that two hosts have lost](bug-loss-with-no-earlier-checkpoint.md) | new |
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
 | [A restart takes too long when routers are starved of CPU](bug-many-destinations-restart.md) | A7 |
+| [One address can stop a floodfill's answers with pings](bug-pings-stop-a-floodfills-answers.md) | new |
 | [A restart among overloaded relays can take over 45 s](bug-restart-among-overloaded-relays.md) | K1 |
+| [Thousands of SAM connections can fill a router's heap](bug-sam-connections-fill-the-heap.md) | new |
 | [Failures that were seen once, and not explained](bug-seen-once.md) | K18 |
 | [An attacker behind a router's own NAT can slow its link to a relay](bug-shared-address.md) | new |
+| [Three applications that do not read keep long messages from the others](bug-stuck-readers-block-long-messages.md) | new |
 | [A relay that has only two others cannot be reached](bug-three-relays.md) | new |
 | [A plain copy of a mailbox in use is often of no use as a backup](bug-torn-mailbox-copy.md) | new |
 | [A long message times out if congestion grows after it was accepted](bug-transfers-overtaken-by-congestion.md) | new |
@@ -56,6 +65,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | --- | --- |
 | [`publish --abandon` dropped a healthy host before its mail was copied](bug-abandon-drops-live-host.md) | new |
 | [`publish --abandon` dropped two running hosts at once, with a tip that they had just confirmed](bug-abandon-drops-two-live-hosts.md) | new |
+| [Uploads that a browser had left shut the SOCKS proxy for hours](bug-abandoned-uploads-fill-the-proxy.md) | new |
 | [A stranger could make a relay drop, delay or ignore what it had accepted](bug-accepted-cells-dropped.md) | E6, E7, E8, E10 |
 | [One peer could fill the heap with records of ACKs](bug-ack-records-fill-the-heap.md) | D3 |
 | [On a full disk, a mailbox's acks held up all mail for minutes](bug-acks-on-a-full-disk.md) | new |
@@ -74,6 +84,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Restoring the only desk lost confirmed tips](bug-backup-loses-tips.md) | B7 |
 | [A backup left out files that had arrived before a larger one](bug-backup-omits-arrived-files.md) | new |
 | [Two subnets could fill a holder of peer backups](bug-backup-quota.md) | new |
+| [A hostile host could block `publish --force` while the others had only their keys](bug-bad-answer-blocks-force.md) | new |
 | [On Linux, a router took its line for nearly four times as wide](bug-batches-reorder-trains.md) | new |
 | [Two applications that both pipelined deadlocked](bug-blocked-acks.md) | H12 |
 | [One address could stop all cells on a link of its choice](bug-builds-starve-a-link.md) | new |
@@ -135,6 +146,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Changes that `adopt` had dropped could take effect at any later time](bug-dropped-roster-returns.md) | new |
 | [Two routers with the same keys could forget each other](bug-duplicate-keys-tie.md) | new |
 | [A host whose key ran on two machines lost confirmed tips, and no desk was warned](bug-duplicated-host-loses-tips.md) | new |
+| [A desk restored from a backup made before its first check was not warned of lost mail](bug-early-backup-hides-loss.md) | new |
 | [A network time in 1970 put a floodfill into an endless loop](bug-early-time-loop.md) | F4 |
 | [A host with an empty disk confirmed a tip together with a removed host](bug-empty-disk-confirms-with-removed-host.md) | new |
 | [A mailbox that started empty in place of a lost file did not tell its reader](bug-empty-mailbox-tells-nobody.md) | new |
@@ -160,6 +172,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A desk was warned of a loss after disks and hosts were replaced one at a time](bug-false-warning-after-new-host.md) | new |
 | [A desk was warned of a loss when one host was replaced and one then restarted](bug-false-warning-after-removal-and-restart.md) | new |
 | [Sources were warned of a loss when hosts had restarted one at a time, or not at all](bug-false-warning-to-sources.md) | new |
+| [Duplicated hosts confirmed the removal of a journalist, who could then read new tips](bug-fenced-host-confirms-a-removal.md) | new |
 | [A popular address can have too few cache nodes](bug-few-cache-nodes.md) | new |
 | [With half of a network up but under six relays, a restarted destination was never reached](bug-few-relays.md) | K3, Z3 |
 | [A first message was delivered twice if the receiver's time went back and the sender's did not](bug-first-message-twice.md) | new |
@@ -202,6 +215,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A host whose key had left the administrator's folder lost its number to the next](bug-host-number-used-again.md) | new |
 | [A full host never caught up, and one that could not erase froze its warnings](bug-host-upkeep.md) | G14, G17 |
 | [A newsroom's host was a relay and a floodfill, so sources dialled it](bug-host-was-a-floodfill.md) | new |
+| [A running host could not be removed once all hosts had nothing but their keys](bug-hosts-with-only-keys-never-copy.md) | new |
 | [Idle streams kept newcomers out, and filled the heap](bug-idle-streams.md) | D6, H5 |
 | [Imported keys that were lost before their first use were silently replaced](bug-imported-key-lost-unnoticed.md) | new |
 | [`newsroom init` overwrote a folder whose root key was kept elsewhere](bug-init-overwrites-newsroom.md) | new |
@@ -216,12 +230,14 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [One sender's keys could shut out everybody's keyed messages for eight days](bug-keys-shut-out-keyed-mail.md) | new |
 | [A kill right after a salvage left the old database in free blocks](bug-kill-leaves-replaced-database.md) | new |
 | [Under a lasting overload, messages timed out and were not refused](bug-lasting-overload.md) | new |
+| [After a stalled sync on a full disk, a mailbox refused all mail](bug-late-batch-blocks-a-full-disk.md) | new |
 | [A mailbox showed a message that it had stored too late, if the undo failed](bug-late-batch-outlives-an-error.md) | new |
 | [A router that was frozen just before a write handed a message over late](bug-late-hand-over.md) | A8, D10, K12 |
 | [Three liars that answered last kept the time in doubt](bug-late-liars-renew-the-doubt.md) | new |
 | [A line that came up just after a start showed the router to many relays](bug-late-line-shows-a-start.md) | new |
 | [One contact card could still put a floodfill into a source's table](bug-late-marks.md) | new |
 | [A thread that was starred after the question was erased](bug-late-star.md) | B13 |
+| [A tip that was sent between two lost disks hid from its source that earlier mail was lost](bug-later-tip-hides-loss.md) | new |
 | [`publish` removed a running host before its mail had been copied](bug-leaving-host-not-copied.md) | new |
 | [Tunnels were replaced just as our own line came back](bug-line-returns-tunnels-replaced.md) | new |
 | [`listen --mailbox` said that a sender would get no receipt, who had one](bug-listen-misreports-refused-ack.md) | new |
@@ -254,6 +270,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A peer that confirmed nothing stopped all of a destination's answers](bug-memory-for-sending.md) | D4, H2 |
 | [A session init could name two prekeys](bug-mixed-prekey-ids.md) | D1, X1, X2, D2 |
 | [Sources were refused for no good reason, and a desk for good](bug-needless-refusals.md) | new |
+| [A host's new machine said that it had caught up while the old one still confirmed tips](bug-new-machine-catches-up-too-soon.md) | new |
 | [Programs that could no longer talk to each other had the same version](bug-new-messages-old-version.md) | new |
 | [A short message timed out while newer streams to the same peer passed it](bug-new-streams-starve-older.md) | new |
 | [A newcomer's desk ended the daily notice for tips that it could not open](bug-newcomer-silences-the-notice.md) | new |
@@ -263,12 +280,14 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [One peer's notices stopped the proof of work for all others](bug-notices-starve-other-work.md) | new |
 | [An old spare folder that shortens the retention could hide mail early](bug-old-spare-shortens-retention.md) | new |
 | [Newsroom files of an older version were called damaged](bug-older-files-called-damaged.md) | J6 |
+| [One address could take a router's thread, its cookies or a floodfill's requests](bug-one-address-spends-shared-work.md) | new |
 | [One contact card chose a newcomer's floodfills](bug-one-contact-card.md) | V3, F8 |
 | [One hostile host of three could keep every letter at one copy](bug-one-host-spoils-the-count.md) | new |
 | [One wrong bit locked a whole desk, and a damaged backup was accepted](bug-one-wrong-bit.md) | J1 |
 | [An only host was believed after 90 s, whatever its disk](bug-only-host-believed.md) | new |
 | [A host that began alone was believed with an empty disk](bug-only-host-with-empty-disk.md) | new |
 | [An address that was opened twice within a second was unreachable for a minute](bug-opened-twice-in-a-second.md) | new |
+| [After an outage of over ten minutes, an open desk called nobody for ten more](bug-outage-stops-a-desks-calls.md) | new |
 | [Each outage showed an unlisted router to two more relays](bug-outages-add-up.md) | new |
 | [A message that had got its turn was ended for overflow memory](bug-overflow-ends-reserved-message.md) | new |
 | ["Save" could write the page, with the phrase in it, to the disk](bug-page-saved-as-file.md) | new |
@@ -311,9 +330,11 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A restore into the old folder was corrupted by the old journal](bug-restore-beside-a-journal.md) | new |
 | [An upload resumed on a later visit only if every host answered](bug-resume-needs-every-host.md) | new |
 | [A tip that was sent again after a kill did not become the last word](bug-resumed-tip-not-last-word.md) | new |
+| [After a start without a line, the next try was refused](bug-retry-refused-after-no-line.md) | new |
 | [A mailbox that was restored from a backup told nobody](bug-rollback-unnoticed.md) | new |
 | [A salvage took what a sender had put in an index for rows](bug-salvage-reads-forged-rows.md) | new |
 | [A host that had salvaged a file's item never stored its chunks, and fetched them for ever](bug-salvaged-file-never-copied.md) | new |
+| [A SAM client that wrote without a pause silenced its router](bug-sam-client-keeps-the-thread.md) | new |
 | [A SAM session that closed during a name lookup dropped what was written](bug-sam-close-during-lookup.md) | new |
 | [A SAM client that was run again was refused, since its old session still had the place](bug-sam-closing-session-holds-place.md) | new |
 | [SAM called a name unknown when the lookup had only failed](bug-sam-denies-on-timeout.md) | new |
@@ -354,6 +375,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [After an upgrade, a spare folder undid an earlier removal for good](bug-spare-undoes-unlisted-removal.md) | new |
 | [Whoever knew a `.b32.i2p` name could keep its application from starting](bug-squatted-alias.md) | H11 |
 | [Beside "Sent", the page showed a count that lacked that tip](bug-stale-count-beside-receipt.md) | new |
+| [After a stall, a source could call although a far end had seen it start](bug-stall-hides-a-far-end.md) | new |
 | [A recipient that took nothing jammed a tunnel for all others](bug-stalled-recipient-jams-tunnel.md) | E5 |
 | [An uplink that stalled made an unlisted router draw new guards](bug-stalled-uplink-draws-guards.md) | new |
 | [An uplink that stalled made an unlisted router replace its holders](bug-stalled-uplink-draws-holders.md) | new |
@@ -383,6 +405,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](bug-time-lost-with-few-floodfills.md) | F9 |
 | [A tip that nobody deleted moved to "Deleted by others"](bug-tip-set-aside.md) | G7 |
 | [A mailbox restored from a copy of a running one confirmed messages that it lacked](bug-torn-copy-confirms-lost-mail.md) | new |
+| [A torn copy of a mailbox, put beside the original's witness, lacked confirmed mail and said nothing](bug-torn-copy-goes-unnoticed.md) | new |
 | [`desk read` overwrote the only copy of a source's earlier messages](bug-transcript-overwritten.md) | new |
 | [Of two `newsroom` commands at once, one undid the other's removal](bug-two-commands-undo-a-removal.md) | new |
 | [The two quickest peers could confirm a wrong time](bug-two-peers-confirm-a-wrong-time.md) | new |
@@ -399,6 +422,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A lower roster of a spare folder brought back a host that version 2 had removed](bug-version-2-lower-spare-adds-host.md) | new |
 | [After the whole network's time has gone back, a restart is slow](bug-versions-ahead-of-the-clock.md) | new |
 | [A suspend of the machine excused failures that had nothing to do with it](bug-void-run-hides-failures.md) | new |
+| [One application's requests could fill its router's heap](bug-waiting-requests-fill-the-heap.md) | new |
 | [A laptop that woke took far ends for guards](bug-waking-laptop-dials-far-ends.md) | new |
 | [`tip send` advised coming back later, and sent at once](bug-warning-too-late.md) | G16 |
 | [A relay that only watched learnt which published address writes to which](bug-watching-endpoint.md) | V4 |
@@ -406,7 +430,9 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [One lying gateway held back what was sent to a slow application](bug-window-counts-the-application.md) | new |
 | [A link's window grew for one round too many](bug-window-overshoots.md) | new |
 | [Hostile destinations could fill a caller's thread with proof of work](bug-work-fills-the-thread.md) | new |
+| [A clock that said 1970 let a host with an empty disk count at once](bug-wrong-clock-ends-recovery.md) | new |
 | [Setting a wrong clock ended a mailbox's warning that it had been restored](bug-wrong-clock-ends-restore-warning.md) | new |
 | [A host that was started once with another newsroom's key erased all its mail](bug-wrong-key-erases-host.md) | new |
 | [Wrong verdicts on NAT after a wipe, and an invented guard](bug-wrong-nat-verdicts.md) | K13 |
+| [After a deletion, a desk showed tips in a wrong order with no mark](bug-wrong-order-after-a-deletion.md) | new |
 | [Two tests wanted `not_found` from a network that was too young to say it](bug-young-network-in-tests.md) | new |

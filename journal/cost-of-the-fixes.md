@@ -33,3 +33,23 @@ The fixes were not measured one by one. Each `bug-*.md` gives what is known of i
 | | packets per router a second | 173 to 177 | 174 to 176 |
 
 Seed for seed, the p99 moved by -4 to +8%. The simulator has no disks, so this says nothing of [erasing deleted rows](bug-deleted-rows-stay-on-disk.md) or of a host's reading back its store.
+
+## At the end
+
+2027-01-06. The same command and seeds, alternately with `557cbaf4`, with the four scenarios run side by side. A few fixes of the router came later, among them [the shares of its work](bug-one-address-spends-shared-work.md), and are not measured here.
+
+| | | `557cbaf4` | `eaec065a` |
+| --- | --- | --- | --- |
+| `everyday` | p50, ms | 646 to 712 | 635 to 656 |
+| | p99, ms | 1,309 to 1,423 | 1,383 to 1,501 |
+| | packets per router a second | 53 to 56 | 59 to 64 |
+| | bytes on the wire for each byte | 22.1 to 22.7 | 22.8 to 23.5 |
+| | forming when all start at once, p99, s | 8.8 to 8.9 | 12 to 16 |
+| `outage` | p99, ms | 2,361 to 2,762 | 2,870 to 3,684 |
+| | packets per router a second | 156 to 159 | 175 to 177 |
+| | unexcused messages that failed | 0 | 0, 0 and 5 |
+| `restart` | p99, ms | 1,563 to 1,694 | 1,832 to 2,077 |
+| | slowest restart, s | 9.3 to 13.4 | 10.7 to 11.0 |
+| `idle` | packets per router a second | 10.7 to 11.7 | 10.4 to 11.9 |
+
+No promise was broken in any run. The five failures, with seed 2703, were explicit. No earlier run had any, and they were not traced. The simulations took 1.45 times the CPU.
