@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
@@ -194,6 +195,31 @@ class UploadTest {
             newsroom.network.lacksSafeRoute = true;
 
             assertThatThrownBy(visit::read).hasMessageContaining("There is no safe way");
+        }
+    }
+
+    /** The roster is fetched again between the files and the letter. */
+    @Test
+    @ExpectedToFail("journal/bug-send-outlasts-its-limit.md")
+    void aSendThatLosesItsSafeRouteAfterItsFilesSaysSoInsteadOfWaiting(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            newsroom.network.tap = (_, _, bytes) -> {
+                Request request = newsroom.parse(bytes);
+                if (request instanceof Request.PutChunk) chunksSent.incrementAndGet();
+                if (request instanceof Request.GetDirectory && chunksSent.get() > 0) {
+                    newsroom.network.lacksSafeRoute = true;
+                    throw new IOException("no safe route");
+                }
+            };
+            Upload.ProgressListener listener = (stage, _, _) -> {
+                if (newsroom.network.lacksSafeRoute) assertThat(stage).isNotEqualTo(Upload.Stage.WAITING);
+            };
+
+            assertThatThrownBy(
+                            () -> visit.send("The ledger", List.of(FakeNewsroom.InMemory.random("a", 5_000)), listener))
+                    .hasMessageContaining("There is no safe way");
         }
     }
 

@@ -14,10 +14,12 @@ import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.tunnel.path.SavedGuards;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source or a desk with every relay's card should seldom be left without a safe route, and never for good. */
 @Tag("slow")
@@ -57,6 +59,31 @@ class SafeRouteTest {
 
         assertThat(desk.destination().lacksSafeRoute()).isFalse();
         desk.tell(host, new byte[100]);
+    }
+
+    /** The lowest third are every desk's guards. Those that take their place are drawn, so several desks take part. */
+    @Test
+    @ExpectedToFail("journal/bug-partition-stops-a-desk.md")
+    void andADeskThatIsOpenedAgainTwoMinutesAfterAShortPartition() throws Refused, Malformed {
+        App host = host();
+        List<Machine> laptops = Stream.generate(this::laptop).limit(VISITS).toList();
+        List<App> desks = laptops.stream().map(Machine::hostUnpublished).toList();
+        lowestFirst.subList(0, RELAYS / 3).forEach(relay -> network.cutOff.add(relay.endpoint));
+        for (App desk : desks) desk.connect(host).send(new Message(new byte[100]));
+        network.run(45_000);
+        network.cutOff.clear();
+        List<byte[]> saved =
+                laptops.stream().map(laptop -> laptop.router().savedWitnesses()).toList();
+        laptops.forEach(laptop -> network.evict(laptop.endpoint));
+        network.run(120_000);
+
+        var refused = new ArrayList<Boolean>();
+        for (byte[] witnesses : saved) {
+            Machine again = laptop();
+            again.router().restoreWitnesses(witnesses);
+            refused.add(again.hostUnpublished().destination().lacksSafeRoute());
+        }
+        assertThat(refused).containsOnly(false);
     }
 
     @Test
