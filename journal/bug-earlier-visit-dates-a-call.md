@@ -13,7 +13,7 @@ The match is weaker than within a visit: the machine sees a start without a call
 
 **Mended for desks, and within one run of the source's pages.** A router hands its witnesses to the next, each with the time when it was last sent a packet (`WitnessStore`, `ClientRouterTest`). The pages keep them in memory.
 A desk keeps them in its vault, and writes them when it has tunnels and when it closes its router. They are a new kind of record, which earlier programs ignore and backups leave out.
-The cost is that a desk that was refused once is now refused for ten minutes, and not only until its next start.
+The cost is that a desk that was refused once is now refused for ten minutes, and not only until its next start. [A short partition can cause that](bug-partition-stops-a-desk.md).
 
 **What remains.**
 
