@@ -8,7 +8,7 @@ A desk that is running while a small network is cut in two may say that there is
 That breaks [T17](../verify/promises/promises-newsroom.md): when faults end, commands succeed.
 
 **How it showed.** Found by the check of every promise, in the part `load2` of the newsroom's record, on seed 11202 at 6c279b24. A desk sent a reply through a partition of 45 s, which hid half of the 14 relays. After all faults had ended, its six `desk list` were all refused.
-The checker repeated it on real processes with that partition and no other fault: three of four desks were refused at each of three starts. In the same network none of four desks of 1e7b7c09 was, which keep no witnesses.
+The checker repeated it on real processes, in two networks, with that partition and no other fault: five of eight desks were refused at every start. None of eight was without the partition, and none of eight desks of 1e7b7c09, which keep no witnesses.
 
 **Cause.** The desk's guards seem dead, so `RelayRoles` moves its bounds up among the relays that still answer, and the desk dials relays that would otherwise count as possible far ends. When the others are back, so are the bounds.
 One of its witnesses may now be anybody's far end, so it calls nobody until it has sent that relay nothing for ten minutes. A new start used to forget this. Since dd984359 [a desk keeps its witnesses](bug-earlier-visit-dates-a-call.md).

@@ -14,7 +14,7 @@ It said that one server had the file, and then "Still trying", until the checker
 It also swallows `no_safe_route`. The order of the lines that the command printed fits this loop.
 
 **What is not known.** The record does not say why this source reached no host once all three were well. Most likely [the partition had left it without a safe route](bug-partition-stops-a-desk.md). If it was something else, that is a second bug, and has no test.
-In the checker's repeat with a partition alone, three of three sends at 6c279b24 succeeded. Three of three at 1e7b7c09 were still running after 170 s, but their last line was the one about a second copy, and they were not traced.
+The checker's repeats with a partition alone did not show it, in six sends. So the cause is known from reading and from the test, and not from real processes.
 
 **Test.** `aSendThatLosesItsSafeRouteAfterItsFilesSaysSoInsteadOfWaiting` takes the route away at that fetch, and fails when the send reports that it is waiting. It shows the swallowed refusal, and not how the route was lost.
 
