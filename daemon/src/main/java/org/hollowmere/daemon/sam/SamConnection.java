@@ -67,8 +67,7 @@ final class SamConnection implements LocalSocket.Handler {
         if (over) return;
         socket.watchInput(input.length < MAX_INPUT);
         if (left == 0) nextTurn.after(1);
-        // A client may shut its output and still wait for a name. One that waits for a session has given up.
-        else if (socket.hasInputEnded() && (!answering || sessions.isInUse())) socket.closeWith(new byte[0]);
+        else if (isDone()) socket.closeWith(new byte[0]);
     }
 
     @Override
@@ -76,6 +75,11 @@ final class SamConnection implements LocalSocket.Handler {
         over = true;
         sessions.close();
         streams.close();
+    }
+
+    /** A client may shut its output and still wait for replies, or for a name. One that waits for a session has given up. */
+    private boolean isDone() {
+        return socket.hasInputEnded() && socket.backlog() == 0 && (!answering || sessions.isInUse());
     }
 
     /** False if no whole command has come yet. */

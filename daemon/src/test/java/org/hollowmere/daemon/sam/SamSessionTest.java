@@ -72,6 +72,18 @@ class SamSessionTest {
     }
 
     @Test
+    void soDoesOneThatShutsItsOutputAndReadsLate() throws IOException {
+        TcpApp late = sam.hello();
+        int commands = 5_000; // Their replies are more than the kernel holds.
+        int reply = late.ask("DEST GENERATE").length() + 1;
+        late.write("DEST GENERATE\n".repeat(commands)).shutOutput();
+        bench.reactor.runFor(60_000);
+
+        assertThat(late.ending()).isEqualTo(TcpApp.Ending.CLOSED);
+        assertThat(late.poll()).isEqualTo(commands * reply);
+    }
+
+    @Test
     void anUnterminatedLineClosesTheConnection() throws IOException {
         assertThat(sam.hello().write("x".repeat(SamConnection.MAX_LINE)).ending())
                 .isEqualTo(TcpApp.Ending.RESET);
