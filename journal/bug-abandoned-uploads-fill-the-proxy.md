@@ -17,3 +17,5 @@ Six minutes later the proxy refused a new site, and also one that it had visited
 
 **A lead that did not repeat.** Sites that [give credit slowly](bug-half-closed-streams.md) might fill the proxy too, since their destinations count as in use. In virtual time, 24 that read about 2,000 bytes a second did, and at half that rate did not.
 On real processes, one run at 2,000 bytes a second did not. Why was not established: the kernel may have given up the browser's closed sockets, which takes real time. No other rate was tried.
+
+**Attacked,** by reading only. An idle destination always goes first, and one with an open or unread stream never does. Nothing was found beyond the cost above.

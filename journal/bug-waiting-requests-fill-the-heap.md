@@ -21,3 +21,6 @@
 **What lost.** One budget for all requests without a reply would need no separate limits. But while it was spent, the connection's acks would not be read.
 
 Each test fails without its cure.
+
+**Attacked.** On real processes, every pipelined request got its reply. 1,024 lookups at once all succeeded, also after 3,000 had failed on a line that was down. Of 5,000 at once, 47 to 766 got `no_capacity`, so an application must keep to the limit.
+5,000 pipelined sends arrived in order. Of 50 requests to delete one mailbox, one succeeded, and its name could be opened and deleted again. The limits on JSON were only read. No fault was found.
