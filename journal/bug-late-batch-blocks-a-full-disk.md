@@ -16,3 +16,5 @@ Every later message got `peer_full`, although the reader had acknowledged all th
 **Rerun.** In two runs new mail was delivered, and nothing of the late batch was shown.
 
 **Cost.** While the disk fails every write, each attempt is a few transactions, and not one.
+
+**Attacked.** The case above was run once more on real processes: new mail was delivered, and nothing of the late batch was shown. By reading, a step may be repeated after a commit that failed but took effect, and a batch of only repeated keys ends in one step. Nothing was found.

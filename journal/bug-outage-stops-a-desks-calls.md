@@ -14,3 +14,5 @@ Two had that cure and two did not. In virtual time, among 12 and 20 relays, 18 o
 **Rejected.** Never to try them would strand an open desk for good once the lower half of its peers had gone.
 
 **Cost.** Such a desk now finds the rest of the network after an hour, and not after ten minutes, unless it is locked and opened again. After an outage of over an hour, in which the machine was awake and the program open, calls still wait for ten minutes.
+
+**Attacked.** On real processes, among twelve relays, two more open desks lost their line for twelve minutes. Both called at their first check, and had dialled only the lower six relays. Outages of over an hour, and the loss of the lower half, were only read. Nothing was found beyond the cost above.
