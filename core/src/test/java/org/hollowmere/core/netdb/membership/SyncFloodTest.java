@@ -2,6 +2,7 @@ package org.hollowmere.core.netdb.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.core.link.Link;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
@@ -13,6 +14,7 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.WireReader;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One machine asks short questions whose answers are long or costly. */
 @Tag("slow")
@@ -74,15 +76,39 @@ class SyncFloodTest {
     @Test
     void oneAddressCannotKeepARouterCheckingSignatures() {
         Machine router = network.relays.getFirst();
-        byte[] forged = router.introduction().toBytes().clone();
-        forged[forged.length - 1] ^= 1;
-        byte[] question = new MembershipSync.Question(0, new int[1], false, false, forged).toBytes();
+        byte[] question = withForgedRouterInfo();
         Link link = attacker.dial(router);
         for (long end = network.now() + 4_000; network.now() < end; network.run(5)) {
             for (int i = 0; i < 10; i++) link.send(PeerRpc.frame(NetDbFrame.SYNC, 0, question));
         }
         assertThat(router.router().status().counters().get("frames_malformed"))
                 .isBetween(1_000L, 8L * MembershipServer.CHECKS_PER_SECOND);
+    }
+
+    @Test
+    @ExpectedToFail("Checks are shared by position, and one subnet has more positions than there are shares.")
+    void theSitesOfOneSubnetLeaveTheReserveOfChecksToOthers() {
+        Machine router = network.floodfills.getFirst();
+        byte[] frame = PeerRpc.frame(NetDbFrame.SYNC, 0, withForgedRouterInfo());
+        var links = new ArrayList<Link>();
+        for (int site = 1; site <= 32; site++) {
+            var at = new Endpoint(attacker.endpoint.high(), attacker.endpoint.low() + (site << 8), nextPort);
+            links.add(new Intruder(network, at).dial(router));
+        }
+        long start = network.now();
+        while (network.now() < start + 3_000) {
+            links.forEach(link -> link.send(frame));
+            network.run(5);
+        }
+        // Three seconds' worth, and a burst of four. Nearly half of that burst must be left.
+        assertThat(router.router().status().counters().get("frames_malformed"))
+                .isBetween(1_000L, 11L * MembershipServer.CHECKS_PER_SECOND / 2);
+    }
+
+    private byte[] withForgedRouterInfo() {
+        byte[] forged = network.relays.getFirst().introduction().toBytes().clone();
+        forged[forged.length - 1] ^= 1;
+        return new MembershipSync.Question(0, new int[1], false, false, forged).toBytes();
     }
 
     private void askEveryFloodfillThrough(Machine proxy, int seconds) {
