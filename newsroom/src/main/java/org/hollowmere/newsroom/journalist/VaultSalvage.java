@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -15,6 +16,7 @@ import java.util.function.BiPredicate;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.newsroom.sql.Database;
 import org.hollowmere.node.sqlite.RowScanner;
+import org.sqlite.SQLiteErrorCode;
 
 /**
  * Fills a new vault with the records in a damaged file. A record's kind and tag are both in its row and in the index, and
@@ -64,13 +66,15 @@ final class VaultSalvage {
                                     row.getLong(3)))
                     .forEach(entry -> indexed.put(entry.getKey(), entry.getValue()));
             expected = indexed.size();
-        } catch (Database.Damaged _) {
+        } catch (IOException e) {
             // The table may still say how many there are.
+            if (!isSignOfDamage(e)) throw e;
         }
         try {
             expected = Math.max(expected, damaged.number("SELECT count(+rowid) FROM records NOT INDEXED"));
-        } catch (Database.Damaged _) {
+        } catch (IOException e) {
             // The index may have said it.
+            if (!isSignOfDamage(e)) throw e;
         }
     }
 
@@ -98,6 +102,13 @@ final class VaultSalvage {
         // If it is not known what has been lost, it may be a letter.
         var unknown = new Key(Vault.Kind.LETTER.name(), "00".repeat(Crypto.KEY));
         for (Key key : missing().isEmpty() ? List.of(unknown) : missing()) write(fresh, key, BLANK, 0);
+    }
+
+    /** The file is known to be damaged, and a wrong length in it can ask for more memory than SQLite will take. */
+    private static boolean isSignOfDamage(IOException failure) {
+        return failure instanceof Database.Damaged
+                || (failure.getCause() instanceof SQLException e
+                        && e.getErrorCode() == SQLiteErrorCode.SQLITE_NOMEM.code);
     }
 
     private List<Key> missing() {

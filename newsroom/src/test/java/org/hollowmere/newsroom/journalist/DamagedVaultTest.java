@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -13,6 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Crypto;
@@ -101,6 +103,18 @@ class DamagedVaultTest {
             }
         }
         assertThat(problems).as("page " + (page + 1)).isEmpty();
+    }
+
+    /** A flipped bit in a pointer makes SQLite take a tag's bytes for a length, and fail to allocate that much. */
+    @Test
+    void anIndexEntryThatClaimsGigabytesIsMendedToo(@TempDir Path folder) throws Exception {
+        byte[] damaged = image.clone();
+        var index = ByteBuffer.wrap(damaged, 3 * PAGE, PAGE).slice();
+        short unused = 200;
+        index.put(unused, HexFormat.of().parseHex("8f8080800005191901"));
+        index.putShort(10, unused);
+
+        assertThat(problem(Files.write(folder.resolve("desk.db"), damaged), 0)).isEmpty();
     }
 
     @Test
