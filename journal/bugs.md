@@ -25,10 +25,12 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A reader who looks like a newcomer is not warned of mail that two hosts have lost](bug-loss-with-no-earlier-checkpoint.md) | new |
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
 | [A restart takes too long when routers are starved of CPU](bug-many-destinations-restart.md) | A7 |
+| [After a short partition of a small network, a desk calls nobody for ten minutes](bug-partition-stops-a-desk.md) | new |
 | [One address can stop a floodfill's answers with pings](bug-pings-stop-a-floodfills-answers.md) | new |
 | [A restart among overloaded relays can take over 45 s](bug-restart-among-overloaded-relays.md) | K1 |
 | [Thousands of SAM connections can fill a router's heap](bug-sam-connections-fill-the-heap.md) | new |
 | [Failures that were seen once, and not explained](bug-seen-once.md) | K18 |
+| [A send that has lost its safe route waits for up to half an hour, and gives a wrong reason](bug-send-outlasts-its-limit.md) | new |
 | [An attacker behind a router's own NAT can slow its link to a relay](bug-shared-address.md) | new |
 | [Three applications that do not read keep long messages from the others](bug-stuck-readers-block-long-messages.md) | new |
 | [A relay that has only two others cannot be reached](bug-three-relays.md) | new |
@@ -433,6 +435,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A clock that said 1970 let a host with an empty disk count at once](bug-wrong-clock-ends-recovery.md) | new |
 | [Setting a wrong clock ended a mailbox's warning that it had been restored](bug-wrong-clock-ends-restore-warning.md) | new |
 | [A host that was started once with another newsroom's key erased all its mail](bug-wrong-key-erases-host.md) | new |
+| [One flipped bit in a desk's index could leave it unable to store anything](bug-wrong-length-blocks-salvage.md) | new |
 | [Wrong verdicts on NAT after a wipe, and an invented guard](bug-wrong-nat-verdicts.md) | K13 |
 | [After a deletion, a desk showed tips in a wrong order with no mark](bug-wrong-order-after-a-deletion.md) | new |
 | [Two tests wanted `not_found` from a network that was too young to say it](bug-young-network-in-tests.md) | new |
