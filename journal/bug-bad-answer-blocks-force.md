@@ -15,4 +15,6 @@ and every `publish` ended with "gave something that the newsroom has not signed"
 
 **Cost.** In this state a plain `publish` waits two minutes, and then speaks of hosts that are catching up and not of the bad answer. Removing a host whose answers cannot be read needs `--force`.
 
-**Rerun.** The seed passes. Nothing was run on real processes.
+**Rerun.** The seed passes.
+
+**Attacked.** A second reader read the change and found nothing. No host on real processes was made to spoil its answers. `publish --force` did reach two and three real hosts that had only their keys.

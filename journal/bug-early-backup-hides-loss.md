@@ -13,6 +13,9 @@ The tests are `aBackupFromBeforeTheFirstCheckDoesNotHideALoss` and `norDoesACopy
 
 **What would not do.** Looking for the prekey alone, since the hosts can lose that with the mail. So a plain copy of the folder [still misses some losses](bug-loss-with-no-earlier-checkpoint.md).
 
-**Cost.** Such a desk says once that it cannot confirm that the hosts have kept their mail, even if nothing has happened to them: it knows no run to compare with. So does a desk whose checkpoint was damaged, and one that an earlier program made and never used.
+**Cost.** Such a desk says that it cannot confirm that the hosts have kept their mail, at each check until one is complete, even if nothing has happened to them: it knows no run to compare with. So does a desk whose checkpoint was damaged, and one that an earlier program made and never used.
 
-**Rerun.** The seed passes, with the warning at the check that lacked it. Nothing was run on real processes.
+**Rerun.** The seed passes, with the warning at the check that lacked it.
+
+**Attacked.** By a second reader, on real processes. After both disks were lost, the restored desk warned once. With one host down and nothing lost, it warned at every check until that host was back; this file had said once.
+A new desk whose first check came while a host was down did not warn, nor did one from a later backup.

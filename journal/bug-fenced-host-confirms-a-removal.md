@@ -18,3 +18,5 @@ A desk was also told that the hosts had erased a thread, while two machines stil
 **Rerun.** On real processes, `publish` failed and the deletion was reported as unconfirmed. A host whose key a thief kept online could still be replaced with one `publish`.
 
 A machine that [has not noticed its duplicate](bug-duplicated-host-noticed-late.md) confirms these as it does tips.
+
+**Attacked.** Another reader repeated the case on real processes, with the same result, and read every sender of these two requests. Nothing was found.

@@ -14,5 +14,10 @@
 That step may name no other host or journalist who has been removed. If there is no such roster, the refusal now says to use `--force` and to keep the removed host running, which forwards its mail. `butNoneThatNamesAJournalistWhoHasLeft` shows that this loses nothing.
 
 **Cost.** A host that was removed earlier and still runs is named again until the next step, or until `--force` if it lets nobody catch up. It could already give such hosts an old roster by itself.
+The step is also taken if the present hosts are merely down, and only a removed host with an empty disk answers. Then only that host gets it.
 
-**Rerun.** The seed passes. Nothing was run on real processes.
+**Rerun.** The seed passes.
+
+**Attacked.** By a second reader, on real processes. With two empty disks, `--abandon` removed a running host in about 145 s, twice. A tip that only the leaving host had was kept, though that case needed no first step.
+A host that had been removed earlier was named again and removed by the same command. When it stopped in between, the command failed, and a second one removed it.
+With the present hosts down, the command failed after 189 s, and wrongly said that the hosts go on copying. The removed host took no tip, and learned of its removal again when they were back. No mail was lost. No real host was hostile, and none had signed for a tip with only its key.

@@ -14,4 +14,6 @@ A source who could not see the earlier tip [is still not warned](bug-loss-with-n
 
 **Cost.** A warning that belongs to the earlier tip then lasts as long as the later one is stored.
 
-**Rerun.** The seed passes, with the warning. Nothing was run on real processes.
+**Rerun.** The seed passes, with the warning.
+
+**Attacked.** A second reader looked for false alarms on real processes. One source sent six tips while a host was down, got an empty disk, restarted, was added and was removed, and was never warned. The loss itself was not repeated there.

@@ -22,3 +22,6 @@ On real processes, the torn copy is reported and stores the message. An upgrade 
 More torn copies store a message twice when it is sent again, since more are noticed and forget keys: 115 of the 1,200, against 39. All of them say that they were restored.
 
 What the stamp cannot see [remains open](bug-torn-mailbox-copy.md).
+
+**Attacked.** Another reader repeated the runs on real processes: none of 536 messages was lost or doubled. The changed tests are as strict.
+By reading, a whole copy also forgets the keys that are dated after its last stamp, as after a downgrade or a step back of the network's time. It then stores those messages again if they are sent again, and says that it was restored.
