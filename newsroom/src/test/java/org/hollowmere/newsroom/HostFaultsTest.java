@@ -3,6 +3,8 @@ package org.hollowmere.newsroom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,13 +18,17 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Encoding;
+import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.SourceKeys;
+import org.hollowmere.newsroom.host.HostStore;
+import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;
+import org.hollowmere.newsroom.rpc.RpcTransport;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
@@ -33,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hosts that stop, or come back with an old, empty or damaged disk. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -49,6 +56,34 @@ class HostFaultsTest {
                     "a warning", () -> newsroom.host(1).warnings().toString().contains("roster is out of date"));
             assertThat(newsroom.host(1).warnings()).anyMatch(warning -> warning.contains("cannot erase"));
         }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-starting-host-misses-a-roster.md")
+    void aHostFollowsARosterThatItCopiesWhileItStarts(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            for (int host = 1; host <= 2; host++) newsroom.stop(host);
+            newsroom.admin.removeHost(1);
+            newsroom.publish();
+            Disks.wipe(newsroom.disk(2));
+            HostKey key = newsroom.key(2);
+            Address removed = key.roster().terms().hosts().getFirst();
+            var store = new HostStore(newsroom.disk(2), newsroom.invitation.newsroom());
+            try (var host = new NewsroomHost(key, store, 1L << 30)) {
+                host.start(slowForThisThread(newsroom.network.join(key.address())));
+                assertThat(host.isMember(removed)).isFalse();
+            }
+        }
+    }
+
+    private static RpcTransport slowForThisThread(RpcTransport network) {
+        Thread slow = Thread.currentThread();
+        InvocationHandler handler = (_, method, arguments) -> {
+            if (Thread.currentThread().equals(slow)) Thread.sleep(200);
+            return method.invoke(network, arguments);
+        };
+        return (RpcTransport) Proxy.newProxyInstance(
+                RpcTransport.class.getClassLoader(), new Class<?>[] {RpcTransport.class}, handler);
     }
 
     @Test
