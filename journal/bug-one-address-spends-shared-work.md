@@ -20,10 +20,10 @@ Links that are not proven have shares of their own at a floodfill, since their a
 
 **Rerun.** Under the first two floods all 100 dials were answered, with medians of 7 and 10 ms. With all eight relays flooded, 60 of 60 messages were delivered. The third was not run again. The test of each flood fails without its cure.
 
-**What is left.** Sixteen subnets, or forged sources, can still empty a reserve, and sixteen sites of one subnet that of the checks. [A flood through an endpoint](bug-flood-spends-endpoints-share.md) has its own file.
+**What is left.** Sixteen subnets, or forged sources, can still empty a reserve. [A flood through an endpoint](bug-flood-spends-endpoints-share.md) has its own file.
 
 **Wrong guesses.** The tests of cookies and of requests at first passed without their cures. Tokens come each millisecond, and the honest packet was always the first of its millisecond.
 
-**Attacked.** On real processes, forged router infos from one address cost another subnet no check, but [those from 32 sites of one subnet did](bug-one-subnet-spends-all-checks.md).
+**Attacked.** On real processes, forged router infos from one address cost another subnet no check, but [those from 32 sites of one subnet did](bug-one-subnet-spends-all-checks.md). Checks are now shared by subnet first.
 Cookies and a floodfill's requests were only read. A bucket remembers at most 256 askers, and a forgotten one gets a full share, so a crowd of subnets is served as it was before.
 Routers behind one address still have the whole rate while nobody else wants it. The exception is a line of under 120 kbit/s, whose burst of cookies is all reserve. No large network was restarted on real processes.

@@ -21,6 +21,24 @@ class FairTokenBucketTest {
     }
 
     @Test
+    void aGroupOfManyGreedyMembersCannotStarveAnother() {
+        for (int millis = 0; millis < 10_000; millis++) {
+            timers.advance(millis);
+            for (int member = 0; member < 64; member++) bucket.take(0, member);
+            if (millis % 500 == 0) assertThat(bucket.take(64, 64)).isTrue();
+        }
+    }
+
+    @Test
+    void norCanOneGreedyMemberStarveItsGroup() {
+        for (int millis = 0; millis < 10_000; millis++) {
+            timers.advance(millis);
+            for (int i = 0; i < 10; i++) bucket.take(0, 0);
+            if (millis % 500 == 0) assertThat(bucket.take(0, 1)).isTrue();
+        }
+    }
+
+    @Test
     void manyAskersGetNoMoreThanTheRate() {
         int taken = 0;
         for (int millis = 0; millis < 1_000; millis++) {

@@ -100,7 +100,7 @@ public final class MembershipServer {
         RouterInfo routerInfo = registrations.at(position);
         if (routerInfo == null || !Arrays.equals(routerInfo.toBytes(), bytes)) routerInfo = table.at(position);
         if (routerInfo == null || !Arrays.equals(routerInfo.toBytes(), bytes)) {
-            if (!checks.take(table.position(link.origin()))) return null;
+            if (!checks.take(table.subnet(link.origin()), table.position(link.origin()))) return null;
             routerInfo = routerInfoReader.read(bytes);
         }
         return routerInfo.contact().endpoint().equals(link.endpoint()) ? routerInfo : null;

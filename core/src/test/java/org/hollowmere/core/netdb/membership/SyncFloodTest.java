@@ -14,7 +14,6 @@ import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.WireReader;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One machine asks short questions whose answers are long or costly. */
 @Tag("slow")
@@ -86,7 +85,6 @@ class SyncFloodTest {
     }
 
     @Test
-    @ExpectedToFail("Checks are shared by position, and one subnet has more positions than there are shares.")
     void theSitesOfOneSubnetLeaveTheReserveOfChecksToOthers() {
         Machine router = network.floodfills.getFirst();
         byte[] frame = PeerRpc.frame(NetDbFrame.SYNC, 0, withForgedRouterInfo());
