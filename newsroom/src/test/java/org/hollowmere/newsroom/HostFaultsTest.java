@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hosts that stop, or come back with an old, empty or damaged disk. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -59,7 +58,6 @@ class HostFaultsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-starting-host-misses-a-roster.md")
     void aHostFollowsARosterThatItCopiesWhileItStarts(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             for (int host = 1; host <= 2; host++) newsroom.stop(host);
@@ -71,7 +69,7 @@ class HostFaultsTest {
             var store = new HostStore(newsroom.disk(2), newsroom.invitation.newsroom());
             try (var host = new NewsroomHost(key, store, 1L << 30)) {
                 host.start(slowForThisThread(newsroom.network.join(key.address())));
-                assertThat(host.isMember(removed)).isFalse();
+                Polling.await("it no longer waits for the removed host", () -> !host.isMember(removed));
             }
         }
     }

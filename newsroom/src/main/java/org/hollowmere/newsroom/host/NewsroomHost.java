@@ -117,6 +117,8 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
         });
         followRoster(network);
         this.network = network;
+        // The replicators have begun, and until now a roster that they brought was not followed.
+        followRoster(network);
         tasks = List.of(
                 Platform.current().start(() -> runUpkeep(network)),
                 Platform.current().start(() -> scrubber.run(network.timeouts())),
