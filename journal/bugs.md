@@ -202,6 +202,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A desk showed a guessed order of tips as though it were known](bug-guessed-order-shown-as-known.md) | new |
 | [The guide's steps for moving three hosts needed six](bug-guide-exceeds-host-limit.md) | new |
 | [Guides and packages did not do what they said](bug-guides-and-packages.md) | J2, J3, J5, J7 |
+| [A SAM client that shut its output and read late lost commands](bug-half-closed-sam-client-loses-replies.md) | new |
 | [One visitor could close a site, and a site could hold its visitor](bug-half-closed-streams.md) | H1 |
 | [A half-closed upload to a slow but steady reader was reset after five minutes](bug-half-closed-upload-reset.md) | new |
 | [A mailbox that looked at its backup while that was being copied stayed offline](bug-half-copied-mailbox-stays-offline.md) | new |
@@ -285,6 +286,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [One address could take a router's thread, its cookies or a floodfill's requests](bug-one-address-spends-shared-work.md) | new |
 | [One contact card chose a newcomer's floodfills](bug-one-contact-card.md) | V3, F8 |
 | [One hostile host of three could keep every letter at one copy](bug-one-host-spoils-the-count.md) | new |
+| [One subnet could use up a router's signature checks](bug-one-subnet-spends-all-checks.md) | new |
 | [One wrong bit locked a whole desk, and a damaged backup was accepted](bug-one-wrong-bit.md) | J1 |
 | [An only host was believed after 90 s, whatever its disk](bug-only-host-believed.md) | new |
 | [A host that began alone was believed with an empty disk](bug-only-host-with-empty-disk.md) | new |
@@ -385,6 +387,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A stand-in could be the far end of an open tunnel](bug-stand-in-as-far-end.md) | new |
 | [Simulated routers found stamps twice as fast as real ones](bug-stand-in-stamps-too-easy.md) | new |
 | [A floodfill, or a failed line, made an unlisted router dial strangers](bug-stand-ins-unmask.md) | new |
+| [A host that copied a roster while it started went on waiting for a removed host](bug-starting-host-misses-a-roster.md) | new |
 | [Reading a router's status changed what it did](bug-status-changes-the-run.md) | Q4 |
 | [A draft that was typed without a pause was not kept](bug-steady-typing-unsaved.md) | new |
 | [`publish` hid stored mail with a step that had been signed after a wrong date](bug-step-forgets-retention.md) | new |
