@@ -50,6 +50,40 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 460ea61b | router, the 18 default plans | 10401 | R30 |
 | 6748fa95 | newsroom | 10402 | none |
 | 6748fa95 | router: `mail`, `manners`, `full-disk` | 10403 | none |
+| 1e7b7c09 | router, the 18 default plans | 11101 | R30 |
+| 1e7b7c09 | newsroom | 11102 | none |
+| 1e7b7c09 | router, the other plans but `one-core` | 11103 to 11106 | R30, R41 |
+| 6c279b24 | newsroom | 11202 | T17, T18 |
+| 6c279b24 | router: `unlisted` | 11203 | R30 |
+| ab9db456 | router, the 18 default plans | 11301 | R30, R45 |
+| ab9db456 | newsroom | 11302 | T17 |
+
+## 1e7b7c09 to 8c9aa13d, 2027-01-06
+
+The last whole checks, seeds 11301 and 11302, were of ab9db456. Neither was void. They broke three rows:
+
+- **R30**, in seven plans, after a mailbox was given an old or empty disk. [It has one copy](bug-mailbox-one-copy.md).
+- **R45**, in `surge`: 88 of 2,799 ordinary messages failed, where one in 100 may. Every failure was explicit. One router sent 84 of them, on seven streams whose first failed message was sent in the surge's first 26 s. Two of those streams timed out, and five had `no_capacity`.
+  **[The cause was not established](bug-seen-once.md).** The checker stalled for under 1 s. The row was kept at 1e7b7c09, and pacing and the order of streams have changed since, but one run of each does not show that they are to blame.
+- **T17**, in `load3`: after a partition of 20 s, [a desk found no safe way](bug-partition-stops-a-desk.md) at all of its last seven calls.
+
+The slowest restart took 34.8 s in `two-cores`, and 13.5 s in any other plan. The newsroom's loads confirmed 26 tips, 10 replies and 4 deletions, under 19 faults.
+Beside them, [`verify/newsroom/run`](../verify/newsroom/README.md) kept every rule with three hosts and seed 11303, in 34 tips and 15 replies under 12 faults of hosts. Six of its 27 rules had no case. [Power cuts](#power-cuts) lost nothing.
+These ran at once, on eight, ten and five cores, at a machine load of up to 217, and 129 on average.
+
+The earlier runs broke R30 too, and these:
+
+- **T17**, on seed 11202, by the same bug. It is new since 1e7b7c09. With one partition and no other fault, five of eight desks were refused afterwards, and none of eight desks of 1e7b7c09 beside them.
+- **T18**, once, on seed 11202: [a `tip send` was still trying after 300 s](bug-send-outlasts-its-limit.md). Its cause was found by reading, and six more sources under a partition did not show it. Seed 11302 kept the row, but nothing was mended.
+- **R41**, at 1e7b7c09. A restart took 80 s in `isolated`, and 117 s in `half-nat`. That looks like [the want of any route](bug-no-route-at-all.md), and was not traced.
+
+Seeds 11101 to 11203 had eight cores, which they shared with other small networks, at a load of up to 135. At 1e7b7c09 the slowest restart of the default plans took 26.7 s. In `hot-key` all 1,440 lookups were answered, and the eight busiest floodfills served 21% of the requests.
+The newsroom's loads were thin on seed 11102: 20 tips, 7 replies and no deletion, under 19 faults. On seed 11202 they confirmed 30, 8 and 4, under 19.
+At 1e7b7c09, separate scripts broke R8, R11 and R26, by three bugs that no plan provokes. All are fixed: [acknowledgements on a full disk](bug-acks-on-a-full-disk.md), [a reply's id](bug-reply-changes-the-id.md) and [a late batch](bug-late-batch-outlives-an-error.md).
+
+**Not run** on ab9db456 or later: `isolated` and `half-nat`, which would be expected to break R41 again, `hot-key` (R37), `unlisted`, `all-clocks`, `crowd`, `suspend-all`, `long-cut`, `long-partition`, `narrow`, `twin`, `mtu`, `calm`, and `verify/newsroom/run --scripted`. `one-core`, which has broken R42, was run on none of these commits.
+
+**Changes to the product since.** After ab9db456 the router changed in [how subnets share a floodfill's checks](bug-one-subnet-spends-all-checks.md), and the newsroom in [a host's start](bug-starting-host-misses-a-roster.md). 8c9aa13d has both, and **neither checker was run whole on it**.
 
 ## ecfcc2d8 to 6748fa95, 2027-01-06
 
@@ -189,5 +223,11 @@ Neither check cut a real machine's power. Each shut an ext4 image down without f
 | 28d972bc | its control, with syncing disabled | 19 | 29,917 | 28,957 | 0 |
 | 7fcf2c88 | a newsroom's hosts (T55), with `verify/powercut/newsroom` | 12 | 17 | 0 | 0 |
 | 7fcf2c88 | its control | 2 | 4 | 2 | 0 |
+| 1e7b7c09 | a mailbox, by a separate script with a reader that acknowledged, I/O errors and full disks. No control | 14 | 21,395 | 0 | 0 |
+| 1e7b7c09 | a newsroom's hosts. No control | 8 | 13 | 0 | 0 |
+| ab9db456 | a mailbox, with `verify/powercut/run` | 13 | 31,722 | 0 | 0 |
+| 6c279b24 | its control | 4 | 25,454 | 25,422 | 0 |
+| ab9db456 | a newsroom's hosts | 12 | 18 | 0 | 0 |
+| ab9db456 | its control | 3 | 7 | 4 | 0 |
 
-The mailbox's cuts caught 584 messages on their way. Nobody read or acknowledged mail during them.
+The mailbox's cuts caught 584 messages on their way at 28d972bc, and 412 at ab9db456. Nobody read or acknowledged mail during those.
