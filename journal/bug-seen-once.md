@@ -11,7 +11,7 @@ Four runs once showed failures or long waits that nobody has explained. None of 
 | [4.1% of an `everyday` failed](real-processes-after-15ca741.md) with no fault | **Open.** The same command and seed in the simulator failed none of 13,436. Not run again on its 120 real processes |
 | [A worst minute of 17 s](busy-machine.md) | **Open.** Not run again |
 | [`outage` 812 went from 58 failures to 537](scenarios-after-15ca741.md) | **Open.** Not run again |
-| [3% of ordinary messages failed in a `surge`](promise-checks.md), against R45, at ab9db456 with seed 11301 | **Open.** All failed explicitly, and 84 of the 88 came from one router. The machine's load was up to 217. [Pacing](bug-restart-among-overloaded-relays.md) and [the order of streams](bug-new-streams-starve-older.md) had just changed, and may be the cause. Not run again |
+| [3% of ordinary messages failed in a `surge`](promise-checks.md), against R45, at ab9db456 with seed 11301 | **Open.** All failed explicitly, and 84 of the 88 came from one router. The machine's load was up to 217. [Pacing](bug-restart-among-overloaded-relays.md) and [the order of streams](bug-new-streams-starve-older.md) had just changed, and may be the cause. Another seed kept the row |
 | [Receipts never came](small-network-on-real-processes.md) for over 100 s | Not seen again. `verify/audit/small --quick`, seeds 116 and 119 in both modes, kept every rule and failed none of 2,335. Two mended bugs look the same from outside |
 | [21 failures in one `unsteady`](smaller-receipts.md), all `no_capacity` | Reproduced in kind. That command in the simulator, on three commits, refused 0, 25, 0 and 22 of 52,546 with `no_capacity`, failed none otherwise, and broke no promise. Relays there refuse over half of all builds. A later run was traced: its 25 were the messages of five new streams, on two destinations. `StreamBacklog` refused them after 4 to 30 s, as it is meant to when half of the tunnels have a queue. But a destination that seldom opens streams takes any request for a surge, and these were held to one stream in 12 to 83 s |
 | [Memory rose by 1 MB an hour](quiet-links-and-quick-acks.md) | Explained, below |

@@ -57,6 +57,8 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 6c279b24 | router: `unlisted` | 11203 | R30 |
 | ab9db456 | router, the 18 default plans | 11301 | R30, R45 |
 | ab9db456 | newsroom | 11302 | T17 |
+| 8c9aa13d | router: `surge`, `dead-bootstrap`, `mail` | 11306 | R30 |
+| 8c9aa13d | newsroom: `hostile`, and `load2` for 90 s | 11304 | none |
 
 ## 1e7b7c09 to 8c9aa13d, 2027-01-06
 
@@ -68,7 +70,7 @@ The last whole checks, seeds 11301 and 11302, were of ab9db456. Neither was void
 - **T17**, in `load3`: after a partition of 20 s, [a desk found no safe way](bug-partition-stops-a-desk.md) at all of its last seven calls.
 
 The slowest restart took 34.8 s in `two-cores`, and 13.5 s in any other plan. The newsroom's loads confirmed 26 tips, 10 replies and 4 deletions, under 19 faults.
-Beside them, [`verify/newsroom/run`](../verify/newsroom/README.md) kept every rule with three hosts and seed 11303, in 34 tips and 15 replies under 12 faults of hosts. Six of its 27 rules had no case. [Power cuts](#power-cuts) lost nothing.
+Beside them, [`verify/newsroom/run`](../verify/newsroom/README.md) kept every rule with three hosts and seed 11303, in 34 tips and 15 replies under 13 faults of hosts. Six of its 27 rules had no case. [Power cuts](#power-cuts) lost nothing.
 These ran at once, on eight, ten and five cores, at a machine load of up to 217, and 129 on average.
 
 The earlier runs broke R30 too, and these:
@@ -83,7 +85,7 @@ At 1e7b7c09, separate scripts broke R8, R11 and R26, by three bugs that no plan 
 
 **Not run** on ab9db456 or later: `isolated` and `half-nat`, which would be expected to break R41 again, `hot-key` (R37), `unlisted`, `all-clocks`, `crowd`, `suspend-all`, `long-cut`, `long-partition`, `narrow`, `twin`, `mtu`, `calm`, and `verify/newsroom/run --scripted`. `one-core`, which has broken R42, was run on none of these commits.
 
-**Changes to the product since.** After ab9db456 the router changed in [how subnets share a floodfill's checks](bug-one-subnet-spends-all-checks.md), and the newsroom in [a host's start](bug-starting-host-misses-a-roster.md). 8c9aa13d has both, and **neither checker was run whole on it**.
+**Changes to the product since.** After ab9db456 the router changed in [how subnets share a floodfill's checks](bug-one-subnet-spends-all-checks.md), and the newsroom in [a host's start](bug-starting-host-misses-a-roster.md). 8c9aa13d has both, and **neither checker was run whole on it**. Its short runs broke only R30, and eight power cuts of its hosts lost none of 14 tips. Its `surge` kept R45, but nothing was mended for that, so both results stand.
 
 ## ecfcc2d8 to 6748fa95, 2027-01-06
 
