@@ -1,7 +1,6 @@
 package org.hollowmere.newsroom;
 
 import java.io.IOException;
-import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -31,7 +30,6 @@ import org.hollowmere.node.UdpSocket;
 final class LoopbackRelays implements AutoCloseable {
     private static final int UP_KBIT = 10_000;
 
-    private final Crypto crypto = new SodiumCrypto();
     private final List<RouterInfo> cards = new ArrayList<>();
     private final List<RouterLoop> loops = new ArrayList<>();
 
@@ -40,11 +38,10 @@ final class LoopbackRelays implements AutoCloseable {
         var sockets = new ArrayList<UdpSocket>();
         var seeds = new ArrayList<Seed>();
         for (int i = 0; i < count; i++) {
-            InetSocketAddress address = freePortAt("127.0.0." + (i + 2));
-            Endpoint endpoint = UdpSocket.endpointOf(address);
-            sockets.add(UdpSocket.bind(address));
+            sockets.add(UdpSocket.bind(new InetSocketAddress("127.0.0." + (i + 2), 0)));
+            Endpoint endpoint = UdpSocket.endpointOf(sockets.getLast().address());
             seeds.add(Seed.generate(new SecureRandom()));
-            cards.add(RouterInfo.introduction(seeds.getLast(), endpoint, crypto));
+            cards.add(RouterInfo.introduction(seeds.getLast(), endpoint, new SodiumCrypto()));
         }
         for (int i = 0; i < count; i++)
             start(sockets.get(i), seeds.get(i), cards.get(i).contact().endpoint());
@@ -70,17 +67,12 @@ final class LoopbackRelays implements AutoCloseable {
         loops.forEach(loop -> loop.stopped().join());
     }
 
-    private static InetSocketAddress freePortAt(String host) throws IOException {
-        try (var socket = new DatagramSocket(new InetSocketAddress(host, 0))) {
-            return new InetSocketAddress(host, socket.getLocalPort());
-        }
-    }
-
     private boolean knowsAll(RouterStatus status) {
         return status.knownFloodfills() == cards.size() && status.clockSynchronised();
     }
 
     private void start(UdpSocket socket, Seed seed, Endpoint endpoint) throws IOException {
+        Crypto crypto = new SodiumCrypto(); // It belongs to one thread.
         var config = new RouterConfig(
                 endpoint, Internet.TESTNET, FloodfillPolicy.ALWAYS, UP_KBIT, RouterConfig.DEFAULT_MAX_TUNNELS);
         var loop = new RouterLoop(

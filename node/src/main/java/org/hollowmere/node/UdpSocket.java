@@ -77,6 +77,11 @@ public final class UdpSocket implements PacketSink, Closeable {
         }
     }
 
+    /** With the port that the system chose, if it was bound to port 0. */
+    public InetSocketAddress address() throws IOException {
+        return (InetSocketAddress) channel.getLocalAddress();
+    }
+
     public static Endpoint endpointOf(InetSocketAddress address) {
         return Endpoint.of(address.getAddress().getAddress(), address.getPort());
     }
@@ -129,7 +134,7 @@ public final class UdpSocket implements PacketSink, Closeable {
 
     /** Switches to batched system calls. False if they are not available. */
     boolean startBatching() throws IOException {
-        var own = (InetSocketAddress) channel.getLocalAddress();
+        InetSocketAddress own = address();
         if (CAN_BATCH) batches = Batches.of(endpointOf(own), own.getAddress() instanceof Inet4Address, () -> unsent++);
         if (batches == null) return false;
         deferred = DeferredSocket.beside(channel, batches, open(own));
