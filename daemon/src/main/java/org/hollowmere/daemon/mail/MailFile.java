@@ -22,6 +22,9 @@ final class MailFile {
     private static final String NEEDS_ROOM = "Check that the disk has free space.";
     private static final long FIRST_VERSION = 1;
     private static final long CHECKED_KEYS_VERSION = 2;
+    /** Added to the version. An earlier program would confirm such a batch by its keys, and this one would then delete it. */
+    private static final long UNCONFIRMED_BATCH = 1 << 8;
+
     private static final String[] SCHEMA = {
         // AUTOINCREMENT, because a reader's cursor is an id, and it would skip a message with a reused id.
         """
@@ -74,6 +77,14 @@ final class MailFile {
     /** With each new key. An earlier program would not know it, and would store its message again, so it must keep out. */
     static void markCheckedKeys(Connection database) throws SQLException {
         execute(database, "PRAGMA user_version = " + CHECKED_KEYS_VERSION);
+    }
+
+    static boolean hasUnconfirmedBatch(Connection database) throws SQLException {
+        return Long.parseLong(ask(database, "PRAGMA user_version")) != version(database);
+    }
+
+    static void markUnconfirmedBatch(Connection database, boolean hasOne) throws SQLException {
+        execute(database, "PRAGMA user_version = " + (version(database) + (hasOne ? UNCONFIRMED_BATCH : 0)));
     }
 
     static SQLException damage(String what) {
@@ -138,7 +149,7 @@ final class MailFile {
      */
     private static void check(Path file) throws SQLException, Problem {
         try (Connection database = connect(file, Files.exists(logOf(file)) ? "?mode=ro" : "")) {
-            long version = Long.parseLong(ask(database, "PRAGMA user_version"));
+            long version = version(database);
             if (version < FIRST_VERSION) throw damage("it is not a mailbox");
             if (version > CHECKED_KEYS_VERSION) {
                 throw new Problem(
@@ -147,6 +158,10 @@ final class MailFile {
             }
             if (!ask(database, "PRAGMA quick_check(1)").equals("ok")) throw damage("it fails SQLite's check");
         }
+    }
+
+    private static long version(Connection database) throws SQLException {
+        return Long.parseLong(ask(database, "PRAGMA user_version")) & ~UNCONFIRMED_BATCH;
     }
 
     /** The check visits the keys' pages in random order, which takes many times as long if each comes from the disk. */

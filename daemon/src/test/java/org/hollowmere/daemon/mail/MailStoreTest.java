@@ -40,6 +40,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MailStoreTest {
@@ -330,17 +332,89 @@ class MailStoreTest {
         assertThatThrownBy(() -> store.store(lateBatch(10), 0)).hasMessageContaining("the disk fails");
         reopen();
 
-        store(keyed(3, "kept with its key"), keyed(5, "undone with its key"));
-        assertThat(texts()).containsExactly("late 0", "late 1", "late 2", "late 3", "undone with its key");
+        assertThat(askFile("SELECT group_concat(seq) FROM letters")).isEqualTo("0,1,2,3");
+        assertThat(askFile("SELECT count(*) FROM keys")).isEqualTo("4");
+        changeFile("DROP TRIGGER broken");
+        store(keyed(3, "undone after the restart"), keyed(5, "undone before it"));
+        assertThat(texts()).containsExactly("undone after the restart", "undone before it");
     }
 
     @Test
-    @ExpectedToFail("On the disk, a sync that ended late looks like one that was confirmed")
     void norIsItShownAfterACrash() throws Exception {
         storeLateAndFailToUndo();
         reopen();
 
         assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void aCrashBetweenThePhasesTakesBackThatBatchWithItsKeysAndNoOther() throws Exception {
+        store(keyed(1, "confirmed"));
+        crashAfterTheFirstPhase();
+
+        assertThat(store(keyed(1, "known"), keyed(2, "sent again"))).containsOnly(SAFE);
+        reopen();
+        assertThat(texts()).containsExactly("confirmed", "sent again");
+        assertThat(store.continuity().restored()).isFalse();
+    }
+
+    @Test
+    void anEarlierProgramIsKeptFromAnUnconfirmedBatch() throws Exception {
+        crashAfterTheFirstPhase();
+        assertThat(Long.parseLong(askFile("PRAGMA user_version"))).isGreaterThan(2);
+
+        store.retractUnconfirmed();
+        assertThat(askFile("PRAGMA user_version")).isEqualTo("2");
+    }
+
+    @Test
+    void noAckReachesAnUnconfirmedBatch() throws Exception {
+        crashAfterTheFirstPhase();
+        remove(List.of(new Ack("k", 99)), store.newestId());
+        reopen();
+
+        store(keyed(2, "sent again"));
+        assertThat(texts()).containsExactly("sent again");
+    }
+
+    @Test
+    void aBatchIsUndoneIfItsSecondPhaseEndsLate() throws Exception {
+        var readings = new AtomicLong();
+
+        assertThat(store(withClock(keyed(1, "late"), () -> readings.incrementAndGet() > 2 ? 2 * MINUTE : 0)))
+                .containsExactly(LATE);
+        reopen();
+        assertThat(texts()).isEmpty();
+    }
+
+    @Test
+    void aBatchWhoseSecondPhaseFailsIsNotConfirmedByItsKey() throws Exception {
+        store(stored("a", 0, "earlier"));
+        FullDisk.limitEachTransaction(file, "unconfirmed", 0);
+        assertThatThrownBy(() -> store(keyed(1, "refused"))).hasMessageContaining("full");
+        FullDisk.liftLimit(file);
+
+        assertThat(store(keyed(1, "sent again"))).containsExactly(SAFE);
+        reopen();
+        assertThat(texts()).containsExactly("earlier", "sent again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PRAGMA user_version = 257",
+                "DROP TABLE unconfirmed; PRAGMA user_version = 257",
+                "INSERT INTO unconfirmed VALUES (2, x'')",
+                "INSERT INTO unconfirmed VALUES (1, x''); PRAGMA user_version = 257"
+            })
+    void aFalseRecordOfAnUnconfirmedBatchDeletesNoMail(String damage) throws Exception {
+        store(stored("a", 0, "one"), stored("a", 1, "two"));
+        changeFile(damage.split("; "));
+        reopen();
+        crashAfterTheFirstPhase();
+
+        store(stored("b", 0, "three"));
+        assertThat(texts()).containsExactly("one", "two", "three");
     }
 
     @Test
@@ -654,6 +728,23 @@ class MailStoreTest {
         var freezesAfterOneReading = new AtomicLong();
         Arrival late = withClock(keyed(1, "late"), () -> freezesAfterOneReading.getAndAdd(2 * MINUTE));
         assertThatThrownBy(() -> store(late)).hasMessageContaining("full");
+    }
+
+    /** The clock is read once as the message is written, and next between the phases. */
+    private void crashAfterTheFirstPhase() throws Exception {
+        var readings = new AtomicLong();
+        Arrival last = withClock(keyed(2, "unconfirmed"), () -> {
+            if (readings.incrementAndGet() > 1) throw new IllegalStateException("killed");
+            return 0;
+        });
+        assertThatThrownBy(() -> store(stored("u", 0, "unconfirmed"), last)).hasMessage("killed");
+        reopen();
+    }
+
+    private void changeFile(String... commands) throws SQLException {
+        try (var other = DriverManager.getConnection("jdbc:sqlite:" + file.toUri())) {
+            MailFile.execute(other, commands);
+        }
     }
 
     private void remove(List<Ack> acks, long shownUpTo) throws SQLException {
