@@ -111,6 +111,7 @@ public final class Database implements Closeable {
     /** A new file appears whole or not at all, so an empty or foreign one is damage, and is left as it is. */
     public static Database open(Path file, int version, List<String> schema) throws IOException {
         Path journal = RollbackJournal.of(file);
+        MendedCopy.resume(file);
         if (Files.notExists(file)) {
             Files.deleteIfExists(journal);
             Platform.current().disk().publish(draft(file, version, schema, _ -> {}), file);
@@ -126,6 +127,7 @@ public final class Database implements Closeable {
             if (found != version) throw new OtherVersion();
             for (String setting : SETTINGS) database.execute(setting);
             database.scrub();
+            erase(MendedCopy.of(file.toRealPath())); // Only now, since beside a file that fails it may be all there is.
             return database;
         } catch (IOException e) {
             database.close();
@@ -138,6 +140,7 @@ public final class Database implements Closeable {
      * it is. It is then overwritten, since what is deleted later must not survive in its blocks.
      */
     public static void replace(Path name, int version, List<String> schema, Contents contents) throws IOException {
+        MendedCopy.resume(name);
         Path file = name.toRealPath();
         Path journal = RollbackJournal.of(file);
         if (RollbackJournal.isHot(journal)) throw new IOException("a change to it is half done");
@@ -150,9 +153,13 @@ public final class Database implements Closeable {
                     overwrite(copies, journal);
                 }
             }
-            if (!hasOtherName) keepUntilErased(file);
-            Platform.current().disk().publish(draft, file);
-            if (!hasOtherName) Interrupts.deferDuring(() -> overwrite(old, file));
+            erase(MendedCopy.of(file));
+            if (hasOtherName || keepUntilErased(file)) {
+                Platform.current().disk().publish(draft, file);
+                if (!hasOtherName) Interrupts.deferDuring(() -> overwrite(old, file));
+            } else {
+                MendedCopy.replace(draft, file);
+            }
             Files.deleteIfExists(replacedOf(file));
         } finally {
             eraseDraft(file);
@@ -283,11 +290,12 @@ public final class Database implements Closeable {
     }
 
     /** A second name keeps a kill from freeing the file's blocks before they have been overwritten. */
-    private static void keepUntilErased(Path file) {
+    private static boolean keepUntilErased(Path file) {
         try {
             Files.createLink(replacedOf(file), file);
+            return true;
         } catch (IOException | UnsupportedOperationException _) {
-            // Some file systems have no links, which must not keep a file from being mended.
+            return false; // Some file systems have no links.
         }
     }
 
@@ -361,7 +369,7 @@ public final class Database implements Closeable {
         }
     }
 
-    private static void overwrite(FileChannel channel, Path file) throws IOException {
+    static void overwrite(FileChannel channel, Path file) throws IOException {
         long size = channel.size();
         while (channel.position() < size)
             channel.write(ByteBuffer.allocate((int) Math.min(ZEROS, size - channel.position())));

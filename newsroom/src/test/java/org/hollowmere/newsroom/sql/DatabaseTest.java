@@ -13,13 +13,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.hollowmere.newsroom.platform.Disk;
 import org.hollowmere.newsroom.platform.Platform;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DatabaseTest {
     @Test
@@ -94,10 +96,93 @@ class DatabaseTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-killed-salvage-without-links.md")
     void soItIsOnADiskThatRefusesHardLinks(@TempDir Path root) throws Exception {
         // A link is refused if its name is taken.
         killAReplacement(root, true, _ -> Files.createFile(root.resolve("running/a.db.scratch-for-salvage")));
+    }
+
+    /** The steps are the rename of the draft, the syncs of the mark and of the zeros, and the last rename. */
+    @ParameterizedTest
+    @CsvSource({"1, old", "2, new", "3, new", "4, new"})
+    void withoutHardLinksAKillAtAnyStepLeavesOneWholeDatabase(int step, String table, @TempDir Path folder)
+            throws Exception {
+        Path file = folder.resolve("a.db");
+        Database.open(file, 1, List.of("CREATE TABLE old (value)")).close();
+        try (var blocks = Files.newInputStream(file)) {
+            killWithoutLinksBefore(step, file);
+
+            assertThat(tablesOf(file)).containsExactly(table);
+            assertThat(new String(blocks.readAllBytes(), StandardCharsets.ISO_8859_1).contains("CREATE TABLE old"))
+                    .isEqualTo(table.equals("old"));
+            assertThat(folder.toFile().list()).isSubsetOf("a.db", "a.db-journal");
+        }
+    }
+
+    @Test
+    void aBackupThatWasPutInPlaceAfterSuchAKillIsKept(@TempDir Path folder) throws Exception {
+        Path file = folder.resolve("a.db");
+        Database.open(file, 1, List.of("CREATE TABLE old (value)")).close();
+        byte[] backup = Files.readAllBytes(file);
+        killWithoutLinksBefore(4, file);
+        Files.write(file, backup);
+
+        assertThat(tablesOf(file)).containsExactly("old");
+        assertThat(MendedCopy.of(file)).doesNotExist();
+    }
+
+    @Test
+    void theMendedCopyIsFoundIfTheRenameHasLostTheOldName(@TempDir Path folder) throws Exception {
+        Path file = folder.resolve("a.db");
+        Database.open(file, 1, List.of()).close();
+        killWithoutLinksBefore(4, file);
+        Files.delete(file);
+
+        assertThat(tablesOf(file)).containsExactly("new");
+    }
+
+    /** A running host tries again without opening the file first. */
+    @Test
+    void theNextSalvageReadsTheMendedCopyAndNotTheZeros(@TempDir Path folder) throws Exception {
+        Path file = folder.resolve("a.db");
+        Database.open(file, 1, List.of()).close();
+        killWithoutLinksBefore(4, file);
+
+        Database.replace(
+                file,
+                1,
+                List.of(),
+                _ -> assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
+                        .contains("CREATE TABLE new"));
+    }
+
+    private static List<String> tablesOf(Path file) throws IOException {
+        try (Database database = Database.open(file, 1, List.of())) {
+            return database.query("SELECT name FROM sqlite_schema", row -> row.getString(1));
+        }
+    }
+
+    private static void killWithoutLinksBefore(int step, Path file) {
+        Platform real = Platform.current();
+        var steps = new AtomicInteger();
+        var kill = new CancellationException();
+        Disk disk = proxy(Disk.class, (_, method, arguments) -> {
+            boolean isStep =
+                    method.getName().equals("publish") || method.getName().equals("force");
+            if (isStep && steps.incrementAndGet() == step) throw kill;
+            return method.invoke(real.disk(), arguments);
+        });
+        Platform killing = proxy(
+                Platform.class,
+                (_, method, arguments) -> method.getName().equals("disk") ? disk : method.invoke(real, arguments));
+        assertThatThrownBy(() -> ScopedValue.where(Platform.SIMULATED, killing).call(() -> {
+                    Database.replace(
+                            file,
+                            1,
+                            List.of("CREATE TABLE new (value)"),
+                            _ -> Files.createFile(Path.of(file + ".scratch-for-salvage")));
+                    return true;
+                }))
+                .isSameAs(kill);
     }
 
     private static void killAReplacement(Path root, boolean renamed, Database.Contents contents) throws Exception {
@@ -108,7 +193,8 @@ class DatabaseTest {
         Platform real = Platform.current();
         // The files are taken away, so that nothing tidies them up after the kill.
         Disk disk = proxy(Disk.class, (_, method, arguments) -> {
-            if (!method.getName().equals("publish")) return method.invoke(real.disk(), arguments);
+            if (!method.getName().equals("publish") || !((Path) arguments[1]).endsWith("a.db"))
+                return method.invoke(real.disk(), arguments);
             if (renamed) method.invoke(real.disk(), arguments);
             try (var left = Files.list(folder)) {
                 for (Path each : left.toList()) Files.move(each, killed.resolve(each.getFileName()));
