@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.function.Predicate;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.hollowmere.core.crypto.Seed;
@@ -39,7 +40,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A desk that is lost, copied or damaged. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -453,22 +453,92 @@ class DeskRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-killed-backup-leaves-draft.md")
     void norDoesOneThatIsKilledOnceTheDeskHasBeenOpenedAgain(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
-            JournalistStore ada = newsroom.hire("Ada");
             Path stick = Files.createDirectory(root.resolve("stick"));
-            // No handler takes this, so nothing is tidied up, as after a kill.
-            var kill = new CancellationException();
-            assertThatThrownBy(() -> FaultyDisk.failingFor("publish", stick, kill, () -> {
-                        Backup.write(ada, stick.resolve("backup"));
-                        return true;
-                    }))
-                    .isSameAs(kill);
-            ada.close();
+            Path draft = killABackup(newsroom.hire("Ada"), stick);
 
-            newsroom.unlock(root.resolve("Ada"));
-            assertThat(stick).isEmptyDirectory();
+            try (var blocks = Files.newInputStream(draft)) {
+                assertThat(newsroom.unlock(root.resolve("Ada")).warnings().texts())
+                        .isEmpty();
+                assertThat(stick).isEmptyDirectory();
+                assertThat(blocks.readAllBytes()).containsOnly(0);
+            }
+        }
+    }
+
+    @Test
+    void aKilledBackupThatIsOutOfReachIsNamedUntilThatHasBeenShown(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Path stick = Files.createDirectory(root.resolve("a stick"));
+            Path draft = killABackup(newsroom.hire("Ada"), stick);
+            Files.move(stick, root.resolve("unplugged"));
+
+            newsroom.unlock(root.resolve("Ada")).close();
+            try (JournalistStore ada = newsroom.unlock(root.resolve("Ada"))) {
+                assertThat(ada.warnings().texts()).containsExactly(Text.of("warning_unfinished_backup", 1, draft));
+                ada.warnings().onShown(ada.warnings().texts());
+            }
+            assertThat(newsroom.unlock(root.resolve("Ada")).warnings().texts()).isEmpty();
+        }
+    }
+
+    @Test
+    void aDraftThatItsOwnerHasRenamedIsLeftAlone(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Path stick = Files.createDirectory(root.resolve("stick"));
+            Path draft = killABackup(newsroom.hire("Ada"), stick);
+            Path kept = Files.move(draft, stick.resolve("backup.draft"));
+            Files.createSymbolicLink(draft, kept);
+            byte[] bytes = Files.readAllBytes(kept);
+
+            Backup.write(newsroom.unlock(root.resolve("Ada")), stick.resolve("backup"));
+            assertThat(kept).hasBinaryContent(bytes);
+        }
+    }
+
+    @Test
+    void aStickThatIsPulledOutDuringABackupIsWarnedOf(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Path stick = Files.createDirectory(root.resolve("stick"));
+            try (JournalistStore ada = newsroom.hire("Ada")) {
+                Predicate<Object[]> pullOut = arguments -> ((Path) arguments[0]).startsWith(stick)
+                        && stick.toFile().renameTo(root.resolve("out").toFile());
+                assertThatThrownBy(() -> FaultyDisk.failingIf("publish", pullOut, new IOException("gone"), () -> {
+                            Backup.write(ada, stick.resolve("backup"));
+                            return true;
+                        }))
+                        .isInstanceOf(Problem.class);
+            }
+            assertThat(newsroom.unlock(root.resolve("Ada")).warnings().texts())
+                    .singleElement()
+                    .asString()
+                    .contains(stick.toString());
+        }
+    }
+
+    @Test
+    void aBackupThatIsFinishedLeavesNoWarning(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            try (JournalistStore ada = newsroom.hire("Ada")) {
+                Backup.write(ada, root.resolve("backup"));
+            }
+            assertThat(newsroom.unlock(root.resolve("Ada")).warnings().texts()).isEmpty();
+        }
+    }
+
+    /** Returns the file that it leaves. */
+    private static Path killABackup(JournalistStore desk, Path stick) throws Exception {
+        // No handler takes this, so nothing is tidied up, as after a kill.
+        var kill = new CancellationException();
+        assertThatThrownBy(() -> FaultyDisk.failingFor("publish", stick, kill, () -> {
+                    Backup.write(desk, stick.resolve("backup"));
+                    return true;
+                }))
+                .isSameAs(kill);
+        desk.close();
+        try (var left = Files.list(stick)) {
+            return left.findFirst().orElseThrow();
         }
     }
 

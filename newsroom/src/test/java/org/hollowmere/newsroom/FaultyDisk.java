@@ -32,7 +32,7 @@ public final class FaultyDisk {
                 name, arguments -> arguments[0] instanceof Path file && file.startsWith(folder), failure, action);
     }
 
-    private static <T> T failingIf(
+    static <T> T failingIf(
             String name, Predicate<Object[]> fails, Exception failure, ScopedValue.CallableOp<T, Exception> action)
             throws Exception {
         Platform real = Platform.current();

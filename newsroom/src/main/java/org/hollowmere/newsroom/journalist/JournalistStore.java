@@ -92,6 +92,7 @@ public final class JournalistStore implements AutoCloseable {
             }
             opened.push(vault);
             var desk = new JournalistStore(folder, opened.getLast(), vault);
+            BackupDraft.eraseLeftover(desk);
             opened.clear();
             return desk;
         } catch (IOException e) {

@@ -28,7 +28,8 @@ public final class StoredWarnings {
         NEVER_CONFIRMED,
         REPLY_NOT_KEPT,
         FILES_LOST,
-        FILES_DAMAGED
+        FILES_DAMAGED,
+        UNFINISHED_BACKUP
     }
 
     private record Warning(Topic topic, int times, String detail) {

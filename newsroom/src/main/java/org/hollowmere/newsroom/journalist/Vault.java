@@ -46,6 +46,7 @@ final class Vault implements Closeable {
     private static final Argon2id STRETCH = new Argon2id(3, 256);
     private static final int NONCE = 32;
     private static final int PAGE = 16;
+    private static final String NOTE = "note";
 
     enum Kind {
         PROFILE,
@@ -177,6 +178,19 @@ final class Vault implements Closeable {
         } catch (Malformed e) {
             throw new IOException("a record is of an unknown form", e);
         }
+    }
+
+    /** Encrypts what is kept outside the vault, as a record of a kind of its own. */
+    synchronized byte[] sealNote(byte[] text) {
+        byte[] nonce = Bytes.random(random, NONCE);
+        return new WireWriter()
+                .bytes(nonce)
+                .bytes(encrypt(recordKey(key, NOTE, tag(null), nonce), text))
+                .toBytes();
+    }
+
+    Optional<byte[]> openNote(byte[] sealed) {
+        return tryDecrypt(key, NOTE, new Row(tag(null), sealed));
     }
 
     /** The visitor may change the vault. */
