@@ -26,6 +26,9 @@ final class ApiConnection implements LongLines.Connection {
     /** While a connection is not read, only a write shows that its application has gone. */
     private static final long KEEPALIVE_MILLIS = 250;
 
+    /** Two fill the buffer, and the third meets the end. */
+    private static final int READS_AHEAD = 3;
+
     private final SocketChannel channel;
     private final RouterLoop loop;
     private final ByteBuffer scratch;
@@ -54,7 +57,8 @@ final class ApiConnection implements LongLines.Connection {
         this.onClosed = onClosed;
         this.longLines = longLines;
         outputQueue = new OutputQueue(services.arrivals(), this::scheduleIo);
-        session = new ApiSession(services, outputQueue, waitingSends, this::scheduleIo, this::hangUp);
+        session = new ApiSession(
+                services, outputQueue, waitingSends, this::scheduleIo, this::hangUp, this::hasInputEnded);
         keepalive = loop.timer(() -> outputQueue.add(Json.object("event", "keepalive")));
         key = loop.register(channel, SelectionKey.OP_READ, this::onReady);
     }
@@ -105,6 +109,18 @@ final class ApiConnection implements LongLines.Connection {
             longLines.release(this);
         }
         return false;
+    }
+
+    /** Reads ahead of the requests that wait, though no further than it would without a turn for long lines. */
+    private boolean hasInputEnded() {
+        try {
+            for (int i = 0; i < READS_AHEAD && !lines.isInLongLine(); i++) {
+                if (!lines.fill(channel)) return true;
+            }
+            return false;
+        } catch (IOException _) {
+            return true;
+        }
     }
 
     @Override

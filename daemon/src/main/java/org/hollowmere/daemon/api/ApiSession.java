@@ -3,6 +3,7 @@ package org.hollowmere.daemon.api;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.router.Destination;
@@ -24,6 +25,7 @@ final class ApiSession {
     private final OutputQueue outputQueue;
     private final Runnable onUnblocked;
     private final Runnable hangUp;
+    private final BooleanSupplier hasInputEnded;
     private final LabelledStreams labelledStreams;
     private final LookupAndPing lookupAndPing;
     private @Nullable PendingOpen pendingOpen;
@@ -31,11 +33,18 @@ final class ApiSession {
     private Sites.@Nullable Offer offer;
     private boolean readingLabels;
 
-    ApiSession(Services services, OutputQueue outputQueue, Budget waitingSends, Runnable onUnblocked, Runnable hangUp) {
+    ApiSession(
+            Services services,
+            OutputQueue outputQueue,
+            Budget waitingSends,
+            Runnable onUnblocked,
+            Runnable hangUp,
+            BooleanSupplier hasInputEnded) {
         this.services = services;
         this.outputQueue = outputQueue;
         this.onUnblocked = onUnblocked;
         this.hangUp = hangUp;
+        this.hasInputEnded = hasInputEnded;
         labelledStreams = new LabelledStreams(services.loop(), outputQueue, waitingSends);
         lookupAndPing = new LookupAndPing(services.loop());
     }
@@ -128,11 +137,7 @@ final class ApiSession {
         if (name == null) {
             bindDirect(attempt, Seed.generate(new SecureRandom()), publish);
         } else if (mailbox) {
-            services.mailboxes()
-                    .open(
-                            name,
-                            box -> bindMailbox(attempt, box, credit),
-                            failure -> attempt.fail(Rejection.of(failure)));
+            openMailbox(name, attempt, credit);
         } else {
             withKeysOf(name, attempt, keys -> bindDirect(attempt, keys, publish));
         }
@@ -197,6 +202,17 @@ final class ApiSession {
             attempt.fail(Rejection.of(e.reason()));
         }
         onUnblocked.run();
+    }
+
+    /** A reader that has left, or only shut its output, goes after the others that have waited for the mailbox to load. */
+    private void openMailbox(String name, PendingOpen attempt, long credit) {
+        Consumer<Exception> fail = failure -> attempt.fail(Rejection.of(failure));
+        Consumer<Mailbox> bind = mailbox -> bindMailbox(attempt, mailbox, credit);
+        Consumer<Mailbox> bindInTurn = mailbox -> {
+            if (attempt.isAnswered() || !hasInputEnded.getAsBoolean()) bind.accept(mailbox);
+            else services.loop().defer(() -> services.mailboxes().open(name, bind, fail));
+        };
+        services.mailboxes().open(name, bindInTurn, fail);
     }
 
     private void bindMailbox(PendingOpen attempt, Mailbox mailbox, long credit) {

@@ -144,7 +144,6 @@ class MailboxesTest {
     }
 
     @Test
-    @ExpectedToFail("A connection is not read while it waits, so the newest is taken to be still there")
     void norTheReaderThatCameBeforeIt() throws Exception {
         try (var first = new Wire(daemon.directory().root())) {
             try (var _ = holdUpTheLoader()) {
