@@ -1,12 +1,19 @@
-# A reader of a loading mailbox gets `in_use` if a later one came and left
+# A reader of a loading mailbox got `in_use` if a later one came and left
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: MailboxesTest
 
-**How it shows.** Found by the second reader of [the loader's cures](bug-small-mailbox-waits-for-large.md), on real processes. A reader waits while its mailbox is checked. A second asks for the same mailbox, and leaves.
-The first is then told that another application has the name open, which is untrue: two runs of two, and not without the second reader. No mail is touched, and the name is free again as soon as the second's end is seen. `norTheReaderThatCameBeforeIt` is expected to fail.
+**How it showed.** Found by the second reader of [the loader's cures](bug-small-mailbox-waits-for-large.md), on real processes. A reader waited while its mailbox was checked. A second asked for the same mailbox, and left.
+The first was then told that another application had the name open, which was untrue: two runs of two. No mail was touched.
 
-**Cause.** A connection is not read while it waits, so its end is not seen, and the newest request gets the mailbox. When the oldest got it, a reader that was restarted during the check was refused. That is likelier, so the rule stays.
+**Cause.** A connection is not read while it waits, so its end was not seen, and the newest request got the mailbox.
 
-**Not built.** A `keepalive` would show who has left, but would come before the reply to `open`, which a simple client takes the first line for. Reading the connection while it waits would end one that has only half-closed, before it hears why its `open` failed.
+**Fix.** When the mailbox is there, the connection is read ahead, by some 32 KiB at most. One whose input has ended goes after the others. It is not closed, so a client that has only shut its output still gets its reply, and the mailbox if nobody else wants it.
+One that has left more requests than that still has work for the mailbox, and keeps its turn.
+
+**An option that lost.** A `keepalive` would show who has left, but would come before the reply to `open`, which a simple client takes the first line for.
+
+**Test.** `norTheReaderThatCameBeforeIt` fails without the cure. It uses a whole daemon and its socket.
+
+**Cost.** Up to three more reads for each opening of a mailbox.

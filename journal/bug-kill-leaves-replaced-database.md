@@ -10,7 +10,7 @@
 
 **Fix.** The old file first gets a second name, which ends in `.scratch-for-salvage`. An opening that finds it overwrites it, unless it is still the file in use. `aFileIsOverwrittenAfterAKillOnlyIfItHadBeenReplaced` failed before.
 
-**Cost.** None. It needs hard links, so [the bug is open where there are none](bug-killed-salvage-without-links.md).
+**Cost.** None. It needs hard links, so [a disk without them has a cure of its own](bug-killed-salvage-without-links.md).
 
 **Attacked.** A second reader killed a real desk and a real host at the link, the rename, the first write of zeros, the unlink and three syncs of a salvage, for two kinds of damage. The desk was also killed while it erased the leftover, and had its link, rename and syncs refused.
 No tip was lost, and the old file was zeroed each time, unless the disk refused the zeros themselves. But [the second name was one that people choose](bug-set-aside-database-erased.md).

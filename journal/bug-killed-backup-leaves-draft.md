@@ -1,17 +1,27 @@
-# A backup that is killed leaves a copy of the desk, and nobody is told
+# A backup that was killed left a copy of the desk, and nobody was told
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: DeskRecoveryTest
 
-If `desk backup FILE` is killed, or the power fails, `FILE.draft` stays. With the passphrase it shows tips that are deleted later. Destroy it as you would an old backup.
+If `desk backup FILE` was killed, or the power failed, `FILE.draft` stayed. With the passphrase it showed tips that were deleted later.
 
-**How it showed.** Noted with [the cure for a backup that fails](bug-failed-backup-leaves-draft.md), and shown by a later reader on real processes, 2 times of 2, with a kill at the rename. The next command said nothing of it. `norDoesOneThatIsKilledOnceTheDeskHasBeenOpenedAgain` shows it.
+**How it showed.** Noted with [the cure for a backup that fails](bug-failed-backup-leaves-draft.md), and shown by a later reader on real processes, 2 times of 2, with a kill at the rename. The next command said nothing of it.
 
-**Cause.** Nothing runs after a kill, and the desk does not record where a backup was going. Only another backup under the same name removes the draft, and that does not overwrite it.
+**Cause.** Nothing runs after a kill, and the desk did not record where a backup was going.
 
-**Options.** None was built.
+**Fix.** The draft is now `FILE.NUMBER.unfinished-backup`, and an encrypted note in the desk's folder has its path before anything is written to it. The next unlock overwrites and removes it. If it is out of reach, as on a stick that has been pulled out, a stored warning names it.
 
-- The desk could record the path, and erase the file at its next opening. By then the stick may be absent or another, or the draft may be a whole backup that its owner relies on. Two earlier cures that erased by name [destroyed](bug-desk-erases-own-backups.md) [people's files](bug-set-aside-database-erased.md).
-- A stored warning could name the draft. It removes nothing, and must not keep a desk that cannot be written from being backed up.
-- A file that has no name until it is whole needs Linux's `O_TMPFILE`, which FAT lacks.
+Two earlier cures that erased by name [destroyed](bug-desk-erases-own-backups.md) [people's files](bug-set-aside-database-erased.md). Here the number is random, so another stick has no such file, and a draft that its owner has renamed is left alone.
+A removed desk's note can name only a file with that ending, and no link is followed.
+
+**Tests.** `norDoesOneThatIsKilledOnceTheDeskHasBeenOpenedAgain` and `aKilledBackupThatIsOutOfReachIsNamedUntilThatHasBeenShown` fail without the cure. The first now also wants zeros in the draft's blocks.
+
+**Rerun.** On real processes, with a kill at the rename, the next command erased the draft. With the folder moved away, it named the draft.
+
+**A first try** kept the path in the vault. A damaged vault takes no changes, and would have been backed up without it.
+
+**A sibling.** A stick that was pulled out during a backup kept its draft, unannounced. That now gives the same warning.
+
+**Cost.** A backup needs one more block on the desk's disk. A kill just after the rename, or a power cut soon after it, gives a warning of a file that is not there. Until the warning has been shown, earlier programs cannot open the desk.
+Nothing knows of a `FILE.draft` that an earlier program left.

@@ -1,21 +1,30 @@
-# A mailbox keeps a message that it stored too late, if it is killed before the undo
+# A mailbox kept a message that it had stored too late, if it was killed before the undo
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: MailStoreTest
 
-**How it shows.** Found by a tester of the router, on real processes. The disk hangs in a sync for 65 s, and the router is killed just after that sync, before it has deleted the batch again. After the restart the message is shown, once, although it was stored after its 60 s: two runs of two.
-The sender was told `unknown`, which is true. The harm is to whoever takes "not there after 60 s" for final. `norIsItShownAfterACrash` is expected to fail.
+**How it showed.** Found by a tester of the router, on real processes. The disk hung in a sync for 65 s, and the router was killed just after that sync, before it had deleted the batch again. After the restart the message was shown, once, although it was stored after its 60 s: two runs of two.
+The sender was told `unknown`, which was true.
 
-**An argument that no cure exists.** A receipt must follow the last write that decides whether a message is kept. Take two runs that are killed after that write. In one it was quick, and the receipt has left. In the other it hung past the deadline.
-The disk holds the same bytes, since they were chosen before the write began. A start must keep the message in the first run, so it keeps it in the second. One more sync before each receipt only makes that sync the last write.
-A sender's receipt cannot be asked for either, since the stream is gone.
+**Cause.** On the disk, a batch whose sync had ended late looked like one that had been confirmed.
 
-**The second reader does not agree that no fix is possible.** The argument shows that the *decision* to keep a message may reach the disk late. The promise is that the *message* is not stored late, and a second write does separate the two.
-Write the batch and sync it. Read the clock, and only if there is time left, write a mark and sync that. Then send the receipts. A start deletes a batch that has no mark, none of which had a receipt.
-If the first sync hangs, there is no mark. If the second hangs, the batch is kept, but it was on the disk in time: it is like any message whose receipt is lost. So nothing that was stored late is shown, and nothing that was confirmed is lost.
+**A wrong guess.** It was argued that no cure exists, since the last write before a receipt can always be the one that hangs. A second reader saw that this write need not be the one that stores the message.
 
-The rename of the witness already comes between each commit and its receipts, and could be that mark. But today a receipt is sent even if the rename fails, and a copy of the file may come without its witness.
-This cure was not built: it has a start delete mail for want of a mark, so a mistake in it would lose confirmed mail, which is worse than this bug.
+**Fix.** A batch is committed in two phases. The first stores it, with a record of its ids and keys. If there is then time left, the second deletes the record, and the receipts follow. A start deletes a batch that still has its record, with its keys.
+If the second phase ends late, the batch is deleted as before. A kill at that moment keeps it, but it was on the disk in time, like any message whose receipt is lost.
 
-[An error in place of the kill](bug-late-batch-outlives-an-error.md) is fixed.
+A mistake here would lose confirmed mail, so mail is deleted only if the file's header and the record both say so, and the record names the newest messages.
+
+**An option that lost.** The witness's rename could be the second phase, at no cost. But a witness is also behind after a backup made of hard links is put back, and confirmed mail would then be deleted.
+
+**Tests.** `norIsItShownAfterACrash` and `aCrashBetweenThePhasesTakesBackThatBatchWithItsKeysAndNoOther` fail without the cure. `anUndoThatIsCutShort…` used to expect the rest of a late batch to be shown after a restart. It now looks for that prefix and its keys in the file, and expects none to be shown.
+
+**Rerun.** The tester's case showed nothing late, with the kill at four places. A process that stored one batch was also killed, or given an I/O error, at each of its writes and syncs in turn: 232 runs. No confirmed message was lost, none was stored twice, and none that was late was shown.
+
+**Cost.**
+
+- Two commits for each batch. On a busy machine's real disk, the store alone took a median of 11 ms for one message, where it took 3.7, and 20 ms for a hundred, where it took 17 (three runs each, alternately, of 400 batches).
+- Between the phases, 256 is added to the file's version. So after a crash there, earlier programs refuse the file until this one has opened it. They would confirm the batch by its keys, and this one would later delete it.
+
+[An error in place of the kill](bug-late-batch-outlives-an-error.md) was fixed earlier.

@@ -14,6 +14,6 @@
 
 **Tests.** `aLateMessageThatCannotBeDeletedAtOnceIsNeitherShownNorConfirmedByItsKey` fails without the cure, and so does `aLateMessageThatCouldNotBeDeletedGoesOnceTheDiskWorksAgain` in `MailboxesTest`.
 
-**Cost.** Senders get `peer_full` until the deletion succeeds. [A restart before then](bug-late-batch-outlives-a-crash.md) is a bug of its own, which is open.
+**Cost.** Senders get `peer_full` until the deletion succeeds. [A restart before then](bug-late-batch-outlives-a-crash.md) was a bug of its own.
 
 **Attacked** by a second reader, on real processes. The tester's case showed nothing late, in two runs. On a disk that mail had once filled, the deletion never fitted, and [the mailbox refused all mail](bug-late-batch-blocks-a-full-disk.md). That is fixed.

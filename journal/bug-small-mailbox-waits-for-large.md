@@ -29,4 +29,4 @@ All 371 confirmed messages were shown once. With the loading held up, two things
 
 **What remains** is in [the large mailbox's own entry](bug-large-mailbox-starts-late.md), which is open.
 
-**Attacked again** by a second reader of those two cures. On real processes, [a later reader that leaves now keeps out an earlier one](bug-departed-reader-keeps-out-an-earlier.md), which is open. The cure for the name was only read, and nothing was found.
+**Attacked again** by a second reader of those two cures. On real processes, [a later reader that leaves then kept out an earlier one](bug-departed-reader-keeps-out-an-earlier.md), which is fixed. The cure for the name was only read, and nothing was found.

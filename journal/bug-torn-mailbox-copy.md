@@ -14,6 +14,15 @@ So can a header that is read in the middle of a commit. And the stamp does not s
 
 **Cause.** A file that is copied while it changes has pages of different times. Hosts and desks salvage the rows that still verify, and a mailbox does not.
 
-**Why it is open.** No salvage was attempted. It would find acknowledged messages as well as waiting ones, could not tell which are missing from a stream, and would break the rule that a mailbox's file is never overwritten.
+**An attempt, which failed.** A trial salvage read such copies with `RowScanner`, as hosts and desks do, and kept each message whose checksum was right. It was given 300 copies of a mailbox with eight streams, each torn across one to four batches or acknowledgements. SQLite's check refused 280.
+
+| of those 280, after the salvage | |
+| --- | --- |
+| had all that was confirmed before the copy began and still waited, and no gap | 93 |
+| had a gap in a stream, with later messages behind it | 187 |
+| of those, lacked a message that was confirmed before the copy began, and still waited | 128 |
+
+SQLite moves rows between pages, so a row can be in no page of the copy. The salvage cannot tell those copies from the good ones, since a repeated key also leaves a gap in `seq`. The keys of the lost messages would confirm them, and without its keys the mailbox would store others twice.
+So it would turn a plain refusal into a mailbox that skips mail. It would also break the rule that a mailbox's file is never overwritten.
 
 `aCopyOfARunningMailboxHasTheMailFromBeforeItBegan` shows the first fault, and is marked as expected to fail.

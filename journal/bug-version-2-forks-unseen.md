@@ -39,8 +39,12 @@ The operator may know which it was, and is asked to replace B.
 
 **The second reader.** The two histories of case 1 do leave the same bytes. But there is an answer that is wrong in neither: to doubt X, or to seal nothing, for as long as the highest roster does not say since when it has named X.
 That costs a working newsroom until its root key has signed once, and a stranger could do no harm after that. So case 1 is impossible only if an upgraded newsroom must work without a `renew`, which is a choice.
-It was not built. It would close every newsroom that has only such rosters, to guard those in which two folders had signed under version 2, and those rosters go out of date by themselves.
+That wider rule was not built. It would close every newsroom that has only such rosters, to guard those in which two folders had signed under version 2, and those rosters go out of date by themselves.
 Case 2 holds as it stands: the two tests merge the same bytes. With the choices below, that leaves this bug open.
+
+**An attempt at case 1, which was withdrawn.** `UnlistedChanges` was made to doubt each host that a lower roster lacks, if the higher one lists nothing. The expected failure then passed, and so did the other tests of `ForksTest` and `SpareFolderTest`.
+But that test's two rosters are also those of the first history. So in a newsroom that has simply added a host, that host's receipts stop counting, and its replacement is asked for, wherever the older roster meets the newer: at a desk that was away, or at a stranger's wish.
+And it cures only the half about hosts. A journalist cannot be doubted: they are sent tips or they are not, and each is wrong in one history. Case 2 was not tried, since its two tests contradict each other.
 
 ## What remains by choice
 
