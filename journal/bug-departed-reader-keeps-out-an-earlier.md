@@ -14,6 +14,8 @@ One that has left more requests than that still has work for the mailbox, and ke
 
 **An option that lost.** A `keepalive` would show who has left, but would come before the reply to `open`, which a simple client takes the first line for.
 
-**Test.** `norTheReaderThatCameBeforeIt` fails without the cure. It uses a whole daemon and its socket.
+**Test.** `norTheReaderThatCameBeforeIt` fails without the cure.
+
+**Rerun.** On a real router the first reader got `in_use` without the cure, and the mailbox with it.
 
 **Cost.** Up to three more reads for each opening of a mailbox.
