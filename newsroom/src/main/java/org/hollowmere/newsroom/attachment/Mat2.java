@@ -9,8 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import org.hollowmere.newsroom.attachment.Screening.Verdict;
 import org.hollowmere.newsroom.platform.Futures;
 
 /** Runs <a href="https://0xacab.org/jvoisin/mat2">mat2</a>, and keeps all that it writes in the file's folder. */
@@ -24,25 +27,50 @@ final class Mat2 {
     /** Said of every member of every archive, so they would crowd out the rest. They are removed all the same. */
     private static final Set<String> COMMONPLACE = Set.of("create_system", "date_time");
 
+    /** Poppler leaves out the letters that it cannot draw, and says so only in its log. */
+    private static final Pattern LETTERS_LEFT_OUT =
+            Pattern.compile("(?i)couldn't (find|create) a font|cannot convert U\\+|no font in show");
+
+    /** The transparent part of a page's picture. There is none once {@link #WHITE_PAPER} has done its work. */
+    private static final Pattern MASK = Pattern.compile("/SMask \\d+ \\d+ R");
+
+    private static final String WHITE_PAPER = "sitecustomize.py";
+
     private record Result(int status, String output) {}
 
     private Mat2() {}
 
     /** Nothing, if mat2 does not understand the file. It fails if mat2 cannot be run. */
     static List<Finding> findings(Path file) throws IOException {
-        return FIELD.matcher(run("--show", file).output)
+        return FIELD.matcher(run("--show", file, Map.of()).output)
                 .results()
                 .filter(field -> !COMMONPLACE.contains(field.group(1)))
                 .map(field -> Finding.of(field.group(1), field.group(2)))
                 .toList();
     }
 
-    /** Replaces the file with a copy without metadata, and says whether it could. */
-    static boolean clean(Path file) throws IOException {
-        return run("--inplace", file).status == 0;
+    /** Replaces the file with a copy without metadata, and says how that went. */
+    static Verdict clean(Path file) throws IOException {
+        Path modules = Files.createDirectory(file.resolveSibling("modules"));
+        try (InputStream script = requireNonNull(Mat2.class.getResourceAsStream(WHITE_PAPER))) {
+            Files.copy(script, modules.resolve(WHITE_PAPER));
+        }
+        String inherited = System.getenv("PYTHONPATH");
+        String path = inherited == null || inherited.isEmpty() ? modules.toString() : modules + ":" + inherited;
+        Result result = run("--inplace", file, Map.of("PYTHONPATH", path, "G_MESSAGES_DEBUG", "Poppler"));
+        if (result.status != 0 || hasTransparentPages(file)) return Verdict.NOT_CLEANED;
+        return LETTERS_LEFT_OUT.matcher(result.output).find() ? Verdict.LETTERS_MISSING : Verdict.CLEANED;
     }
 
-    private static Result run(String action, Path file) throws IOException {
+    private static boolean hasTransparentPages(Path file) throws IOException {
+        var found = new AtomicBoolean();
+        Part.walk(file, part -> {
+            if (part.format() == FileFormat.PDF && ByteSearch.finds(MASK, part.content())) found.set(true);
+        });
+        return found.get();
+    }
+
+    private static Result run(String action, Path file, Map<String, String> variables) throws IOException {
         Path folder = requireNonNull(file.getParent());
         Path output = folder.resolve("output");
         var builder = new ProcessBuilder("mat2", action, file.toString())
@@ -52,6 +80,7 @@ final class Mat2 {
             builder.environment().put(variable, folder.toString());
         }
         builder.environment().put("PYTHONIOENCODING", "utf-8");
+        builder.environment().putAll(variables);
         Process process = builder.start();
         try (InputStream printed = Files.newInputStream(output)) {
             int status = Futures.await(process.onExit(), TIMEOUT).exitValue();

@@ -88,7 +88,8 @@ public final class MetadataCleaner implements AutoCloseable {
             if (links && OfficeRepair.appliesTo(copy)) LinkRemoval.applyTo(copy);
             Contents before = Contents.of(copy);
             Path original = Files.copy(copy, copy.resolveSibling("original"));
-            if (!Mat2.clean(copy)) return Verdict.NOT_CLEANED;
+            Verdict cleaning = Mat2.clean(copy);
+            if (cleaning != Verdict.CLEANED) return cleaning;
             if (OfficeRepair.appliesTo(copy)) OfficeRepair.finish(original, copy);
             boolean changed = links || Files.mismatch(original, copy) >= 0;
             // Plain text hides nothing, whatever it says.

@@ -52,6 +52,8 @@ final class PrintDifferences {
 
     private void inspect(Map<String, String> dictionary) {
         if (dictionary.containsKey("/Rect")) found |= annotationDiffers(dictionary);
+        // The pages of such a form stand in for what only its own viewer draws.
+        found |= !dictionary.getOrDefault("/NeedsRendering", "false").equals("false");
         for (String use : Set.of("/ViewState", "/PrintState")) {
             hasLayerStates |= dictionary.containsKey(use);
             hasLayersOff |= !dictionary.getOrDefault(use, "/ON").equals("/ON");

@@ -31,6 +31,8 @@ public record Screening(Verdict verdict, List<Finding> findings, Optional<Cleane
         CONTENT_CHANGED,
         /** It is a PDF whose cleaned copy, which is drawn as it would print, may not show what its owner sees. */
         PRINTS_DIFFERENTLY,
+        /** It is a PDF with letters that could not be drawn in its cleaned copy. */
+        LETTERS_MISSING,
         TOO_LARGE,
         NO_CLEANER
     }
