@@ -153,6 +153,7 @@ The tests were run again together with [the new order of a peer's streams](bug-n
 **Cost.** The restarts of `1420` are about 8 s slower, and [those of starved routers](bug-many-destinations-restart.md#with-pacing-under-overload) a second or so.
 An overloaded destination makes as little as one request a second for all of its lookups, so more of them time out. A tunnel that waits for its pace is not tested by a loop meanwhile.
 Hostile hops in both directions can now slow short messages [with a smaller lie than before](bug-false-queues-slow-a-destination.md).
+An honest surge can too, and [make them fail](bug-one-lookup-paces-a-surge.md), once one lookup has timed out.
 
 **The test** had nine draws, which would now all pass by chance after about one change to the router in thirteen. It has sixty, which begin with the same nine, and the same limit.
 

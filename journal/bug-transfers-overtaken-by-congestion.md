@@ -44,3 +44,17 @@ No answer was wrong. No message that failed as `not_delivered` had arrived, and 
 All but one of the streams that timed out held at least 78 KB, and most held a message of 150 KB or more. That fits this bug, but the routers' rates were not traced, and starved cores were not ruled out.
 Two of the three breaches of R14 were such streams. In one, 18 messages with 300 KB were confirmed within about 20 s, and the next, of 20 KB, was not all sent in the 30 s that it had left.
 The third was an empty message, which is [another bug](bug-new-streams-starve-older.md).
+
+## In the simulated outage
+
+Found by [the measurement of what the fixes cost](cost-of-the-fixes.md#at-the-end): `sim scenarios/outage.json --routers 400 --duration 300 --seed 2703 --crypto stand-in` fails five messages, at eaec065a and at 99ea1419 alike. They are one stream's, which was traced.
+
+| seconds after a fifth of the lines narrow | |
+| --- | --- |
+| 0.8 | It accepts 30 KB, and 23 KB more within a second. None of its tunnels had reported a queue. |
+| 1 to 16 | Both outbound tunnels jam, with queues of up to 11 s. None of the message is acknowledged. |
+| 18 | Its destination's rate for transfers is at the floor of 250 bytes a second. The stream sends one datagram in the next 15 s. |
+| 33 to 45 | The queues have gone, and the rate doubles every 4 s. |
+| 45.5 | The first message has all been sent, but too late. The stream ends with `timeout`, which fails the four behind it. |
+
+The destination was never overloaded, so [that pacing](bug-restart-among-overloaded-relays.md) had no part in it.

@@ -52,4 +52,4 @@ Seed for seed, the p99 moved by -4 to +8%. The simulator has no disks, so this s
 | | slowest restart, s | 9.3 to 13.4 | 10.7 to 11.0 |
 | `idle` | packets per router a second | 10.7 to 11.7 | 10.4 to 11.9 |
 
-No promise was broken in any run. The five failures, with seed 2703, were explicit. No earlier run had any, and they were not traced. The simulations took 1.45 times the CPU.
+No promise was broken in any run. The five failures, with seed 2703, were explicit. No earlier run had any. They were one stream's, behind [a long message that congestion overtook](bug-transfers-overtaken-by-congestion.md#in-the-simulated-outage). The simulations took 1.45 times the CPU.

@@ -66,7 +66,7 @@ The last whole checks, seeds 11301 and 11302, were of ab9db456. Neither was void
 
 - **R30**, in seven plans, after a mailbox was given an old or empty disk. [It has one copy](bug-mailbox-one-copy.md).
 - **R45**, in `surge`: 88 of 2,799 ordinary messages failed, where one in 100 may. Every failure was explicit. One router sent 84 of them, on seven streams whose first failed message was sent in the surge's first 26 s. Two of those streams timed out, and five had `no_capacity`.
-  **[The cause was not established](bug-seen-once.md).** The checker stalled for under 1 s. The row was kept at 1e7b7c09, and pacing and the order of streams have changed since, but one run of each does not show that they are to blame.
+  It was later put down to two open bugs: [pacing after one lookup has timed out](bug-one-lookup-paces-a-surge.md), which is new since 1e7b7c09, and [retries that crowd out other streams](bug-retries-crowd-out-new-streams.md), which is not.
 - **T17**, in `load3`: after a partition of 20 s, [a desk found no safe way](bug-partition-stops-a-desk.md) at all of its last seven calls.
 
 The slowest restart took 34.8 s in `two-cores`, and 13.5 s in any other plan. The newsroom's loads confirmed 26 tips, 10 replies and 4 deletions, under 19 faults.

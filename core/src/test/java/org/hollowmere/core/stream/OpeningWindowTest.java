@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A destination that has long sent one message a second, each on a new stream, so that it is no part of a surge. */
 class OpeningWindowTest {
@@ -86,6 +87,36 @@ class OpeningWindowTest {
                 .hasSizeGreaterThan(90 + 30);
     }
 
+    @Test
+    void aNarrowLineThatCarriesTheUsualStreamsGetsNoneRefused() {
+        assertThat(refusedOnANarrowLineWhileRetrying(0)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-retries-crowd-out-new-streams.md")
+    void norDoRetriesForAFewPeersThatAreAway() {
+        assertThat(refusedOnANarrowLineWhileRetrying(4)).isZero();
+    }
+
+    /** Each peer that is away is tried once a second, for 20 s. Those tries are not counted. */
+    private long refusedOnANarrowLineWhileRetrying(int peersAway) {
+        List<FakeDestination> away =
+                IntStream.range(0, peersAway).mapToObj(_ -> world.destination()).toList();
+        away.forEach(peer -> peer.ackMillis = -1);
+        alice.uplinkDatagrams = 8;
+        var ordinary = new ArrayList<Stream>();
+        for (int second = 0; second < 20; second++) {
+            for (FakeDestination peer : away) alice.turn(() -> open(peer));
+            run(1, true);
+            ordinary.addAll(streams);
+        }
+        away.forEach(peer -> peer.ackMillis = 1);
+        run(60, true);
+        return ordinary.stream()
+                .filter(stream -> alice.app().closedFor(stream) == Reason.NO_CAPACITY)
+                .count();
+    }
+
     private void assertAllAreAccepted(boolean queues) {
         run(30, queues);
         assertThat(accepted).hasSizeGreaterThanOrEqualTo(30);
@@ -101,12 +132,16 @@ class OpeningWindowTest {
                     alice.tunnels().load().setQueueDelays(500, 500, 500, 500);
                     alice.tunnels().load().onCongestion(500);
                 }
-                Stream stream = alice.app().connect(peers.get(sent++ % peers.size()).address);
-                streams.add(stream);
-                if (stream.hasRoom()) send(stream);
+                streams.add(open(peers.get(sent++ % peers.size())));
             });
             world.run(1_000);
         }
+    }
+
+    private Stream open(FakeDestination peer) {
+        Stream stream = alice.app().connect(peer.address);
+        if (stream.hasRoom()) send(stream);
+        return stream;
     }
 
     private void send(Stream stream) {

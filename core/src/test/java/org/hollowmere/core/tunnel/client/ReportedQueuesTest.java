@@ -23,6 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("slow")
 class ReportedQueuesTest {
     private static final int MESSAGES = 240;
+    private static final int BURST = 60;
 
     private final VirtualNetwork network = new VirtualNetwork(4, 16);
     private final App sender = network.relays.getFirst().hostUnpublished();
@@ -61,6 +62,17 @@ class ReportedQueuesTest {
         assertThat(messagesDeliveredWhileMiddleHopsReport(1_900)).isEqualTo(MESSAGES);
     }
 
+    @Test
+    void aSurgeThatLookupsPassCostsAConversationNothing() throws Exception {
+        assertThat(messagesDeliveredInASurge(false)).isEqualTo(BURST);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-one-lookup-paces-a-surge.md")
+    void norDoesOneInWhichASingleLookupHasTimedOut() throws Exception {
+        assertThat(messagesDeliveredInASurge(true)).isEqualTo(BURST);
+    }
+
     private List<App> hostPeers() {
         return Stream.generate(network.relays.getLast()::host).limit(12).toList();
     }
@@ -86,6 +98,21 @@ class ReportedQueuesTest {
             sender.connect(peer).send(new Message(new byte[100]));
         }
         report(liars::contains, queueMillis, 60_000);
+        return peer.received.size();
+    }
+
+    /** The messages are short, and are sent at once on two streams, when the floodfills can be reached again. */
+    private int messagesDeliveredInASurge(boolean lookupTimesOut) throws Refused {
+        App peer = network.relays.getLast().host();
+        App other = network.relays.getLast().host();
+        var streams = List.of(sender.connect(peer), sender.connect(peer));
+        report(_ -> true, 100, 1_000);
+        if (lookupTimesOut) network.floodfills.forEach(floodfill -> network.cutOff.add(floodfill.endpoint));
+        lookUp(other);
+        report(_ -> true, 600, 12_000);
+        network.cutOff.clear();
+        for (int i = 0; i < BURST; i++) streams.get(i % 2).send(new Message(new byte[1_500]));
+        report(_ -> true, 600, 60_000);
         return peer.received.size();
     }
 
