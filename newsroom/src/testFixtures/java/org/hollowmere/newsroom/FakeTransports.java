@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.channels.Channel;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -103,7 +104,11 @@ final class FakeTransports {
         @Override
         public synchronized CompletableFuture<byte[]> call(byte[] request) {
             if (last.isCompletedExceptionally()) reset();
-            last = last.thenComposeAsync(_ -> deliver(request), Thread::startVirtualThread);
+            Tap whenSent = tap;
+            // Its task was stopped first, so this request belongs to a step of the test that is over.
+            if (Thread.currentThread().isInterrupted())
+                return CompletableFuture.failedFuture(new InterruptedIOException());
+            last = last.thenComposeAsync(_ -> deliver(request, whenSent), Thread::startVirtualThread);
             return last;
         }
 
@@ -117,9 +122,12 @@ final class FakeTransports {
             last = CompletableFuture.completedFuture(new byte[0]);
         }
 
-        private CompletableFuture<byte[]> deliver(byte[] request) {
+        /** A request that was sent into a cut is lost, even if its thread runs only after the cut has healed. */
+        private CompletableFuture<byte[]> deliver(byte[] request, Tap whenSent) {
             try {
-                tap.on(from, to, request);
+                whenSent.on(from, to, request);
+                Tap now = tap;
+                if (!now.equals(whenSent)) now.on(from, to, request);
                 RpcTransport.Service service = services.get(to);
                 if (service == null) throw new IOException("not_found");
                 byte[] response = service.answer(from, request);
