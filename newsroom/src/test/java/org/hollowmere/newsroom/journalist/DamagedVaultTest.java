@@ -16,6 +16,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.wire.Id;
@@ -23,6 +25,7 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.FaultyDisk;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.platform.Platform;
+import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -49,11 +52,7 @@ class DamagedVaultTest {
     private static final int BITS = Boolean.getBoolean("everyBit") ? Byte.SIZE : 1;
 
     private static final Platform REAL = Platform.current();
-    private static final Platform WITHOUT_STRETCHING = (Platform) Proxy.newProxyInstance(
-            Platform.class.getClassLoader(),
-            new Class<?>[] {Platform.class},
-            (_, method, arguments) ->
-                    method.getName().equals("argon2id") ? new byte[Crypto.KEY] : method.invoke(REAL, arguments));
+    private static final Platform WITHOUT_STRETCHING = answering(REAL, "argon2id", () -> new byte[Crypto.KEY]);
 
     /** Without these bytes the desk cannot be opened, and it is left as it is. */
     private static final BitSet VITAL = new BitSet();
@@ -65,8 +64,10 @@ class DamagedVaultTest {
     @BeforeAll
     static void fillAVault(@TempDir Path folder) throws Exception {
         Path file = folder.resolve("desk.db");
-        try (Vault vault =
-                ScopedValue.where(Platform.SIMULATED, WITHOUT_STRETCHING).call(() -> Vault.create(file, ""))) {
+        // The key decides the file's bytes, and so what a flipped bit does.
+        var random = new SplittableRandom(Seeds.of(1));
+        Platform seeded = answering(WITHOUT_STRETCHING, "random", () -> random);
+        try (Vault vault = ScopedValue.where(Platform.SIMULATED, seeded).call(() -> Vault.create(file, ""))) {
             vault.put(Vault.Kind.PROFILE, null, out -> out.u8(1));
             for (int i = 0; i < LETTERS; i++) put(vault, i);
         }
@@ -188,6 +189,14 @@ class DamagedVaultTest {
         return ScopedValue.where(Platform.SIMULATED, WITHOUT_STRETCHING)
                 .call(() -> Vault.unlock(file, ""))
                 .orElseThrow(() -> new IOException("it does not unlock"));
+    }
+
+    private static Platform answering(Platform rest, String name, Supplier<?> answer) {
+        return (Platform) Proxy.newProxyInstance(
+                Platform.class.getClassLoader(),
+                new Class<?>[] {Platform.class},
+                (_, method, arguments) ->
+                        method.getName().equals(name) ? answer.get() : method.invoke(rest, arguments));
     }
 
     private static void put(Vault vault, int number) throws IOException {
