@@ -23,7 +23,7 @@ final class FakeTransports {
     private static final Timeouts TIMEOUTS =
             new Timeouts(Duration.ofMillis(50), Duration.ofSeconds(4), Duration.ofSeconds(12), Duration.ofSeconds(12));
 
-    /** Sees every request before it arrives, and may stop it by throwing. */
+    /** Sees every request before it arrives, and may stop it by throwing. A new one also sees those yet to be answered. */
     @FunctionalInterface
     interface Tap {
         void on(Address from, Address to, byte[] request) throws IOException;
@@ -122,20 +122,26 @@ final class FakeTransports {
             last = CompletableFuture.completedFuture(new byte[0]);
         }
 
-        /** A request that was sent into a cut is lost, even if its thread runs only after the cut has healed. */
+        /** A call fails if there was a cut at any time during it, so that a late thread carries nothing across one. */
         private CompletableFuture<byte[]> deliver(byte[] request, Tap whenSent) {
             try {
                 whenSent.on(from, to, request);
-                Tap now = tap;
-                if (!now.equals(whenSent)) now.on(from, to, request);
+                Tap onArrival = showToNewTap(whenSent, request);
                 RpcTransport.Service service = services.get(to);
                 if (service == null) throw new IOException("not_found");
                 byte[] response = service.answer(from, request);
                 if (services.get(to) != service) throw new IOException("peer_restarted");
+                showToNewTap(onArrival, request);
                 return CompletableFuture.completedFuture(response);
             } catch (IOException e) {
                 return CompletableFuture.failedFuture(e);
             }
+        }
+
+        private Tap showToNewTap(Tap last, byte[] request) throws IOException {
+            Tap now = tap;
+            if (!now.equals(last)) now.on(from, to, request);
+            return now;
         }
     }
 }
