@@ -304,6 +304,9 @@ class SpareFolderTest {
             Administration spare = spare(newsroom, root);
             newsroom.admin.renew(90, 30);
             Roster inUse = newsroom.admin.roster();
+            // Two renewals that are signed in the same millisecond are one and the same change.
+            long signedAt = newsroom.network.now();
+            Polling.await("the next millisecond", () -> newsroom.network.now() > signedAt);
             spare.renew(35, 30);
             newsroom.admin.adopt(spare.roster());
             newsroom.admin.renew(90, 7);
