@@ -119,8 +119,8 @@ public record Checkpoint(int roster, List<Address> hosts, Map<Address, Long> run
             if (lineage != null && Long.valueOf(lineage.run()).equals(runs.get(host))) continue;
             if (alone || unseen > 0) return true;
             for (Address peer : all) {
-                boolean kept = isKept(host, peer, lineages)
-                        || isKept(peer, host, lineages)
+                boolean kept = isKept(host, peer, now, lineages)
+                        || isKept(peer, host, now, lineages)
                         || (!now.hosts().contains(peer) && isHandedOver(host, peer, successors))
                         || (!now.hosts().contains(host) && isHandedOver(peer, host, successors));
                 if (!kept && !peer.equals(host)) return true;
@@ -130,13 +130,31 @@ public record Checkpoint(int roster, List<Address> hosts, Map<Address, Long> run
     }
 
     /** Whether the host still has all that it and its peer have both signed for since then. */
-    private boolean isKept(Address host, Address peer, Map<Address, Lineage> lineages) {
+    private boolean isKept(Address host, Address peer, Roster.Terms now, Map<Address, Lineage> lineages) {
         Lineage lineage = lineages.get(host);
         if (lineage == null) return false;
         boolean addedAfterPeerLeft = hosts.contains(peer)
                 && !hosts.contains(host)
-                && !lineage.firstHosts().contains(peer);
+                && !lineage.firstHosts().contains(peer)
+                && !hasStayed(peer, host, now);
         return addedAfterPeerLeft || startsOf(host, peer).anyMatch(lineage.runsWith(peer)::contains);
+    }
+
+    /** A key from another copy of the administrator's folder may lack a peer that it never knew, and that had not left. */
+    private static boolean hasStayed(Address peer, Address added, Roster.Terms now) {
+        return now.hosts().contains(peer)
+                || lastRosterWith(Changes.Kind.HOST_REMOVED, peer, now)
+                        > lastRosterWith(Changes.Kind.HOST_ADDED, added, now);
+    }
+
+    /** 0 if the change is too old to be listed. */
+    private static int lastRosterWith(Changes.Kind kind, Address host, Roster.Terms now) {
+        return now.changes()
+                .of(kind)
+                .filter(change -> change.subject().equals(host))
+                .mapToInt(Changes.Change::roster)
+                .max()
+                .orElse(0);
     }
 
     private boolean isHandedOver(Address host, Address removed, Collection<Lineage> successors) {
