@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
@@ -200,7 +199,6 @@ class UploadTest {
 
     /** The roster is fetched again between the files and the letter. */
     @Test
-    @ExpectedToFail("journal/bug-send-outlasts-its-limit.md")
     void aSendThatLosesItsSafeRouteAfterItsFilesSaysSoInsteadOfWaiting(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
@@ -220,6 +218,58 @@ class UploadTest {
             assertThatThrownBy(
                             () -> visit.send("The ledger", List.of(FakeNewsroom.InMemory.random("a", 5_000)), listener))
                     .hasMessageContaining("There is no safe way");
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void soDoesOneThatLosesItAmidItsFilesAndALaterTryResumes(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            Timeouts usual = newsroom.network.timeouts;
+            newsroom.network.timeouts =
+                    new Timeouts(usual.retry(), usual.straggler(), usual.response(), Duration.ofHours(1));
+            newsroom.network.tap = (_, _, request) -> {
+                if (newsroom.parse(request) instanceof Request.PutChunk && chunksSent.incrementAndGet() == CHUNKS / 2)
+                    newsroom.network.lacksSafeRoute = true;
+                if (newsroom.network.lacksSafeRoute) throw new IOException("no safe route");
+            };
+            assertThatThrownBy(() -> visit.send("The ledger", List.of(FILE), Upload.ProgressListener.NONE))
+                    .hasMessageContaining("no safe way");
+
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.network.lacksSafeRoute = false;
+            visit.send("The ledger", List.of(FILE), Upload.ProgressListener.NONE);
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("The ledger");
+        }
+    }
+
+    /** Without a line, a router cannot tell which routes it will have. */
+    @Test
+    void butOneThatIsOfflineTooWaitsForItsLine(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            SourceSession visit = newsroom.visit(newsroom.newSource());
+            Timeouts usual = newsroom.network.timeouts;
+            newsroom.network.timeouts =
+                    new Timeouts(usual.retry(), usual.straggler(), usual.response(), Duration.ofHours(1));
+            newsroom.network.tap = (_, _, bytes) -> {
+                Request request = newsroom.parse(bytes);
+                if (request instanceof Request.PutChunk) chunksSent.incrementAndGet();
+                if (request instanceof Request.GetDirectory && chunksSent.get() > 0 && newsroom.network.offline)
+                    throw new IOException("no line");
+            };
+            newsroom.network.offline = newsroom.network.lacksSafeRoute = true;
+            Upload.ProgressListener listener = (stage, bytes, total) -> {
+                if (stage == Upload.Stage.OFFLINE && bytes == total)
+                    newsroom.network.offline = newsroom.network.lacksSafeRoute = false;
+            };
+
+            assertThat(visit.send("The ledger", List.of(FakeNewsroom.InMemory.random("a", 5_000)), listener)
+                            .copies())
+                    .isPositive();
         }
     }
 

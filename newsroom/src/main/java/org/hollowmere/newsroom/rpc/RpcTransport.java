@@ -28,6 +28,11 @@ public interface RpcTransport {
         return false;
     }
 
+    /** Whether it has a line, and {@link #lacksSafeRoute}. That takes ten minutes or more to end, so nobody waits for it. */
+    default boolean refusesToCall() {
+        return lacksSafeRoute() && !isOffline();
+    }
+
     Channel connect(Address peer);
 
     Timeouts timeouts();

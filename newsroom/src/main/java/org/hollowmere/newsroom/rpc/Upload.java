@@ -127,6 +127,7 @@ public final class Upload {
 
     /** What to say of an item that has no receipt. */
     public static Problem interruption(HostGroup hosts) {
+        if (hosts.network().refusesToCall()) return Text.problem("interrupted_unsafe");
         return Text.problem(hosts.network().isOffline() ? "interrupted_here" : "interrupted");
     }
 
@@ -308,7 +309,10 @@ public final class Upload {
         long total = item.manifest().length();
         listener.on(stage, Math.clamp((long) sent * Manifest.CHUNK, 0, total), total);
 
-        if (copies() == 0) return Futures.hasPassed(sent > 0 ? timeouts.outage() : timeouts.response(), movedAt);
+        if (copies() == 0) {
+            boolean awaitsLine = sent > 0 && !(stalled && hosts.network().refusesToCall());
+            return Futures.hasPassed(awaitsLine ? timeouts.outage() : timeouts.response(), movedAt);
+        }
         return Futures.hasPassed(receiving != null ? timeouts.response() : secondCopyTimeout(), movedAt);
     }
 
