@@ -17,6 +17,6 @@ That lasts for at most 20 s, by when the old machine is fenced. Without that lim
 
 **Rerun.** On real processes, both tips that two hosts confirmed were kept. In five other runs the source was told of one receipt.
 
-An old machine that notices nothing [remains open](bug-duplicated-host-noticed-late.md).
+The limit of 20 s [has since gone](bug-new-machine-catches-up-unread.md). An old machine that notices nothing [remains open](bug-duplicated-host-noticed-late.md).
 
 **Attacked.** Another reader repeated the case twice on real processes, and both confirmed tips were kept. Hosts that restarted or got an empty disk one at a time caught up, and nobody was warned. The changed test is as strict.

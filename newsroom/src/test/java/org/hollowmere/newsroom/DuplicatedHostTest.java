@@ -6,11 +6,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.host.HostStatus;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.JournalistStore;
+import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
@@ -147,6 +150,33 @@ class DuplicatedHostTest {
     }
 
     @Test
+    void soItIsHoweverLongTheOtherHostKeepsToTheOldMachine(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            Address peer = newsroom.key(2).address();
+            Timeouts usual = newsroom.network.timeouts;
+            // Any wait that rests on time is over at once.
+            newsroom.network.timeouts = new Timeouts(usual.retry(), Duration.ZERO, usual.response(), usual.outage());
+            var readings = new AtomicInteger();
+            newsroom.network.tap = (_, to, request) -> {
+                if (to.equals(peer) && newsroom.parse(request) instanceof Request.ListAll) readings.incrementAndGet();
+            };
+            NewsroomHost duplicate = newsroom.startDuplicate(1);
+            Polling.await("it has read the log again and again", () -> {
+                var _ = duplicate.answer(peer, new Request.Changed().toBytes());
+                return readings.get() > 5;
+            });
+            byte[] copied = duplicate.answer(peer, new Request.GetCopied().toBytes());
+            assertThat(Response.parse(copied, newsroom.invitation.newsroom()))
+                    .isEqualTo(new Response.Copied(List.of()));
+
+            newsroom.network.timeouts = usual;
+            loseTipBeforeNextPoll(newsroom, duplicate);
+            assertThatTipIsKeptOrMissed(newsroom, ada);
+        }
+    }
+
+    @Test
     @ExpectedToFail("A router that cannot publish does not notice a duplicate, and its host goes on signing")
     void orBeforeEitherMachineHasNoticedTheOther(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
@@ -168,7 +198,7 @@ class DuplicatedHostTest {
         newsroom.awaitCaughtUp();
     }
 
-    /** For much longer than it takes to read the other host's log, but not for as long as a router may take to notice it. */
+    /** For much longer than it takes to read the other host's log. */
     private static NewsroomHost startDuplicateAndLetItRead(FakeNewsroom newsroom) throws Exception {
         Timeouts usual = newsroom.network.timeouts;
         newsroom.network.timeouts = new Timeouts(usual.retry(), usual.straggler(), Duration.ofHours(1), usual.outage());
@@ -177,11 +207,12 @@ class DuplicatedHostTest {
         return duplicate;
     }
 
-    /** It has caught up, and will not poll again during the test. */
+    /** The other host has read from it, so it has caught up. It will not poll again during the test. */
     private static NewsroomHost startDuplicate(FakeNewsroom newsroom) throws Exception {
         Timeouts usual = newsroom.network.timeouts;
         newsroom.network.timeouts = new Timeouts(usual.retry(), usual.straggler(), Duration.ofHours(1), usual.outage());
         NewsroomHost duplicate = newsroom.startDuplicate(1);
+        var _ = duplicate.answer(newsroom.key(2).address(), new Request.ListAll(Cursor.START).toBytes());
         Polling.await(
                 "the duplicate has caught up",
                 () -> duplicate.status().filter(HostStatus::caughtUp).isPresent());

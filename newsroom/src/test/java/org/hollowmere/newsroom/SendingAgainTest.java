@@ -29,6 +29,7 @@ import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.StoredLetter;
+import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
@@ -423,6 +424,7 @@ class SendingAgainTest {
             Polling.await("the desk", () -> listing.isDone() || deletion.isDone());
             firstMayCopy.set(true);
             newsroom.host(1).answer(hosts.get(1), new Request.Changed().toBytes());
+            newsroom.host(1).answer(hosts.get(2), new Request.ListAll(Cursor.START).toBytes());
             Polling.await("host 1", () -> newsroom.listingAt(1).freshness() == Freshness.CAUGHT_UP);
             loseDiskAndCopyFromTheThird(newsroom, 2);
             moved.complete(null);

@@ -3,6 +3,8 @@ package org.hollowmere.newsroom.host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Changes;
@@ -22,6 +24,9 @@ final class LineageKeeper {
     /** Newest first. Not those that a peer has shown, even of this host's, since that peer may have withheld their mail. */
     private final List<Handover> own = new ArrayList<>();
 
+    /** The peers that have asked this run for its log. */
+    private final Set<Address> readers = ConcurrentHashMap.newKeySet();
+
     LineageKeeper(HostKey key, Supplier<Roster.Terms> roster) {
         this.key = key;
         this.roster = roster;
@@ -39,6 +44,7 @@ final class LineageKeeper {
     }
 
     synchronized void onRemoved(Address peer) {
+        readers.remove(peer);
         keep(Handover.sign(key, peer, lineage.runsWith(peer)));
     }
 
@@ -83,10 +89,12 @@ final class LineageKeeper {
             }
         }
 
-        /** Whether the peer has copied from earlier runs of this host, and not yet from this one. */
-        boolean knowsOnlyEarlierRuns(Lineage theirs) {
-            List<Long> runs = theirs.inherited().getOrDefault(address, List.of());
-            return !runs.isEmpty() && !runs.contains(lineage.run());
+        void onRead() {
+            readers.add(peer);
+        }
+
+        boolean hasReadThisRun() {
+            return readers.contains(peer);
         }
 
         boolean holds(Handover handover) {

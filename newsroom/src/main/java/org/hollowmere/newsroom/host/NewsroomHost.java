@@ -250,10 +250,11 @@ public final class NewsroomHost implements RpcTransport.Service, Closeable {
                 markFetched(positionOf(upTo, cursorRun), showsProvisional, except);
                 yield new Response.Done();
             }
-            case Request.ListAll(Cursor after) ->
-                peer == null
-                        ? refused(Response.Refusal.NOT_ALLOWED)
-                        : listing(after, freshness, lineage, store.allChanges(positionOf(after, cursorRun)), true);
+            case Request.ListAll(Cursor after) -> {
+                if (peer == null) yield refused(Response.Refusal.NOT_ALLOWED);
+                peer.onReadByPeer();
+                yield listing(after, freshness, lineage, store.allChanges(positionOf(after, cursorRun)), true);
+            }
             case Request.CatchUp(Permit permit) -> catchUp(permit);
             case Request.GetCopied() -> new Response.Copied(copiedPeers());
             case Request.Changed() -> {
