@@ -495,19 +495,55 @@ class LossWarningTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-loss-with-no-earlier-checkpoint.md")
-    void evenIfItsSourceCouldNotSeeTheEarlierTip(@TempDir Path root) throws Exception {
+    void norIfTheHostWithTheEarlierTipCameBackOnlyAfterTheVisitHadBegun(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
-            JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
-            newsroom.send(source, "earlier");
-            loseSecondDiskAndCopyNothing(newsroom, ada);
-            HostGroup hosts = newsroom.dial();
-            new SourceSession(hosts, hosts.viewDirectory(1), source)
-                    .send("later", List.of(), Upload.ProgressListener.NONE);
+            SourceSession visit = visitWithoutTheEarlierTip(newsroom, source);
+            newsroom.network.services.put(newsroom.key(1).address(), newsroom.host(1));
+            visit.send("later", List.of(), Upload.ProgressListener.NONE);
 
             assertWarnedOnceTheFirstDiskIsLost(newsroom, source);
         }
+    }
+
+    @Test
+    void butSuchATipRaisesNoneIfTheOtherHostCatchesUpFirst(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            SourceKeys source = newsroom.newSource();
+            SourceSession visit = visitWithoutTheEarlierTip(newsroom, source);
+            newsroom.network.services.put(newsroom.key(1).address(), newsroom.host(1));
+            visit.send("later", List.of(), Upload.ProgressListener.NONE);
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            loseDisks(newsroom, 1);
+            newsroom.awaitCaughtUp();
+
+            assertThat(newsroom.visit(source).read().warnings()).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-loss-with-no-earlier-checkpoint.md")
+    void evenIfItsSourceCouldNotSeeTheEarlierTip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            SourceKeys source = newsroom.newSource();
+            visitWithoutTheEarlierTip(newsroom, source).send("later", List.of(), Upload.ProgressListener.NONE);
+
+            assertWarnedOnceTheFirstDiskIsLost(newsroom, source);
+        }
+    }
+
+    /** That tip is only on host 1, which is silent. */
+    private static SourceSession visitWithoutTheEarlierTip(FakeNewsroom newsroom, SourceKeys source) throws Exception {
+        JournalistStore ada = newsroom.hire("Ada");
+        newsroom.send(source, "earlier");
+        loseSecondDiskAndCopyNothing(newsroom, ada);
+        newsroom.network.services.remove(newsroom.key(1).address());
+        HostGroup hosts = newsroom.dial();
+        var visit = new SourceSession(hosts, hosts.viewDirectory(1), source);
+        assertThat(visit.canRead()).isFalse();
+        visit.allowProvisional(true);
+        return visit;
     }
 
     @Test

@@ -60,6 +60,14 @@ public record Checkpoint(int roster, List<Address> hosts, Map<Address, Long> run
         return new Checkpoint(heard.roster, heard.hosts, runs);
     }
 
+    /** With only the runs of these hosts, if that leaves every pair a run. A pair without one would always be warned of. */
+    public Checkpoint relyingOn(List<Address> some) {
+        if (some.isEmpty() || hosts.size() - some.size() > 1) return this;
+        var kept = new LinkedHashMap<>(runs);
+        kept.keySet().retainAll(some);
+        return new Checkpoint(roster, hosts, kept);
+    }
+
     public static Checkpoint read(WireReader in) throws Malformed {
         return new Checkpoint(
                 Encoding.number(in),
