@@ -33,6 +33,10 @@ A desk that warned here would have to warn at every restart of a host that has h
 **The second reader agrees with that, but not that no fix is possible.** The argument also said that the two hosts must confirm the tip, which was untrue of an empty disk.
 The first row could be ended by giving up T19, and the last by giving up a new host's receipts until the dead one is removed. Only the other two are beyond any rule. So the bug stays open.
 
+**An attempt that failed.** Every start was treated as one with an empty disk, and an added host like any other, which is one line each in `Recovery`. In both tests the source was then told of one server, so no confirmed tip was lost.
+But so is every source while one of three hosts is down and another has restarted, until the first is back or removed. Four tests that expect two receipts failed, and T19 asks for them too.
+That would report one copy where there are two, after one common fault and a restart, to spare a missing warning after five faults. The second and third rows would remain. So it was not kept.
+
 **What could be undone.** Without stored handovers the second case would be warned of, and so would every such restart between two checks. A silent loss is worse than a false warning, so the second reader weighed that again, and kept them.
 Undoing them would save no tip. It would warn only a desk that had made no check from before the removal until after the last fault, since one check makes it the first case. The false warning needs no fault at all, and would teach desks to ignore the true one.
 These were tried for a cure that avoids both, by reasoning alone:

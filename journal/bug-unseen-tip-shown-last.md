@@ -20,6 +20,9 @@ So nothing that a source or a host holds differs between the two histories, exce
 A tip with a receipt is on at least one host, so a visit that must read all of them would see it, as in any quorum system whose reads and writes overlap. That costs time and not a right answer, which the promises allow. Only a tip with no receipt, still on its way, could then be passed.
 The price is high: while one host is away or hostile, a returning source could not write at all, not even "stop". So this is a choice, and the bug stays open. The last option below is also only untried, and not impossible.
 
+**That was then tried, and not kept.** A visit whose reading was incomplete read again before it sent, and refused if a host was still missing. Nothing can then be shown out of order in the test, since nothing is sent.
+Of seven other tests that write while a host is away, all failed: an upload could not be resumed, and a last word could not be sent. A "stop" that never arrives is worse than one whose place is marked as unknown.
+
 **Options that lost.**
 
 - A mark on a tip whose visit missed a host, or the order of a host's log. Neither orders the case above, and a host can lie about its log.
