@@ -15,3 +15,6 @@ The limit and the rule about the peer's lineage are gone. The protocol's message
 **Test.** `soItIsHoweverLongTheOtherHostKeepsToTheOldMachine` failed before. Three earlier tests need a duplicate that has caught up, so the other host now reads from it once. So does host 3 from host 1 in `aTipThatMovesBetweenHostsDuringTheDesksLastFetchKeepsItsFiles`, which waited out the limit behind a one-way cut. All assert what they did.
 
 **Cost.** A host that can call a peer, but that the peer cannot reach, has not caught up until it can. It still copies, signs and can be read. If that peer restarts meanwhile, desks are warned.
+
+**Rerun.** It had never been shown on real processes. There, of two moves during an upload, one tip was confirmed and kept, and the other's source was told of one receipt.
+Four stories of the promise record that restart, fill and replace hosts pass, and so do 1,000 seeds of the newsroom's fault search.

@@ -13,8 +13,7 @@ It said that one server had the file, and then "Still trying", until the checker
 **Cause of the wait.** Between the files and the letter, `SourceSession.awaitView` fetches the roster again. It retries after every `Problem` for `Timeouts.outage`, which is 30 minutes, so that a lost line does not waste an upload. The wait is deliberate and bounded, but no guide stated it.
 It also swallowed `no_safe_route`. The order of the lines that the command printed fits this loop. `Upload` waited as long if the route was lost amid the files, and then blamed the connection.
 
-**What is not known.** The record does not say why this source reached no host once all three were well. Most likely [the partition had left it without a safe route](bug-partition-stops-a-desk.md). If it was something else, that is a second bug, and has no test.
-The checker's repeats with a partition alone did not show it, in six sends. So the cause is known from reading and from the test, and not from real processes.
+The first record does not say why this source reached no host once all three were well. The rerun below bears out that [the partition had left it without a safe route](bug-partition-stops-a-desk.md).
 
 **Fix.** Neither waits for an outage while the router has a line and no safe route. The send ends in about a minute, and says that there is no safe way. An upload that is cut short says that it may have arrived, and when to send again.
 A router that is offline still waits, and the guide now says for how long. In virtual time, none of 24 outages of a source's own line, from 20 s to 28 minutes, took its safe route away, so those uploads still resume by themselves.
@@ -24,3 +23,5 @@ A router that is offline still waits, and the guide now says for how long. In vi
 
 **Cost.** The refusal ends by itself in about ten minutes, so the wait might well have delivered the tip. The source must now send again, and may [start again too soon](bug-earlier-visit-dates-a-call.md), though told to wait for an hour. The files resume.
 To wait and give the true reason would be kinder, but would still look like a hang.
+
+**Rerun.** `load3` on seed 11202, on real processes, kept T18. A send again lost its route after one server had its file, and ended after 119 s in all with "There is no safe way".
