@@ -63,27 +63,30 @@ class SafeRouteTest {
 
     /** The lowest third are every desk's guards. Those that take their place are drawn, so several desks take part. */
     @Test
-    @ExpectedToFail("journal/bug-partition-stops-a-desk.md")
     void andADeskThatIsOpenedAgainTwoMinutesAfterAShortPartition() throws Refused, Malformed {
+        assertThat(refusedAfterAPartitionHides(RELAYS / 3)).containsOnly(false);
+    }
+
+    /** It cannot tell this from their death, which it must outlive. */
+    @Test
+    @ExpectedToFail("journal/bug-partition-hides-the-lower-half.md")
+    void evenIfThatHidAllButOneOfTheLowerHalf() throws Refused, Malformed {
+        assertThat(refusedAfterAPartitionHides(RELAYS / 2 - 1)).containsOnly(false);
+    }
+
+    /** The lists no longer name the hidden relays, so only its cards show where the midpoint will be. */
+    @Test
+    void aSourceThatStartsLateInAPartitionCallsDuringItAndAfterIt() throws Refused {
         App host = host();
-        List<Machine> laptops = Stream.generate(this::laptop).limit(VISITS).toList();
-        List<App> desks = laptops.stream().map(Machine::hostUnpublished).toList();
-        lowestFirst.subList(0, RELAYS / 3).forEach(relay -> network.cutOff.add(relay.endpoint));
-        for (App desk : desks) desk.connect(host).send(new Message(new byte[100]));
-        network.run(45_000);
+        contacts(0, 1, 2, 4).forEach(relay -> network.cutOff.add(relay.endpoint()));
+        network.run(200_000);
+        App source = laptop().hostUnpublished();
+        source.tell(host, new byte[100]);
         network.cutOff.clear();
-        List<byte[]> saved =
-                laptops.stream().map(laptop -> laptop.router().savedWitnesses()).toList();
-        laptops.forEach(laptop -> network.evict(laptop.endpoint));
         network.run(120_000);
 
-        var refused = new ArrayList<Boolean>();
-        for (byte[] witnesses : saved) {
-            Machine again = laptop();
-            again.router().restoreWitnesses(witnesses);
-            refused.add(again.hostUnpublished().destination().lacksSafeRoute());
-        }
-        assertThat(refused).containsOnly(false);
+        assertThat(source.destination().lacksSafeRoute()).isFalse();
+        source.tell(host, new byte[100]);
     }
 
     @Test
@@ -220,6 +223,28 @@ class SafeRouteTest {
         List<Endpoint> farEnds =
                 contacts(4, 5, 6).stream().map(Contact::endpoint).toList();
         assertThat(packets).noneMatch(packet -> packet.from().equals(laptop.endpoint) && farEnds.contains(packet.to()));
+    }
+
+    private List<Boolean> refusedAfterAPartitionHides(int lowest) throws Refused, Malformed {
+        App host = host();
+        List<Machine> laptops = Stream.generate(this::laptop).limit(VISITS).toList();
+        List<App> desks = laptops.stream().map(Machine::hostUnpublished).toList();
+        lowestFirst.subList(0, lowest).forEach(relay -> network.cutOff.add(relay.endpoint));
+        for (App desk : desks) desk.connect(host).send(new Message(new byte[100]));
+        network.run(45_000);
+        network.cutOff.clear();
+        List<byte[]> saved =
+                laptops.stream().map(laptop -> laptop.router().savedWitnesses()).toList();
+        laptops.forEach(laptop -> network.evict(laptop.endpoint));
+        network.run(120_000);
+
+        var refused = new ArrayList<Boolean>();
+        for (byte[] witnesses : saved) {
+            Machine again = laptop();
+            again.router().restoreWitnesses(witnesses);
+            refused.add(again.hostUnpublished().destination().lacksSafeRoute());
+        }
+        return refused;
     }
 
     private App host() {

@@ -167,6 +167,11 @@ public final class CircuitManager {
         guards.probeOnly(this::mayDial);
     }
 
+    /** See {@link RelayRoles#expectReturns}. */
+    public void expectReturns(Set<Contact> known) {
+        roles().expectReturns(known);
+    }
+
     /** See {@link GuardSet#allowUnderLoad}. */
     public void allowGuardsUnderLoad(int count) {
         guards.allowUnderLoad(count);

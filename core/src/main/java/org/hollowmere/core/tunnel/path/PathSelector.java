@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -112,8 +113,9 @@ public final class PathSelector {
         return internet.subnet(relay.endpoint());
     }
 
-    RelayList.@Nullable Entry drawGuard(RateClass rateClass, List<Contact> apartFrom) {
-        return draw(roles.guardsAmong(relays), rateClass, apartFrom, Role.GUARD, (_, _) -> 1);
+    RelayList.@Nullable Entry drawGuard(RateClass rateClass, List<Contact> apartFrom, Predicate<Contact> test) {
+        return draw(
+                roles.guardsAmong(relays), rateClass, apartFrom, Role.GUARD, (relay, _) -> test.test(relay) ? 1 : 0);
     }
 
     /** Whether a listed relay has been left out of those from which guards are drawn. */

@@ -1,6 +1,7 @@
 package org.hollowmere.core.tunnel.path;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.tunnel.cell.Onion;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which relays may be guards and which may be far ends, as in a stratified mix network. No relay is both, so a
@@ -63,6 +65,12 @@ public final class RelayRoles {
     /** The bound of a router to which no listed relay seems dead. */
     private long listedFarEndsFrom = USUAL_BOUND;
 
+    /** Null unless it {@linkplain #expectReturns expects relays to return}. */
+    private @Nullable KnownPositions everKnown;
+
+    /** The lower of two guesses, since some of the relays that it has ever known may be gone for good. */
+    private long midpointIfAllReturn = POSITIONS;
+
     private boolean scarce;
 
     /** True for a relay that is one of only two that are no far ends. It has no other middle hop. */
@@ -99,6 +107,11 @@ public final class RelayRoles {
                 .toList();
     }
 
+    /** From now on, it takes it that these relays, and all that it sees listed, may only be cut off when they are missing. */
+    public void expectReturns(Collection<Contact> known) {
+        everKnown = new KnownPositions(known.stream().mapToLong(this::position).toArray());
+    }
+
     /** Places the bounds among the relays that are listed now. */
     public void update(RelayList relays) {
         var capacities = new TreeMap<Long, Long>();
@@ -119,9 +132,16 @@ public final class RelayRoles {
                 && relays.self()
                         .filter(self -> position(self.contact()) < farEndsFrom)
                         .isPresent();
-        long halfway = boundLeaving(positions, Math.ceilDiv(inRole + withMargin, 2), (inRole + withMargin) / 2);
+        long halfway = halfwayAmong(positions);
         midpoint = Math.clamp(halfway, guardsBelow, farEndsFrom);
-        listedFarEndsFrom = farEndsIfAllWork(relays);
+        long[] listed = listedPositions(relays);
+        listedFarEndsFrom = boundLeaving(listed, withMarginAmong(listed.length), inRoleAmong(listed.length));
+        if (everKnown != null) {
+            everKnown.add(listed);
+            // Slow lines below have moved the guards' bound so far, and they stay slow when the others return.
+            midpointIfAllReturn =
+                    guardsBelow > halfway ? midpoint : Math.min(halfwayAmong(listed), halfwayAmong(everKnown.sorted()));
+        }
         assert guardsBelow <= farEndsFrom : "no relay may be both a guard and a far end";
         possibleGuards = areUsual()
                 ? Set.of()
@@ -159,6 +179,11 @@ public final class RelayRoles {
     /** Also if the relays that seem dead to us are not, since a stall of our own makes them seem so. */
     public boolean mayBeFarEndEvenIfNoneIsDead(Endpoint relay) {
         return mayBeAnyonesFarEnd(relay) || position(relay, internet) >= listedFarEndsFrom;
+    }
+
+    /** Whether it may be anyone's far end once a partition has healed. Never, unless it {@link #expectReturns}. */
+    boolean mayBeFarEndIfAllReturn(Contact relay) {
+        return position(relay) >= midpointIfAllReturn;
     }
 
     /** Whether a path that was drawn under earlier bounds may stay in use. */
@@ -204,13 +229,17 @@ public final class RelayRoles {
         return areUsual() ? internet.site(relay) : internet.subnet(relay);
     }
 
-    private long farEndsIfAllWork(RelayList relays) {
-        long[] positions = Stream.concat(relays.self().stream(), relays.counted().stream())
+    private long[] listedPositions(RelayList relays) {
+        return Stream.concat(relays.self().stream(), relays.counted().stream())
                 .mapToLong(relay -> position(relay.contact()))
                 .distinct()
                 .sorted()
                 .toArray();
-        return boundLeaving(positions, withMarginAmong(positions.length), inRoleAmong(positions.length));
+    }
+
+    private static long halfwayAmong(long[] positions) {
+        int spanned = inRoleAmong(positions.length) + withMarginAmong(positions.length);
+        return boundLeaving(positions, Math.ceilDiv(spanned, 2), spanned / 2);
     }
 
     private static int inRoleAmong(int count) {

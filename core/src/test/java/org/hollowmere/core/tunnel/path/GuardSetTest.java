@@ -213,6 +213,39 @@ class GuardSetTest {
         assertThat(guards.saved().sample()).hasSizeLessThan(12);
     }
 
+    @Test
+    void aDeskDoesWithTwoGuardsWhileTheOtherLowRelaysAreMissing() {
+        List<Contact> lowestFirst = listTwelveAndLoseTheLowest(4);
+        guards.choose(RateClass.CHAT, 4, _ -> 0);
+
+        assertThat(guards.first()).containsExactlyInAnyOrderElementsOf(lowestFirst.subList(4, 6));
+    }
+
+    @Test
+    void butNotWithTwoThatRefuse() {
+        listTwelveAndLoseTheLowest(4);
+        assertThat(triedWhileAllRefuse()).isEqualTo(3);
+    }
+
+    @Test
+    void norWithOne() {
+        listTwelveAndLoseTheLowest(5);
+        guards.choose(RateClass.CHAT, 4, _ -> 0);
+
+        assertThat(guards.first()).hasSize(2);
+    }
+
+    private List<Contact> listTwelveAndLoseTheLowest(int count) {
+        relays.subList(12, relays.size()).clear();
+        List<Contact> lowestFirst = RelayRoles.unlikelyFarEnds(
+                relays.stream().map(RelayList.Entry::contact).toList(), 12, Internet.PUBLIC);
+        selector.roles().expectReturns(List.of());
+        selector.roles().update(() -> relays);
+        relays.removeIf(relay -> lowestFirst.indexOf(relay.contact()) < count);
+        selector.roles().update(() -> relays);
+        return lowestFirst;
+    }
+
     private GuardSet restartedADayLater() {
         List<SavedGuards.Member> dayOld = guards.saved().sample().stream()
                 .map(guard -> guard.failingSince() == SavedGuards.NOT

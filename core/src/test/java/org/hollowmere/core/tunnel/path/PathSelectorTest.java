@@ -35,7 +35,8 @@ class PathSelectorTest {
         for (int member = 1; member < 20; member++) addIfGuard(subnet, member);
         List<Entry> crowd = relays.subList(SUBNETS - 1, relays.size());
 
-        List<Entry> drawn = Stream.generate(() -> requireNonNull(selector.drawGuard(RateClass.CHAT, List.of())))
+        List<Entry> drawn = Stream.generate(
+                        () -> requireNonNull(selector.drawGuard(RateClass.CHAT, List.of(), _ -> true)))
                 .limit(DRAWS)
                 .filter(crowd::contains)
                 .toList();

@@ -185,6 +185,26 @@ class RelayRolesTest {
         assertThat(reputation.isBanned(relay)).isTrue();
     }
 
+    @Test
+    void expectingReturnsCostsNoGuardWhileAllRelaysWorkHoweverSlowTheLowestAre() {
+        for (int count = 3; count <= 30; count++) {
+            List<Contact> lowestFirst = RelayRoles.unlikelyFarEnds(
+                    relays(count).stream().map(Entry::contact).toList(), count, Internet.PUBLIC);
+            for (int slow = 0; slow < count; slow++) {
+                List<Contact> slowOnes = lowestFirst.subList(0, slow);
+                List<Entry> all = lowestFirst.stream()
+                        .map(relay -> new Entry(relay, slowOnes.contains(relay) ? 300 : 10_000))
+                        .toList();
+                var roles = new RelayRoles(Internet.PUBLIC, reputation);
+                roles.expectReturns(lowestFirst);
+                roles.update(() -> all);
+
+                assertThat(having(Role.GUARD, roles, all))
+                        .noneMatch(guard -> roles.mayBeFarEndIfAllReturn(guard.contact()));
+            }
+        }
+    }
+
     private RelayRoles rolesAmong(List<Entry> relays) {
         var roles = new RelayRoles(Internet.PUBLIC, reputation);
         roles.update(() -> relays);
