@@ -2,6 +2,7 @@ package org.hollowmere.core.router;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.link.Deferrable;
 import org.hollowmere.core.netdb.membership.NetworkSize;
@@ -61,6 +62,12 @@ public interface Router {
 
     /** Whom a source's or a desk's router has lately shown its address, for the next router on this machine. */
     byte[] savedWitnesses();
+
+    /**
+     * For a router that may be killed. Once it has heard anybody, it hands {@code store} what can take the place of
+     * {@link #savedWitnesses}, before each packet that the last bytes do not cover. The store must not block.
+     */
+    void checkpointWitnessesTo(Consumer<byte[]> store);
 
     /** Takes over the {@link #savedWitnesses} of an earlier router. It must come before any destination is opened. */
     void restoreWitnesses(byte[] saved) throws Malformed;

@@ -1,6 +1,9 @@
 package org.hollowmere.core.router;
 
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.hollowmere.core.time.ExpiringMap;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.wire.Endpoint;
@@ -19,10 +22,18 @@ final class Witnesses {
     /** Beyond this the oldest is forgotten. A router saves 255 peers. */
     private static final int MAX_REMEMBERED = 1_024;
 
-    private record Sighting(Endpoint witness, long at) {}
+    /** A checkpoint dates each witness so far ahead, and so stays true for that long while it is sent more. */
+    private static final long AHEAD_MILLIS = 30_000;
+
+    private record Sighting(Endpoint witness, long at, long atTheLatest) {}
 
     private final Timers timers;
     private final ExpiringMap<Endpoint, Sighting> latest;
+
+    /** The times that the last checkpoint gave. */
+    private Map<Endpoint, Long> checkpointed = Map.of();
+
+    private boolean needsCheckpoint;
 
     Witnesses(Timers timers) {
         this.timers = timers;
@@ -30,7 +41,8 @@ final class Witnesses {
     }
 
     void onSending(Endpoint to) {
-        latest.put(to, new Sighting(to, timers.now()));
+        latest.put(to, new Sighting(to, timers.now(), timers.now() + AHEAD_MILLIS));
+        needsCheckpoint |= timers.now() > checkpointed.getOrDefault(to, Long.MIN_VALUE);
     }
 
     List<Endpoint> all() {
@@ -39,17 +51,35 @@ final class Witnesses {
 
     /** With their times, or routers that followed each other would never forget one. */
     byte[] save(long wallClock) {
-        var out = new WireWriter();
-        for (Sighting sighting : recent()) sighting.witness.write(out).i64(wallClock - (timers.now() - sighting.at));
-        return out.toBytes();
+        return write(Sighting::at, wallClock);
+    }
+
+    /** Whether a packet has been sent that the last checkpoint does not cover. */
+    boolean needsCheckpoint() {
+        return needsCheckpoint;
+    }
+
+    /** Like {@link #save}, for a router that goes on sending. */
+    byte[] checkpoint(long wallClock) {
+        checkpointed = recent().stream().collect(Collectors.toMap(Sighting::witness, Sighting::atTheLatest));
+        needsCheckpoint = false;
+        return write(Sighting::atTheLatest, wallClock);
     }
 
     void restore(byte[] saved, long wallClock) throws Malformed {
         for (var in = new WireReader(saved); in.remaining() > 0; ) {
             Endpoint witness = Endpoint.read(in);
-            long age = Math.max(0, wallClock - in.i64()); // The clock may have been set back.
-            if (!latest.has(witness)) latest.put(witness, new Sighting(witness, timers.now() - age));
+            // A checkpoint's times may lie ahead, and the clock may have been set back.
+            long at = timers.now() - Math.max(0, wallClock - in.i64());
+            if (!latest.has(witness)) latest.put(witness, new Sighting(witness, at, at));
         }
+    }
+
+    private byte[] write(ToLongFunction<Sighting> time, long wallClock) {
+        var out = new WireWriter();
+        for (Sighting sighting : recent())
+            sighting.witness.write(out).i64(wallClock - (timers.now() - time.applyAsLong(sighting)));
+        return out.toBytes();
     }
 
     private List<Sighting> recent() {

@@ -8,8 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
@@ -46,12 +44,12 @@ public final class ClientRouter implements AutoCloseable {
 
     private final RouterLoop loop;
     private final boolean testnet;
-    private final WitnessStore witnesses;
+    private final WitnessWriter witnesses;
 
     /** A router builds tunnels among fewer relays than it needs to call itself ready. */
     private volatile boolean hadTunnels;
 
-    private ClientRouter(RouterLoop loop, boolean testnet, WitnessStore witnesses) {
+    private ClientRouter(RouterLoop loop, boolean testnet, WitnessWriter witnesses) {
         this.loop = loop;
         this.testnet = testnet;
         this.witnesses = witnesses;
@@ -102,9 +100,12 @@ public final class ClientRouter implements AutoCloseable {
                             random,
                             network,
                             Harness.NONE.instruments()));
-            loop.execute(() -> restore(earlierWitnesses, loop.router()));
+            var writer = new WitnessWriter(witnesses, Thread::startVirtualThread);
+            // Before the first turn, or a checkpoint could replace the earlier witnesses without naming them.
+            restore(earlierWitnesses, loop.router());
+            loop.router().checkpointWitnessesTo(writer::offer);
             loop.start();
-            return new ClientRouter(loop, joining.testnet(), witnesses);
+            return new ClientRouter(loop, joining.testnet(), writer);
         } catch (IOException _) {
             throw Text.problem("no_network");
         }
@@ -125,7 +126,7 @@ public final class ClientRouter implements AutoCloseable {
             throw Text.problem("no_network");
         }
         hadTunnels = true;
-        onLoop(this::witnessesToSave).ifPresent(witnesses::save); // The program may be killed, and never close it.
+        witnesses.flush(); // Those who have seen it start must be on record, however slow the disk is.
         if (network.lacksSafeRoute()) {
             network.close();
             throw Text.problem("no_safe_route");
@@ -152,7 +153,7 @@ public final class ClientRouter implements AutoCloseable {
 
     @Override
     public void close() {
-        CompletableFuture<Optional<byte[]>> last = loop.submit(this::witnessesToSave);
+        loop.execute(this::offerLastWitnesses);
         loop.execute(() -> {
             loop.destinations().closeAll();
             loop.after(FAREWELL_MILLIS, loop::stop);
@@ -162,15 +163,15 @@ public final class ClientRouter implements AutoCloseable {
         } catch (IOException _) {
             loop.stop();
         }
-        if (last.state() == Future.State.SUCCESS) last.resultNow().ifPresent(witnesses::save);
+        witnesses.flush();
     }
 
     /**
      * A router that has heard nobody has tried many peers of any role, and most likely had no line or a dead list. To
      * count them would keep the next one from calling.
      */
-    private Optional<byte[]> witnessesToSave() {
-        return hasHeardAnybody() ? Optional.of(loop.router().savedWitnesses()) : Optional.empty();
+    private void offerLastWitnesses() {
+        if (hasHeardAnybody()) witnesses.offer(loop.router().savedWitnesses());
     }
 
     private boolean hasHeardAnybody() {
