@@ -12,14 +12,20 @@ If a source's program is ended and started again within minutes, a router that s
 The match is weaker than within a visit: the machine sees a start without a call, and later a call without a start.
 
 **Mended for desks, and within one run of the source's pages.** A router hands its witnesses to the next, each with the time when it was last sent a packet (`WitnessStore`, `ClientRouterTest`). The pages keep them in memory.
-A desk keeps them in its vault, and writes them when it has tunnels and when it closes its router. They are a new kind of record, which earlier programs ignore and backups leave out.
-The cost is that a desk that was refused once is now refused for ten minutes, and not only until its next start. [A short partition can cause that](bug-partition-stops-a-desk.md).
+A desk keeps them in its vault, and writes them as they change. They are a new kind of record, which earlier programs ignore and backups leave out.
+The cost is that a desk that was refused once is now refused for ten minutes, and not only until its next start. [A short partition can cause that](bug-partition-hides-the-lower-half.md).
+
+**Mended for a desk that is killed.** It wrote its witnesses only when it had tunnels and when it closed its router. So a kill lost whom it had dialled since, and after ten minutes open it lost them all.
+Now a router makes a checkpoint before each packet that the last one does not cover. A checkpoint dates each witness 30 s ahead, so that a busy link needs only one in that time. `WitnessWriter` saves the latest in the background.
+Three tests of `KilledDeskTest` fail if checkpoints end once the desk has connected, and one if they are not dated ahead. A real desk among twelve loopback relays was killed 100 s after it had connected. Its vault dated its witnesses 100 s before the kill without the cure, and 2 to 6 s after it with the cure, for four writes.
+The cost is a few small writes to the vault each minute while a desk is open, and after a kill a refusal can last 30 s longer. The record's format is the same.
+To hold each packet until its checkpoint is on the disk was rejected: the vault can be busy for seconds, and guards would seem dead meanwhile.
 
 **What remains.**
 
 1. A new run of a source's program knows nothing of the last. Nor does one of `newsroom publish`.
 2. A router that has heard nobody at all hands over nothing, though its packets may have arrived. It has tried peers of any role, so to count them would refuse calls for ten minutes after most starts without a line in a small network, and after a dead list of cards.
-3. A desk that is killed forgets whom it has dialled since it connected, and when it last sent to the others.
+3. A desk that is killed forgets a relay that it first dialled during its last write to the vault, or while its disk refused writes.
 4. The order can be reversed: a floodfill that saw one visit's lookup may be drawn as a card by the next.
 
 **Why the first has no cure that we can take.** A source's program leaves no trace, on purpose: a file that names relays and times would show a search of the machine that it was used, and when. So a new run cannot tell whether there was an earlier one, nor what list it had.
@@ -33,7 +39,7 @@ It must then be safe whichever relay was dialled a moment ago, and with a short 
 So each of these cures costs a trace or the wait.
 
 **The second reader does not agree that no fix is possible**, so this stays open. The wait is a cure, and whether it is too dear is a choice. The list also lacks a way: to leave the witnesses in memory that outlives the program and expires by itself,
-such as a detached process or a key of the kernel with a timeout. That is a trace for ten minutes, but none on a disk. It was not tried. And the argument covers only the first of the four: a desk could mend the third by saving its witnesses as they change.
+such as a detached process or a key of the kernel with a timeout. That is a trace for ten minutes, but none on a disk. It was not tried. And the argument covers only the first of the four.
 
 **Attacked.** On real processes, the hand-over [refused the next try after a start without a line](bug-retry-refused-after-no-line.md), which is mended. A desk whose guard had become a far end was refused, and again at its next start.
 The program from before the change opened a vault that held witnesses, and fetched with it. The hand-over in the source's pages had no test. It has one now, which fails without it. Backups and clocks that are set were only read.

@@ -1,11 +1,11 @@
-# After a short partition of a small network, a desk calls nobody for ten minutes
+# After a short partition of a small network, a desk called nobody for ten minutes
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: SafeRouteTest
 
-A desk that is running while a small network is cut in two may say that there is no safe way for ten minutes or a little more after the cut has healed. Opening it again does not help. It loses no mail, and the refusal ends by itself.
-That breaks [T17](../verify/promises/promises-newsroom.md): when faults end, commands succeed.
+A desk that was running while a small network was cut in two could say that there is no safe way for ten minutes or a little more after the cut had healed. Opening it again did not help.
+That broke [T17](../verify/promises/promises-newsroom.md): when faults end, commands succeed.
 
 **How it showed.** Found by the check of every promise, in the part `load2` of the newsroom's record, on seed 11202 at 6c279b24. A desk sent a reply through a partition of 45 s, which hid half of the 14 relays. After all faults had ended, its six `desk list` were all refused.
 The checker repeated it on real processes, in two networks, with that partition and no other fault: five of eight desks were refused at every start. None of eight was without the partition, and none of eight desks of 1e7b7c09, which keep no witnesses.
@@ -15,7 +15,26 @@ One of its witnesses may now be anybody's far end, so it calls nobody until it h
 
 **Why that cure stays.** The refusal is right: the relay has seen the desk's address, and could see its call. The old bug could unmask the desk, and this one only delays it.
 
-**Test.** `andADeskThatIsOpenedAgainTwoMinutesAfterAShortPartition`, in virtual time, cuts off the lowest four of twelve relays for 45 s, and starts eight desks again two minutes later. All eight are refused, on each of four seeds. None is without the cut, or without the hand-over of witnesses.
-It matters which relays are hidden. With one desk that stayed open, two of six chosen cuts left it refused, for 11 to 13 minutes.
+**Fix.** The desk no longer dials such a relay just to have four guards. A source or a desk works out where the midpoint will be if all relays return, and draws above it only while fewer than two of its guards work.
+Hidden relays soon leave the lists, and a desk may start during the cut. So it goes by its cards, its saved peers and all that it has seen listed (`KnownPositions`). The rule that refuses calls is unchanged, and no witness is forgotten.
 
-**No cure was tried.** One must keep the desk from dialling such a relay, and must not forget that it did. A desk could wait for some minutes before it draws a guard above the former midpoint. That would delay it when those relays have died for good.
+**Test.** `andADeskThatIsOpenedAgainTwoMinutesAfterAShortPartition` cuts off the lowest four of twelve relays for 45 s, and starts eight desks again two minutes later. It fails without the cure, as do
+`aSourceThatStartsLateInAPartitionCallsDuringItAndAfterIt` and two tests of `GuardSetTest`.
+
+On real processes, in the case that showed it, two of four desks without the cure were refused at all three later starts, and none of four with it, in the same network.
+
+In virtual time, a random half of the relays was hidden for 90 s. Eight desks were open before the cut or started during it, and were started again a minute after it:
+
+| relays | desks | refused before | refused now |
+| --- | --- | --- | --- |
+| 8 | 120 | 43 | 32 |
+| 12 | 160 | 4 | 0 |
+| 14 | 160 | 36 | 8 |
+| 20 | 120 | 15 | 2 |
+
+As many got a message through during the cut as before. Those that are still refused have [a bug of their own](bug-partition-hides-the-lower-half.md).
+
+**Rejected.** To wait for some minutes before drawing above the former midpoint would stop a desk whose low relays have died, and would not cover a longer partition.
+
+**Cost.** While low relays of a small network are missing, a source or a desk may have two or three guards where it had four, so each sees more of its traffic. That lasts for as long as its cards or saved peers name the missing ones.
+Nothing changes while all that it has known are up, or in a large network. Where slow lines have moved the guards' bound to the midpoint, the rule is not applied, since it would keep a desk from the only fast guards.
