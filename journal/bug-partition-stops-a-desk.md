@@ -21,7 +21,7 @@ Hidden relays soon leave the lists, and a desk may start during the cut. So it g
 **Test.** `andADeskThatIsOpenedAgainTwoMinutesAfterAShortPartition` cuts off the lowest four of twelve relays for 45 s, and starts eight desks again two minutes later. It fails without the cure, as do
 `aSourceThatStartsLateInAPartitionCallsDuringItAndAfterIt` and two tests of `GuardSetTest`.
 
-On real processes, in the case that showed it, two of four desks without the cure were refused at all three later starts, and none of four with it, in the same network.
+On real processes, in the case that showed it, three of eight desks without the cure were refused at all three later starts, and none of eight with it, in the same two networks.
 
 In virtual time, a random half of the relays was hidden for 90 s. Eight desks were open before the cut or started during it, and were started again a minute after it:
 
