@@ -97,6 +97,11 @@ final class Contents {
                 tip.lettersBetween() == 0 ? often : often + " " + Text.of("desk_repeated_first", tip.lettersBetween()));
     }
 
+    /** The most tips that the author of any reply knew of. */
+    int tipsAnswered() {
+        return all.stream().filter(Entry::reply).mapToInt(Entry::answers).max().orElse(0);
+    }
+
     /** How many replies, or tips, the thread has had. The letters' numbers show this even if some have expired. */
     int countOf(boolean replies) {
         return all.stream()

@@ -113,7 +113,7 @@ public final class Export {
         if (stored.marks().contains(Mark.NEVER_CONFIRMED))
             text.append(Text.of("desk_never_confirmed")).append('\n');
         if (!saved.repeated.isEmpty()) text.append(saved.repeated).append('\n');
-        if (saved.orderUnknown) text.append(Text.of("desk_order_unknown")).append('\n');
+        if (saved.orderUnknown) text.append(stored.describeUnknownOrder()).append('\n');
         if (saved.replyMissing) text.append(Text.of("desk_reply_missing")).append('\n');
         return text.toString();
     }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.hollowmere.newsroom.format.ConcurrentReplies;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
@@ -64,7 +65,9 @@ final class Repeats {
     static List<Copies> in(List<Entry> thread) {
         List<Entry> ordered = LetterOrder.of(thread);
         List<Group> groups = groupOfEach(ordered);
-        Set<ItemId> guessed = UnknownOrder.among(ordered);
+        Set<ItemId> guessed = new HashSet<>(UnknownOrder.among(ordered));
+        ConcurrentReplies.among(ordered.stream().filter(Entry::reply).toList(), Entry::day, Entry::number)
+                .forEach(reply -> guessed.add(reply.id()));
         var letters = new ArrayList<Copies>();
         for (int i = 0; i < ordered.size(); i++) {
             Group group = groups.get(i);

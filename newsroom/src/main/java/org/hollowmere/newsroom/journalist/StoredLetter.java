@@ -74,6 +74,11 @@ public record StoredLetter(
         return Text.of("letter_heading", letter.isReply() ? author : Text.of("desk_source"), Text.day(letter.day()));
     }
 
+    /** For a letter whose place is a guess. */
+    String describeUnknownOrder() {
+        return Text.of(letter.isReply() ? "desk_reply_order_unknown" : "desk_order_unknown");
+    }
+
     StoredLetter withArrival(long number) {
         return new StoredLetter(id, author, number, marks, tombstone, letter, seen);
     }

@@ -190,7 +190,7 @@ final class ThreadPage implements AutoCloseable {
         values.putAll(Json.object("text", Text.printable(letter.text()), "reply", letter.isReply()));
         values.putAll(Json.object("new", copies.anyHas(Mark.UNREAD), "gap", contents.hasGapBefore(entry)));
         values.put("repeated", contents.describeRepeats(entry).orElse(""));
-        values.put("order_unknown", copies.orderUnknown());
+        values.put("order_unknown", copies.orderUnknown() ? stored.describeUnknownOrder() : "");
         values.put("has_files", link != null);
         if (link != null)
             values.putAll(describeFiles(letter, link, stored.marks().contains(Mark.FILES_LOST)));

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.newsroom.format.ConcurrentReplies;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
@@ -280,6 +281,10 @@ public record SourceThread(
                 warnings.add(view.qualify(Text.of(key, Text.day(expires))));
             }
             if (unverified) warnings.add(view.qualify(Text.of("source_unverified")));
+            ConcurrentReplies.among(ordered.stream().map(Reply::letter).toList(), Letter::day, Letter::number).stream()
+                    .map(letter -> Text.of("source_order_unknown", Text.day(letter.day())))
+                    .distinct()
+                    .forEach(warnings::add);
             if (!complete) warnings.add(Text.of("source_incomplete"));
             if (checkpoints.stream().anyMatch(tip -> tip.checkpoint.mayHaveLost(roster, fetched.lineages())))
                 warnings.add(Text.of("source_may_have_lost"));
