@@ -27,6 +27,8 @@ final class StreamCommands {
         if (forwarded != null) throw new SamError("a stream needs a connection of its own");
         boolean forward = command.verb().equals("STREAM FORWARD");
         boolean silent = command.flag("SILENT");
+        // With no status line to wait for, the client already takes the socket for its stream.
+        if (silent && !forward) socket.resetUnlessClosedInOrder();
         try {
             if (!(bridge.sessions.find(command.required("ID")) instanceof StreamSubsession streams)) {
                 throw new SamError(SamError.Result.INVALID_ID, "there is no such stream session");

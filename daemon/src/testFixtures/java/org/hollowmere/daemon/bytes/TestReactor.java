@@ -61,9 +61,14 @@ public final class TestReactor implements Reactor, AutoCloseable {
         return channel.configureBlocking(false).register(selector, interest, handler);
     }
 
+    /** Closes every socket with the options that it has, as the kernel does when a process is killed. */
+    public void dropSockets() throws IOException {
+        for (SelectionKey key : selector.keys()) key.channel().close();
+    }
+
     @Override
     public void close() throws IOException {
-        for (SelectionKey key : selector.keys()) key.channel().close();
+        dropSockets();
         selector.close();
     }
 
