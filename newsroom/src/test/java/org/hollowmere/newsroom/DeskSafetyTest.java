@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.newsroom.source.SourceSession;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -315,6 +316,51 @@ class DeskSafetyTest {
                 assertThat(FakeNewsroom.texts(reopened)).endsWith("Meet me");
                 assertThat(reopened.inbox().threads().getFirst().labels().draft())
                         .isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void anAuthorKeepsTheFilesOfAReplyThatIsDeletedAtOnce(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            var file = FakeNewsroom.InMemory.random("contract.txt", 700_000);
+            newsroom.connect(ada).reply(source.thread().id(), "here", List.of(file), Upload.ProgressListener.NONE);
+            SourceSession visit = newsroom.visit(source);
+            visit.delete(visit.read().replies().getFirst());
+
+            assertThat(newsroom.sync(ada)).isEmpty();
+            assertThat(Export.write(ada, source.thread().id(), root.resolve("read"))
+                            .getLast()
+                            .files())
+                    .singleElement()
+                    .satisfies(saved -> assertThat(saved).hasBinaryContent(file.bytes()));
+        }
+    }
+
+    @Test
+    void filesThatWereDeletedBeforeTheyWereFetchedAreNotSaidToBeOnTheHosts(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            SourceKeys source = newsroom.newSource();
+            ThreadId thread = source.thread().id();
+            var file = FakeNewsroom.InMemory.random("contract.txt", 100);
+            newsroom.send(source, "tip", file);
+            newsroom.sync(ada);
+            newsroom.connect(ada).reply(thread, "here", List.of(file), Upload.ProgressListener.NONE);
+            newsroom.connect(ben).sync();
+            assertThat(newsroom.connect(ada).delete(List.of(thread))).isTrue();
+
+            assertThat(newsroom.sync(ben)).isEmpty();
+            List<Export.Saved> letters = Export.write(ben, thread, root.resolve("read"));
+            assertThat(letters).hasSize(2);
+            for (Export.Saved saved : letters) {
+                assertThat(Export.describe(ben.inbox().letter(saved.letter()), saved))
+                        .contains(Text.of("desk_files_lost"));
             }
         }
     }

@@ -56,13 +56,14 @@ public record EncryptedFiles(FilesLink link, Item item, JoinedFiles plaintext) {
 
     /** Returns how many hosts gave a receipt: at least one. */
     public int upload(HostGroup hosts, Upload.ProgressListener listener) throws Problem {
-        Upload.Chunks chunks = index -> {
-            try {
-                return link.key().chunk(item.manifest(), index, plaintext).orElseThrow(() -> Text.problem("changed"));
-            } catch (IOException _) {
-                throw Text.problem("unreadable");
-            }
-        };
-        return Upload.store(hosts, item, chunks, listener);
+        return Upload.store(hosts, item, this::chunk, listener);
+    }
+
+    public byte[] chunk(int index) throws Problem {
+        try {
+            return link.key().chunk(item.manifest(), index, plaintext).orElseThrow(() -> Text.problem("changed"));
+        } catch (IOException _) {
+            throw Text.problem("unreadable");
+        }
     }
 }

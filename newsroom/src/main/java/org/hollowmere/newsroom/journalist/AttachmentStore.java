@@ -21,6 +21,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.attachment.EncryptedFiles;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Letter;
@@ -29,6 +30,7 @@ import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.rpc.HostClient;
+import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
 
 /**
@@ -39,11 +41,12 @@ import org.hollowmere.node.store.PrivateFiles;
 public final class AttachmentStore {
     private static final String PARTIAL = ".part";
     private static final String DAMAGED = ".damaged";
+    private static final String DRAFT = ".draft";
 
     static final Pattern NAMES = Pattern.compile("[0-9a-f]{64}(\\" + PARTIAL + "|\\" + DAMAGED + ")?");
 
-    /** With the drafts of a restore. People may keep files of their own in the folder, and no other is erased. */
-    private static final Pattern OWN_NAMES = Pattern.compile(NAMES + "(\\.draft)?");
+    /** With drafts. People may keep files of their own in the folder, and no other is erased. */
+    private static final Pattern OWN_NAMES = Pattern.compile(NAMES + "(\\" + DRAFT + ")?");
 
     /** Downloads leave this much of the disk free, so that a stranger's files cannot crowd out letters. */
     private static final long DISK_TO_SPARE = 256 << 20;
@@ -203,6 +206,22 @@ public final class AttachmentStore {
         }
     }
 
+    /** Stores the files of a reply of ours, if they fit. It writes a draft, since a download may have the partial file. */
+    void keep(EncryptedFiles files) throws IOException, Problem {
+        FilesLink link = files.link();
+        if (link.key().paddedLength() > room()) return;
+        Path draft = draftOf(link);
+        var options = Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        try {
+            try (var out = Channels.newOutputStream(FileChannel.open(draft, options, PrivateFiles.OWNER_ONLY))) {
+                for (int index = 0; index < files.item().manifest().chunks(); index++) out.write(files.chunk(index));
+            }
+            Platform.current().disk().publish(draft, fileOf(link));
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
     /** Returns how many there are. What follows them was damaged by a crash, and must not count as fetched. */
     private static int keepSoundChunks(FileChannel channel, Item item) throws IOException {
         int have = 0;
@@ -256,8 +275,12 @@ public final class AttachmentStore {
         return Path.of(fileOf(files) + DAMAGED);
     }
 
+    private Path draftOf(FilesLink files) {
+        return Path.of(fileOf(files) + DRAFT);
+    }
+
     private List<Path> copiesOf(FilesLink files) {
-        return List.of(partOf(files), fileOf(files), damagedOf(files));
+        return List.of(draftOf(files), partOf(files), fileOf(files), damagedOf(files));
     }
 
     private static byte[] readChunk(FileChannel channel, int index) throws IOException {

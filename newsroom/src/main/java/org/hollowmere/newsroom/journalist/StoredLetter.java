@@ -28,7 +28,7 @@ public record StoredLetter(
         DELETED_ELSEWHERE(2),
         /** A reply of ours that was given up before two hosts had confirmed it. */
         NEVER_CONFIRMED(4),
-        /** Every host has answered, and none had all of its files, or their tombstone. */
+        /** Its files have been deleted, or every host has answered and none had them all. */
         FILES_LOST(8),
         /** A reply that came after this letter, or about then, was deleted from the hosts before this desk had fetched it. */
         REPLY_MISSING(16);

@@ -102,7 +102,7 @@ final class ThreadPage implements AutoCloseable {
         int copies = session.connected().reply(thread, text, files, listener);
         receipt.set(
                 HostSync.describeReceipts(copies) + (files.isEmpty() ? "" : " " + new JoinedFiles(files).describe()));
-        // This fetches the reply's own files, and keeps hosts from taking it for mail that nobody has seen.
+        // This keeps hosts from taking the reply for mail that nobody has seen.
         Thread.startVirtualThread(session::check);
         try {
             inbox.label(thread, labels -> labels.withDraft("", false));
