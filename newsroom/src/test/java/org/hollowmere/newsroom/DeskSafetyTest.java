@@ -252,6 +252,23 @@ class DeskSafetyTest {
     }
 
     @Test
+    void aNewcomerIsToldThatDeletingLeavesAThreadsEarlierLetters(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "I am Jane");
+            JournalistStore ben = newsroom.hire("Ben");
+            newsroom.send(source, "erase it all");
+            newsroom.sync(ada);
+            newsroom.sync(ben);
+
+            String warning = Text.of("desk_delete_incomplete", 1);
+            assertThat(pagesAroundDeletion(ben, "erase it all")).allMatch(page -> page.contains(warning));
+            assertThat(pagesAroundDeletion(ada, "erase it all")).noneMatch(page -> page.contains(warning));
+        }
+    }
+
+    @Test
     void aLongThreadIsShownInPagesAndOnlyWhatWasShownIsRead(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -535,6 +552,16 @@ class DeskSafetyTest {
             for (int host = 1; host <= 2; host++)
                 newsroom.tamper(host, (request, honest) -> request instanceof Request.ListLetters ? refused : honest);
             assertThatThrownBy(() -> newsroom.sync(ada)).hasMessageStartingWith(Text.of("problem_not_admitted"));
+        }
+    }
+
+    /** The question, and the inbox afterwards. */
+    private static List<String> pagesAroundDeletion(JournalistStore desk, String preview) throws Exception {
+        try (var site = new LocalSite(0, new DeskPages(_ -> desk, Duration.ofHours(1)))) {
+            ask(site, "POST", "unlock");
+            String question = ask(site, "POST", "ask-delete?thread=" + tickIn(ask(site, "GET", ""), preview));
+            ask(site, "POST", "delete?thread=" + tickIn(question, preview));
+            return List.of(question, ask(site, "GET", ""));
         }
     }
 

@@ -97,6 +97,11 @@ final class Contents {
                 tip.lettersBetween() == 0 ? often : often + " " + Text.of("desk_repeated_first", tip.lettersBetween()));
     }
 
+    /** Whether the numbers show a letter, of either side, that is not here. */
+    boolean isIncomplete() {
+        return tipNumbers.size() < countOf(false) || replyNumbers.size() < countOf(true);
+    }
+
     /** The most tips that the author of any reply knew of. */
     int tipsAnswered() {
         return all.stream().filter(Entry::reply).mapToInt(Entry::answers).max().orElse(0);

@@ -145,6 +145,11 @@ public final class Inbox {
         return new Contents(index.entriesOf(thread), this::bytesFetched);
     }
 
+    /** Whether the thread has had letters that this desk lacks, and so cannot erase from the hosts. */
+    public boolean lacksLettersOf(ThreadId thread) {
+        return contents(thread).isIncomplete();
+    }
+
     private long bytesFetched(Entry tip) {
         try {
             return attachments.bytesFetched(requireNonNull(tip.files()));
@@ -270,16 +275,16 @@ public final class Inbox {
 
     /**
      * Erases those threads that still have the {@link ThreadSummary#lastArrival} that the journalist was shown, and returns
-     * how many it erased. A letter may come, or another window give a star, at any moment.
+     * those that it erased. A letter may come, or another window give a star, at any moment.
      */
-    synchronized int deleteAsShown(Map<ThreadId, Long> shown, boolean evenIfStarred) throws IOException {
+    synchronized Set<ThreadId> deleteAsShown(Map<ThreadId, Long> shown, boolean evenIfStarred) throws IOException {
         Set<ThreadId> unchanged = threads().stream()
                 .filter(thread -> thread.lastArrival() == shown.getOrDefault(thread.id(), -1L))
                 .filter(thread -> evenIfStarred || !thread.labels().starred())
                 .map(ThreadSummary::id)
                 .collect(Collectors.toSet());
         delete(unchanged);
-        return unchanged.size();
+        return unchanged;
     }
 
     Outbox outbox() {

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.journalist;
 
+import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -138,6 +139,8 @@ final class InboxPage {
                 doomed.stream()
                         .map(thread -> Encoding.hex(thread.id()) + ":" + ticked.get(thread.id()))
                         .toList());
+        long incomplete = doomed.stream().map(ThreadSummary::id).filter(inbox::lacksLettersOf).count();
+        values.put("incomplete", incomplete == 0 ? "" : Text.of("desk_delete_incomplete", incomplete));
         values.put("starred", doomed.getFirst().labels().starred());
         form.page("journalist/delete", values);
     }
@@ -149,9 +152,13 @@ final class InboxPage {
     String delete(WebRequest form, Duration fetchTimeout) throws IOException {
         Map<ThreadId, Long> ticked = ticked(form);
         String unchecked = session.fetchWithin(fetchTimeout) ? "" : " " + Text.of("desk_deleted_unchecked");
-        int deleted = inbox.deleteAsShown(ticked, !form.field("starred").isEmpty());
+        List<ThreadId> lacking = ticked.keySet().stream().filter(inbox::lacksLettersOf).toList();
+        Set<ThreadId> erased = inbox.deleteAsShown(ticked, !form.field("starred").isEmpty());
+        int deleted = erased.size();
+        long incomplete = lacking.stream().filter(erased::contains).count();
+        String left = incomplete == 0 ? "" : " " + Text.of("desk_delete_incomplete", incomplete);
         String kept = deleted < ticked.size() ? " " + Text.of("desk_not_deleted", ticked.size() - deleted) : "";
-        return Text.of("desk_deleted", deleted) + kept + unchecked;
+        return Text.of("desk_deleted", deleted) + left + kept + unchecked;
     }
 
     /** A tick names a thread, and the last letter that it had when it was shown. */
