@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom;
 
-import org.hollowmere.newsroom.source.SourceSession;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +37,7 @@ import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
+import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.junit.jupiter.api.Tag;
@@ -265,6 +265,30 @@ class DeskSafetyTest {
             String warning = Text.of("desk_delete_incomplete", 1);
             assertThat(pagesAroundDeletion(ben, "erase it all")).allMatch(page -> page.contains(warning));
             assertThat(pagesAroundDeletion(ada, "erase it all")).noneMatch(page -> page.contains(warning));
+        }
+    }
+
+    @Test
+    void aDeletedThreadComesBackWithoutItsUnsentFiles(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            String thread = "?id=" + Encoding.hex(source.thread().id());
+            newsroom.send(source, "first");
+            newsroom.sync(ada);
+            try (var site = new LocalSite(0, new DeskPages(_ -> ada, Duration.ofHours(1)))) {
+                ask(site, "POST", "unlock");
+                ask(site, "POST", "attach" + thread + "&name=unsent.txt&length=0");
+                String page = ask(site, "GET", "thread" + thread);
+                assertThat(page).contains("unsent.txt");
+                ask(site, "POST", "delete?thread=" + tickIn(page, "first"));
+
+                newsroom.send(source, "second");
+                newsroom.sync(ada);
+                assertThat(ask(site, "GET", "thread" + thread))
+                        .contains("second")
+                        .doesNotContain("unsent.txt");
+            }
         }
     }
 

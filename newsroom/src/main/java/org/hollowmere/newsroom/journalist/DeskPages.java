@@ -38,6 +38,12 @@ public final class DeskPages implements LocalSite.Pages {
             return Objects.hash(
                     session.desk().inbox().changes(), session.status(), session.warnings(), session.isFetching());
         }
+
+        /** The source may write again, and the thread must then come without the reply that was being written. */
+        void forget(ThreadId deleted) {
+            ThreadPage page = threads.remove(deleted);
+            if (page != null) page.close();
+        }
     }
 
     private final Lock lock;
@@ -121,7 +127,7 @@ public final class DeskPages implements LocalSite.Pages {
             case "POST search" -> desk.inbox.search(request.field("clear").isEmpty() ? request.field("query") : "");
             case "POST change" -> desk.inbox.change(request);
             case "POST delete" -> {
-                notice.set(desk.inbox.delete(request, CHECK_TIMEOUT));
+                notice.set(desk.inbox.delete(request, CHECK_TIMEOUT, desk::forget));
                 check(desk.session, Duration.ZERO);
             }
             default -> {

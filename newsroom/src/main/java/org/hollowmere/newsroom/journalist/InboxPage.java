@@ -1,6 +1,5 @@
 package org.hollowmere.newsroom.journalist;
 
-import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +9,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.ThreadId;
@@ -139,7 +140,10 @@ final class InboxPage {
                 doomed.stream()
                         .map(thread -> Encoding.hex(thread.id()) + ":" + ticked.get(thread.id()))
                         .toList());
-        long incomplete = doomed.stream().map(ThreadSummary::id).filter(inbox::lacksLettersOf).count();
+        long incomplete = doomed.stream()
+                .map(ThreadSummary::id)
+                .filter(inbox::lacksLettersOf)
+                .count();
         values.put("incomplete", incomplete == 0 ? "" : Text.of("desk_delete_incomplete", incomplete));
         values.put("starred", doomed.getFirst().labels().starred());
         form.page("journalist/delete", values);
@@ -149,11 +153,14 @@ final class InboxPage {
      * Fetches first, so that a thread is kept if a letter for it is waiting on the hosts. Hosts that are down delay the
      * deletion but do not prevent it. Returns what to tell the journalist.
      */
-    String delete(WebRequest form, Duration fetchTimeout) throws IOException {
+    String delete(WebRequest form, Duration fetchTimeout, Consumer<ThreadId> onErased) throws IOException {
         Map<ThreadId, Long> ticked = ticked(form);
         String unchecked = session.fetchWithin(fetchTimeout) ? "" : " " + Text.of("desk_deleted_unchecked");
-        List<ThreadId> lacking = ticked.keySet().stream().filter(inbox::lacksLettersOf).toList();
-        Set<ThreadId> erased = inbox.deleteAsShown(ticked, !form.field("starred").isEmpty());
+        List<ThreadId> lacking =
+                ticked.keySet().stream().filter(inbox::lacksLettersOf).toList();
+        Set<ThreadId> erased =
+                inbox.deleteAsShown(ticked, !form.field("starred").isEmpty());
+        erased.forEach(onErased);
         int deleted = erased.size();
         long incomplete = lacking.stream().filter(erased::contains).count();
         String left = incomplete == 0 ? "" : " " + Text.of("desk_delete_incomplete", incomplete);
