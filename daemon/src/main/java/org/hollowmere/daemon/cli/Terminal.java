@@ -1,10 +1,12 @@
 package org.hollowmere.daemon.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -12,14 +14,35 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the person who runs a command. Standard input may be a message, and standard output a file. */
 final class Terminal {
+    private static final Path TTY = Path.of("/dev/tty");
+
     private Terminal() {}
+
+    /** Reads a line without showing it. Empty if there is no terminal. */
+    static Optional<String> readSecret(String prompt) throws IOException {
+        Optional<Console> console = Optional.ofNullable(System.console()).filter(Console::isTerminal);
+        if (console.isPresent())
+            return Optional.of(new String(requireNonNullElse(console.get().readPassword("%s ", prompt), new char[0])));
+        // Java has no console once either standard input or output is redirected.
+        if (!isStandardError() || !setEcho(false)) return Optional.empty();
+        var restore = new Thread(() -> setEcho(true));
+        Runtime.getRuntime().addShutdownHook(restore);
+        try (var in = new BufferedReader(new InputStreamReader(Files.newInputStream(TTY), UTF_8))) {
+            System.err.print(prompt + " ");
+            return Optional.of(requireNonNullElse(in.readLine(), ""));
+        } finally {
+            System.err.println();
+            setEcho(true);
+            Runtime.getRuntime().removeShutdownHook(restore);
+        }
+    }
 
     /** Shows a warning, and asks about it. False if there is no terminal, since nobody is there to ask. */
     static boolean declines(String warning, String question, String yes) {
         System.err.println(warning);
         if (isStandardError()) {
             System.err.print(question + " ");
-            try (BufferedReader in = Files.newBufferedReader(Path.of("/dev/tty"), UTF_8)) {
+            try (BufferedReader in = Files.newBufferedReader(TTY, UTF_8)) {
                 return !says(in.readLine(), yes);
             } catch (IOException _) {
                 return true;
@@ -29,6 +52,18 @@ final class Terminal {
                 .filter(Console::isTerminal)
                 .map(console -> !says(console.readLine("%s%n%s ", warning, question), yes))
                 .orElse(false);
+    }
+
+    /** False if it fails, as it does for a process that has no controlling terminal. */
+    private static boolean setEcho(boolean on) {
+        try {
+            Process stty = new ProcessBuilder("stty", on ? "echo" : "-echo")
+                    .redirectInput(TTY.toFile())
+                    .start();
+            return stty.onExit().join().exitValue() == 0;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private static boolean says(@Nullable String answer, String word) {

@@ -154,7 +154,9 @@ final class TipCommand implements Callable<Integer> {
         private void send(Invitation invitation, List<Attachment> attachments) throws Problem {
             String text = Prompts.message(message);
             JoinedFiles.checkSendable(text, attachments);
-            Optional<String> earlier = Prompts.secret(PHRASE, Text.of("phrase_prompt_optional"));
+            Optional<String> answer = Prompts.answer(PHRASE, Text.of("phrase_prompt_optional"));
+            if (answer.isEmpty()) output.progress(Text.of("phrase_not_asked", PHRASE));
+            Optional<String> earlier = answer.filter(typed -> !typed.isBlank());
             Phrase phrase = earlier.isPresent() ? Phrases.parse(earlier.get()) : Phrase.generate(new SecureRandom());
             visit(invitation, phrase, visit -> {
                 visit.allowProvisional(sendUnchecked);
