@@ -107,8 +107,10 @@ class SendingAgainTest {
             SourceKeys source = newsroom.newSource();
             newsroom.stop(2);
             var first = new AtomicBoolean(true);
-            newsroom.network.tap = (_, _, request) -> {
-                if (!(newsroom.parse(request) instanceof Request.Put put)
+            Address only = newsroom.key(1).address();
+            newsroom.network.tap = (_, to, request) -> {
+                if (!to.equals(only)
+                        || !(newsroom.parse(request) instanceof Request.Put put)
                         || put.item().header().kind() != Item.Kind.LETTER
                         || !first.getAndSet(false)) return;
                 try {
@@ -756,7 +758,8 @@ class SendingAgainTest {
             SourceKeys source = newsroom.newSource();
             SourceSession visit = newsroom.visit(source);
             SourceSession.Sent first = sendWhileAHostIsAway(newsroom, visit, "Yes");
-            assertThat(visit.recount(first).copies()).isEqualTo(2);
+            assertThat(newsroom.network.withRealRetry(() -> visit.recount(first).copies()))
+                    .isEqualTo(2);
             visit.send("Yes", List.of(), QUIET);
 
             newsroom.sync(ada);

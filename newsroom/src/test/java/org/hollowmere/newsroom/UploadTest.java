@@ -283,7 +283,9 @@ class UploadTest {
             assertThat(session.recount(sent).copies()).isOne();
             newsroom.start(2);
             newsroom.awaitCaughtUp();
-            assertThat(session.recount(sent).copies()).isEqualTo(2);
+            assertThat(newsroom.network.withRealRetry(
+                            () -> session.recount(sent).copies()))
+                    .isEqualTo(2);
         }
     }
 

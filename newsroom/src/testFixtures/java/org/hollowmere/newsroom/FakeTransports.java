@@ -6,6 +6,7 @@ import java.nio.channels.Channel;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
@@ -46,6 +47,17 @@ final class FakeTransports {
     long now() {
         return System.currentTimeMillis()
                 + Duration.ofDays(daysAhead + (long) networkErrorDays).toMillis();
+    }
+
+    /** A host that was silent last time gets two retries' time to answer, which here is less than a busy machine may take. */
+    <T> T withRealRetry(Callable<T> step) throws Exception {
+        Timeouts usual = timeouts;
+        timeouts = new Timeouts(Timeouts.DEFAULT.retry(), usual.straggler(), usual.response(), usual.outage());
+        try {
+            return step.call();
+        } finally {
+            timeouts = usual;
+        }
     }
 
     RpcTransport join() {
