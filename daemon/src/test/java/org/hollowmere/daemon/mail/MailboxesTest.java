@@ -497,9 +497,16 @@ class MailboxesTest {
         return daemon.loop().submit(() -> List.of(open())).get().getFirst().get();
     }
 
+    /**
+     * A store is for one thread, and a mailbox gives the disk's thread a job as it comes up. That thread refuses an invalid
+     * name only after it, and then the test may use the store.
+     */
     private CompletableFuture<Mailbox> open() {
         var opened = new CompletableFuture<Mailbox>();
-        mailboxes.open("box", opened::complete, opened::completeExceptionally);
+        mailboxes.open(
+                "box",
+                mailbox -> mailboxes.open("not/valid", _ -> {}, _ -> opened.complete(mailbox)),
+                opened::completeExceptionally);
         return opened;
     }
 
