@@ -123,13 +123,7 @@ class DuplicatedHostTest {
     void whatTheOldMachineSignsForInTheNewOnesFirstSecondsIsKept(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            NewsroomHost duplicate = startDuplicateAndLetItRead(newsroom);
-            // Its first seconds are two of these timeouts, and must last until the move however slow this machine is.
-            Timeouts usual = newsroom.network.timeouts;
-            newsroom.network.timeouts =
-                    new Timeouts(usual.retry(), Duration.ofHours(1), usual.response(), usual.outage());
-            sendAndMove(newsroom, duplicate);
-            newsroom.network.timeouts = usual;
+            sendAndMove(newsroom, startDuplicateAndLetItRead(newsroom));
 
             awaitCaughtUp(newsroom);
             loseSecondDisk(newsroom);
