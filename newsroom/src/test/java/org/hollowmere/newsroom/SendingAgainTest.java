@@ -146,6 +146,8 @@ class SendingAgainTest {
                                 for (int host = 1; host <= 2; host++) newsroom.stop(host);
                                 for (int host = 1; host <= 2; host++) Disks.wipe(newsroom.disk(host));
                                 for (int host = 1; host <= 2; host++) newsroom.start(host);
+                                // An empty host's receipts count only once it has heard from the other.
+                                newsroom.awaitCaughtUp();
                             })
                             .doesNotThrowAnyException();
                     lost.complete(null);
