@@ -301,6 +301,26 @@ class RemovedJournalistTest {
     }
 
     @Test
+    void aRecoveryNamesTheThreadsWhoseRepliesItLeavesOut(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.send(newsroom.newSource(), "unanswered");
+            newsroom.sync(ada);
+            newsroom.connect(ada).reply(source.thread().id(), "a question");
+            newsroom.admin.removeJournalist("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+
+            var _ = newsroom.connect(ben).recover(ada);
+            assertThat(FakeNewsroom.texts(ben)).containsExactlyInAnyOrder("tip", "unanswered");
+            assertThat(ben.inbox().lackingRepliesOf(ada.inbox()))
+                    .containsExactly(source.thread().id());
+            assertThat(Text.of("desk_recovered")).doesNotContain("every message");
+        }
+    }
+
+    @Test
     void aRecoveryWhileAHostIsDownIsNotCalledComplete(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ben = newsroom.hire("Ben");

@@ -287,6 +287,19 @@ public final class Inbox {
         return unchanged;
     }
 
+    /** This inbox's threads of which the {@code other} has a reply that this one lacks. */
+    public List<ThreadId> lackingRepliesOf(Inbox other) {
+        List<Entry> theirs = other.entries();
+        synchronized (this) {
+            return theirs.stream()
+                    .filter(entry -> entry.reply() && index.get(entry.id()).isEmpty())
+                    .map(Entry::thread)
+                    .distinct()
+                    .filter(thread -> !index.entriesOf(thread).isEmpty())
+                    .toList();
+        }
+    }
+
     Outbox outbox() {
         return outbox;
     }
