@@ -340,6 +340,30 @@ class DeskRecoveryTest {
         }
     }
 
+    @Test
+    void aFileThatTheDiskCannotReadBlocksNoBackupAndIsFetchedAgain(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip", FILE);
+            newsroom.sync(ada);
+            // Like a file with a bad sector, a folder can be opened but not read.
+            try (var files = Files.list(root.resolve("Ada/attachments"))) {
+                Path file = files.findFirst().orElseThrow();
+                Files.delete(file);
+                Files.createDirectory(file);
+            }
+
+            JournalistStore restored = backUpAndRestore(newsroom, ada, root);
+            assertThat(ada.warnings().texts()).singleElement().asString().contains("is damaged");
+            assertThat(FakeNewsroom.texts(restored)).containsExactly("tip");
+            for (JournalistStore desk : List.of(ada, restored)) {
+                newsroom.sync(desk);
+                assertThat(saved(desk, source, root)).containsExactly(FILE.bytes());
+            }
+        }
+    }
+
     /** SQLite would play the journal into the new vault, and the first unlock would erase the old desk's later files. */
     @Test
     void noDeskIsMadeInTheFolderOfOneWhoseVaultWasMovedAway(@TempDir Path root) throws Exception {

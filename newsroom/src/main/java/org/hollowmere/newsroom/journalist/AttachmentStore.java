@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -16,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -137,6 +139,29 @@ public final class AttachmentStore {
         }
     }
 
+    /** Copies one of those as it is stored. False if the disk could not read it all, and zeros stand for some chunks. */
+    static boolean copyStored(Path file, OutputStream out) throws IOException {
+        boolean whole = true;
+        try (var channel = FileChannel.open(file)) {
+            long size = channel.size();
+            for (int index = 0; (long) index * Manifest.SEALED_CHUNK < size; index++) {
+                int length = (int) Math.min(Manifest.SEALED_CHUNK, size - (long) index * Manifest.SEALED_CHUNK);
+                Optional<byte[]> chunk = tryReadChunk(channel, index);
+                whole &= chunk.isPresent();
+                out.write(chunk.orElseGet(() -> new byte[length]));
+            }
+        }
+        return whole;
+    }
+
+    /** Warns if one of the {@code unsound} is a copy of these files, and has them fetched again. */
+    void onUnsound(ThreadId thread, FilesLink files, Set<Path> unsound) throws IOException {
+        if (copiesOf(files).stream().noneMatch(unsound::contains)) return;
+        warnings.raiseIfPossible(StoredWarnings.Topic.FILES_DAMAGED, thread.name());
+        // A partial file is checked when its download goes on.
+        if (unsound.contains(fileOf(files))) setAside(files);
+    }
+
     private void copy(ThreadId thread, FilesLink files, long start, long end, OutputStream out) throws IOException {
         for (long from = start; from < end; ) {
             byte[] chunk = openChunk(thread, files, (int) (from / Manifest.CHUNK));
@@ -153,7 +178,7 @@ public final class AttachmentStore {
         var unsound = new HashSet<Path>();
         for (Path copy : copiesOf(files)) {
             try (var channel = FileChannel.open(copy)) {
-                return files.key().open(index, readChunk(channel, index));
+                return files.key().open(index, tryReadChunk(channel, index).orElse(new byte[0]));
             } catch (Malformed _) {
                 unsound.add(copy);
             } catch (NoSuchFileException _) {
@@ -161,9 +186,7 @@ public final class AttachmentStore {
             }
         }
         if (unsound.isEmpty()) throw new IOException("the attachment has been erased");
-        warnings.raiseIfPossible(StoredWarnings.Topic.FILES_DAMAGED, thread.name());
-        // A partial file is checked when its download goes on.
-        if (unsound.contains(fileOf(files))) setAside(files);
+        onUnsound(thread, files, unsound);
         throw new Damaged();
     }
 
@@ -281,6 +304,18 @@ public final class AttachmentStore {
 
     private List<Path> copiesOf(FilesLink files) {
         return List.of(draftOf(files), partOf(files), fileOf(files), damagedOf(files));
+    }
+
+    /** Empty if the disk fails to read it, as for a bad sector. */
+    private static Optional<byte[]> tryReadChunk(FileChannel channel, int index) throws ClosedChannelException {
+        try {
+            return Optional.of(readChunk(channel, index));
+        } catch (ClosedChannelException e) {
+            // The thread was interrupted, which says nothing of the disk.
+            throw e;
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     private static byte[] readChunk(FileChannel channel, int index) throws IOException {

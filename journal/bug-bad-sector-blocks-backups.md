@@ -1,0 +1,15 @@
+# A bad sector in one attachment blocked every backup
+
+    Findings: new
+    Status: fixed
+    Test: DeskRecoveryTest
+
+**How it showed.** Found by a tester of the operator's tools, by reading, and then shown on real processes with reads that fail with `EIO`. A desk whose disk was failing could not be backed up, and did not fetch the file again.
+
+**Cause.** Only a chunk that did not decrypt counted as damage. A failed read ended the backup, both when it verified the files and when it copied them.
+
+**Fix.** A chunk that cannot be read is damaged too: the desk warns, and fetches the file again. The backup has zeros in its place, and all the other chunks. `aFileThatTheDiskCannotReadBlocksNoBackupAndIsFetchedAgain` failed before.
+
+**Cost.** A read that fails only once has the file fetched again. Its copy is kept until then.
+
+**Rerun.** On real processes, the backup is written with the warning, and the restored desk gets the file.
