@@ -24,6 +24,7 @@ import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
+import org.hollowmere.newsroom.journalist.EarlierDesk;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Lineage;
@@ -415,6 +416,16 @@ class LossWarningTest {
             newsroom.start(3);
             newsroom.awaitCaughtUp();
             assertThat(newsroom.sync(ada)).contains(WARNING);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-unopened-desk-warns-after-upgrade.md")
+    void aDeskThatAnEarlierVersionMadeAndNeverOpenedIsNotWarned(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.unlock(addJournalist(newsroom, root));
+            EarlierDesk.forgetGeneration(ada);
+            assertThat(newsroom.sync(ada)).doesNotContain(WARNING);
         }
     }
 

@@ -7,6 +7,11 @@ import org.hollowmere.newsroom.format.ItemId;
 public final class EarlierDesk {
     private EarlierDesk() {}
 
+    /** They stored no generation until the first check. */
+    public static void forgetGeneration(JournalistStore desk) throws IOException {
+        desk.vault().delete(Vault.Kind.GENERATION, null);
+    }
+
     /** They did not say whether an item had opened. It shows at the next unlock. */
     public static void forgetWhatOpened(JournalistStore desk) throws IOException {
         desk.vault().forEach(Vault.Kind.SEEN, record -> {
