@@ -574,6 +574,108 @@ class AdministrationTest {
     }
 
     @Test
+    void adoptRemovesAJournalistWhomTheOtherCopyGaveANewKey(@TempDir Path root) throws Exception {
+        Administration stick = withAdaAndBen(root);
+        Administration spare = copy(root);
+        stick.renew(35, 30);
+        replaceBen(stick, journalist("Ben"));
+        spare.removeJournalist("Ben");
+
+        assertThat(spare.adopt(stick.roster())).isEmpty();
+        assertThat(spare.roster().merge(stick.roster()).terms().journalists()).containsExactly(ADA);
+    }
+
+    @Test
+    void butNotIfBothGaveThemThatKey(@TempDir Path root) throws Exception {
+        Administration stick = withAdaAndBen(root);
+        Administration spare = copy(root);
+        Journalist newDesk = journalist("Ben");
+        stick.renew(35, 30);
+        replaceBen(stick, newDesk);
+        replaceBen(spare, newDesk);
+
+        spare.adopt(stick.roster());
+        assertThat(spare.roster().terms().journalists()).containsExactly(ADA, newDesk);
+    }
+
+    @Test
+    void norIfTheOtherKnewOfTheRemoval(@TempDir Path root) throws Exception {
+        Administration stick = withAdaAndBen(root);
+        stick.removeJournalist("Ben");
+        Administration spare = copy(root);
+        stick.addJournalist(journalist("Ben"));
+
+        spare.adopt(stick.roster());
+        assertThat(spare.roster().terms().journalists()).hasSize(2);
+    }
+
+    @Test
+    void adoptKeepsTheChangesOfACopyThatIsFurtherBehindThanARosterLists(@TempDir Path root) throws Exception {
+        Administration stick = withAdaAndBen(root);
+        Administration spare = copy(root);
+        for (int renewals = 0; renewals < 132; renewals++) stick.renew(35, 30);
+        spare.removeJournalist("Ben");
+        spare.addHost();
+        spare.renew(35, 7);
+
+        // The second time, nothing is left to do.
+        for (int times = 0; times < 2; times++) {
+            spare.adopt(stick.roster());
+            assertThat(spare.roster().merge(stick.roster()).forks()).isEmpty();
+            assertThat(spare.roster().terms().journalists()).containsExactly(ADA);
+            assertThat(spare.roster().terms().retentionDays()).isEqualTo(7);
+            assertThat(spare.hosts()).containsOnlyKeys(1, 2, 3);
+        }
+    }
+
+    @Test
+    void butBringsBackNoHostWhoseRemovalThatRosterHasForgotten(@TempDir Path root) throws Exception {
+        Administration stick = withAdaAndBen(root);
+        stick.addHost();
+        Administration spare = copy(root);
+        stick.removeHost(3);
+        for (int renewals = 0; renewals < 132; renewals++) stick.renew(35, 30);
+
+        spare.adopt(stick.roster());
+        assertThat(spare.hosts()).containsOnlyKeys(1, 2);
+    }
+
+    @Test
+    void adoptSignsNoStepWithAHostThatWasGivenUp(@TempDir Path folder) throws Exception {
+        Administration admin = Administration.create(folder, "The Courier", 2, 30, TODAY);
+        Roster inUse = admin.roster();
+        admin.addHost();
+        Address givenUp = admin.hosts().get(3);
+        for (int old = 1; old <= 2; old++) admin.removeHost(old);
+        admin.addHost();
+        admin.removeHost(3);
+
+        admin.adopt(inUse);
+        assertThat(admin.hosts()).containsOnlyKeys(4);
+        List<List<Address>> steps = admin.history().newestFirst().reversed().stream()
+                .map(roster -> roster.terms().hosts())
+                .distinct()
+                .toList();
+        assertThat(steps).noneMatch(hosts -> hosts.contains(givenUp));
+        // Host 4 can copy from host 2 before that leaves.
+        assertThat(steps).map(List::size).containsExactly(2, 1, 2, 1);
+    }
+
+    @Test
+    void noPageIsWrittenWithAnInvitationToARemovedHost(@TempDir Path root) throws Exception {
+        Administration stick = Administration.create(root.resolve("stick"), "The Courier", 2, 30, TODAY);
+        Administration spare = copy(root);
+        stick.addHost();
+        stick.removeHost(1);
+        spare.adopt(stick.roster());
+        assertThatThrownBy(() -> spare.writePage("")).hasMessageContaining("newsroom invite");
+
+        String link = spare.invite(List.of()).link();
+        spare.writePage("");
+        assertThat(spare.pageFile()).content().contains(link);
+    }
+
+    @Test
     void theAdviceOnASixthHostMakesRoomForIt(@TempDir Path folder) throws Exception {
         Administration stick = Administration.create(folder, "The Courier", 5, 30, TODAY);
         assertThatThrownBy(stick::addHost).hasMessageContaining("remove-host");
@@ -618,6 +720,18 @@ class AdministrationTest {
         new RosterHistory(List.of(ofVersion2(folder, 5, three), ofVersion2(folder, number, three), first), List.of())
                 .write(admin.rosterFile());
         return Administration.open(folder, TODAY);
+    }
+
+    private static Administration withAdaAndBen(Path root) throws Exception {
+        Administration stick = Administration.create(root.resolve("stick"), "The Courier", 2, 30, TODAY);
+        stick.addJournalist(ADA);
+        stick.addJournalist(BEN);
+        return stick;
+    }
+
+    private static void replaceBen(Administration folder, Journalist newDesk) throws Exception {
+        folder.removeJournalist("Ben");
+        folder.addJournalist(newDesk);
     }
 
     private static Journalist journalist(String name) {

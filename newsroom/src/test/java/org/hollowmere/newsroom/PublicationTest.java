@@ -170,6 +170,37 @@ class PublicationTest {
     }
 
     @Test
+    void aMoveWhoseStepsNameAHostThatWasGivenUpIsReferredToAdopt(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 3)) {
+            newsroom.awaitCaughtUp();
+            Roster before = newsroom.admin.roster();
+            int neverStarted = newsroom.admin.addHost();
+            for (int old = 1; old <= 2; old++) newsroom.admin.removeHost(old);
+            newsroom.admin.removeHost(neverStarted);
+
+            var inUse = new ArrayList<Roster>();
+            Publication.Conflict save = theirs -> String.valueOf(inUse.add(theirs));
+            assertThatThrownBy(new Publication(
+                            newsroom.admin.history(), newsroom.network.join(), Waiver.SILENT_HOSTS, save)::run)
+                    .hasMessageContaining("sign them anew");
+            assertThat(inUse).singleElement().matches(before::isSameAs);
+        }
+    }
+
+    @Test
+    void aHostWithAnEmptyDiskAsksForItsOldOneBeforeAnyHostIsAbandoned(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            for (int host = 1; host <= 2; host++) newsroom.stop(host);
+            Disks.wipe(newsroom.disk(1));
+            newsroom.start(1);
+            Polling.await(
+                    "the advice", () -> newsroom.host(1).warnings().toString().contains("--abandon"));
+            assertThat(newsroom.host(1).warnings().toString()).contains("copy the folder `newsroom`");
+        }
+    }
+
+    @Test
     void aHostSaysThatItWasRemovedAsSoonAsItHears(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.awaitCaughtUp();

@@ -239,8 +239,14 @@ final class NewsroomCommand {
     void adopt(@Parameters(paramLabel = "ROSTER", description = "The file that `publish` saved.") Path file)
             throws Problem {
         change(admin -> {
-            List<Journalist> leftOut = admin.adopt(RosterHistory.read(file).newest());
+            Roster theirs = RosterHistory.read(file).newest();
+            List<Journalist> leftOut = admin.adopt(theirs);
             signed(admin);
+            for (Journalist each : theirs.terms().journalists()) {
+                if (admin.roster().terms().names(each.id())) continue;
+                System.out.println(each.name() + " is removed, since this folder had removed a journalist of that name."
+                        + " If the other copy added a desk of that name which should stay, add it again.");
+            }
             for (Journalist each : leftOut) {
                 System.out.println("Only one copy of the folder had added " + each.name()
                         + ", who is left out. Until they are added again, sources do not see their replies.");

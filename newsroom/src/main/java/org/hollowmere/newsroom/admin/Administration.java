@@ -183,6 +183,11 @@ public final class Administration {
     /** Writes a page for the newsroom's web site, from the invitation as it is. {@code download} may be empty. */
     public void writePage(String download) throws Problem {
         Invitation invitation = Invitations.fromLinkOrFile(invitationFile().toString());
+        if (!roster().terms().hosts().containsAll(invitation.hosts())) {
+            throw new Problem(
+                    "The invitation in " + folder + " names a host that has been removed.",
+                    "Run `hollowmere newsroom invite` first, with --routers if you gave that before.");
+        }
         try {
             PrivateFiles.replace(
                     pageFile(),
@@ -331,25 +336,30 @@ public final class Administration {
         int number = Math.max(terms.number(), own.terms().number()) + 1;
         RosterHistory adopted = RosterHistory.of(theirs);
         // The retention comes from the two newest rosters. An earlier one may have had a shorter, or expired sooner.
-        Roster.Terms retained = terms.withChangesOf(own.terms());
+        Roster.Terms retained = terms.withChangesOf(renumberedFor(theirs, own));
         // No host ever gets the roster that was just signed, so it must not win where the saved one loses.
         Roster merged = theirs.merge(saved.terms().number() < terms.number() ? saved : own);
         // The doubts are the same for every step: an earlier roster says less of since when it has named a host.
         List<Change> doubts = Stream.of(retained, merged.terms())
                 .flatMap(each -> each.changes().of(Kind.HOST_DOUBTED))
                 .toList();
+        // `publish` takes no step that would bring in one of these.
+        List<Address> givenUp = without(removedByOwnRosters(), terms.hosts());
         // One roster for each, so that `publish` can remove hosts one at a time.
         for (Roster step : history.newestFirst().reversed()) {
-            if (terms.follows(step.terms())
-                    || isReplacedAndUnlisted(step.terms().changes(), own.terms().changes())) continue;
-            Roster.Terms all = terms.withChangesOf(withHostsOf(terms, step.terms()));
+            Roster.Terms made = renumberedFor(theirs, step);
+            if (terms.follows(made)
+                    || isReplacedAndUnlisted(made.changes(), own.terms().changes())) continue;
+            Roster.Terms all = terms.withChangesOf(withHostsOf(terms, made));
             // The last host outlasts its removal. It must not leave with the roster that adds its successor.
             // Nor may those whose removals were listed afterwards, since one roster lists them all.
             List<Address> hosts = Stream.of(removedButNamed(terms), removedUnlisted(terms, all), all.hosts())
                     .flatMap(List::stream)
+                    .filter(host -> !givenUp.contains(host))
                     .distinct()
                     .limit(Roster.MAX_HOSTS)
                     .toList();
+            if (hosts.isEmpty()) hosts = terms.hosts();
             terms = retained.with(
                     all.number(), all.expires(), hosts, all.journalists(), withDoubts(all.changes(), doubts));
             adopted = adopted.then(next(terms, number++, terms.hosts(), terms.journalists()));
@@ -377,13 +387,22 @@ public final class Administration {
                 terms.hosts(),
                 terms.journalists(),
                 withDoubts(history.withFirstHosts(terms.changes()), doubts));
-        Roster last = next(terms, number, terms.hosts(), without(terms.journalists(), dismissedUnlisted(terms)));
+        List<Journalist> journalists = without(
+                without(terms.journalists(), dismissedUnlisted(terms)), history.dismissedUnseenBy(theirs.signed()));
+        Roster last = next(terms, number, terms.hosts(), journalists);
         history = adopted;
         save(last);
         return Stream.concat(Stream.of(own), theirs.forks().stream())
                 .flatMap(fork -> hiresLeftOut(fork.terms()))
                 .distinct()
                 .toList();
+    }
+
+    private static Roster.Terms renumberedFor(Roster theirs, Roster own) {
+        Roster.Terms terms = own.terms();
+        Changes changes = terms.changes()
+                .renumberedFor(theirs.terms().changes(), theirs.terms().number() + 1);
+        return terms.with(terms.number(), terms.expires(), terms.hosts(), terms.journalists(), changes);
     }
 
     private static Changes withDoubts(Changes changes, List<Change> doubts) {

@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Invitation;
@@ -111,7 +113,9 @@ public final class Publication {
                 // An only host refuses for longer than that after a restart, which is just when it needs this.
                 Duration limit = survey.answers().keySet().containsAll(alive) ? patience : patience.multipliedBy(2);
                 if (!Futures.hasPassed(limit, movedAt)) continue;
-                var _ = offer(firstStep(survey).orElseThrow(() -> refusal(survey, rule)));
+                Optional<Roster> first = firstStep(survey);
+                if (first.isEmpty()) throw refusal(survey, rule);
+                var _ = offer(first.get());
             } else if (!askToCatchUp(rule, next.get())) {
                 Set<Address> informed = offer(next.get());
                 if (next.get().isSameAs(newest)) return informed;
@@ -313,20 +317,43 @@ public final class Publication {
         return changes.isEmpty() ? "" : " It would " + String.join(", and ", changes) + ".";
     }
 
-    /** The newest that is safe now. It must not bring in anyone who was added by mistake and removed again. */
+    /** The newest that is safe now. */
     private Optional<Roster> nextStep(RemovalRule rule) throws Problem {
         Roster.Terms theirs = rule.inUse().map(Roster::terms).orElse(null);
         if (theirs == null) return Optional.empty();
-        Roster.Terms ours = newest.terms();
-        Optional<Roster> next = inDate().stream()
-                .filter(step -> step.terms().number() > Math.max(theirs.number(), offered))
-                .filter(step ->
-                        ours.journalists().containsAll(without(step.terms().journalists(), theirs.journalists())))
-                .filter(step -> ours.hosts().containsAll(without(step.terms().hosts(), theirs.hosts())))
-                .filter(step -> allows(rule, step))
+        Optional<Roster> next = stepsAfter(theirs)
+                .filter(step -> step.terms().number() > offered && allows(rule, step))
                 .findFirst();
         if (next.isPresent()) checkFormerRetention(next.get(), rule.inUse().orElseThrow());
         return next;
+    }
+
+    /** Newest first. A step must not bring in anyone who was added by mistake and removed again. */
+    private Stream<Roster> stepsAfter(Roster.Terms theirs) throws Problem {
+        Roster.Terms ours = newest.terms();
+        return inDate().stream()
+                .filter(step -> step.terms().number() > theirs.number())
+                .filter(step ->
+                        ours.journalists().containsAll(without(step.terms().journalists(), theirs.journalists())))
+                .filter(step -> ours.hosts().containsAll(without(step.terms().hosts(), theirs.hosts())));
+    }
+
+    /** No wait helps if the rosters that remove one host at a time are not among the steps. Adopting signs them again. */
+    private void checkStepsExist(Roster inUse) throws Problem {
+        Roster.Terms theirs = inUse.terms();
+        Predicate<Roster> dropsOneAtMost = step -> {
+            List<Address> leaving = without(theirs.hosts(), step.terms().hosts());
+            return step.terms().number() > theirs.number()
+                    && leaving.size() < theirs.hosts().size()
+                    && leaving.stream().filter(alive::contains).count() <= 1;
+        };
+        if (stepsAfter(theirs).anyMatch(dropsOneAtMost)
+                || history.newestFirst().stream().noneMatch(dropsOneAtMost)) return;
+        throw new Problem(
+                "Roster " + newest.terms().number()
+                        + " was not published: hosts leave one at a time, and the rosters in"
+                        + " between are out of date, or name a host or a journalist that was removed again.",
+                "To sign them anew, on the computer that signs, " + conflict.onForeign(inUse));
     }
 
     /**
@@ -347,7 +374,7 @@ public final class Publication {
                 .findFirst();
     }
 
-    private Problem refusal(Survey survey, RemovalRule rule) {
+    private Problem refusal(Survey survey, RemovalRule rule) throws Problem {
         String refused = "Roster " + newest.terms().number() + " was not published";
         long addedAt = newest.terms().hostsAddedAt();
         if (addedAt > survey.time()) {
@@ -363,6 +390,8 @@ public final class Publication {
                     "Start any host that has been added, and publish again. If that does not help, add a host, start it, and publish"
                             + " with --force. Then keep the removed host running until it says that it can be switched off.");
         }
+        Optional<Roster> inUse = rule.inUse();
+        if (inUse.isPresent()) checkStepsExist(inUse.get());
         if (waiver == Waiver.SILENT_HOSTS && survey.answers().isEmpty()) {
             return new Problem(
                     refused

@@ -131,6 +131,28 @@ public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {
         return removals;
     }
 
+    /**
+     * The other's journalists whom this folder has removed, unless the other lists that removal. It goes by name, as the
+     * command does, since the other copy of the folder may have given them a new key.
+     */
+    List<Journalist> dismissedUnseenBy(Roster.Terms other) {
+        Roster.Terms own = newest().terms();
+        List<Id> removed = own.changes()
+                .of(Kind.JOURNALIST_REMOVED)
+                .filter(removal ->
+                        removal.at() > 0 && !other.changes().oldestFirst().contains(removal))
+                .map(Change::subject)
+                .toList();
+        List<String> names = newestFirst.stream()
+                .flatMap(roster -> roster.terms().journalists().stream())
+                .filter(each -> removed.contains(each.id()) && !own.names(each.id()))
+                .map(Journalist::name)
+                .toList();
+        return other.journalists().stream()
+                .filter(each -> names.contains(each.name()) && !own.names(each.id()))
+                .toList();
+    }
+
     /** Whether the newest lists those, unless its list is full and has forgotten them. */
     public boolean listsAllItCan() {
         return newest().terms().changes().missedOf(completedChanges()).isEmpty();

@@ -93,6 +93,25 @@ public record Changes(int since, List<Change> oldestFirst) {
                 .toList();
     }
 
+    /**
+     * A full list takes every change of a low number for one that it has forgotten, though an old copy of the folder may
+     * have signed it today. Such a change is given this {@code number}, so that the other has missed it. It is known by
+     * being later than the median of the other's, which a few wrong dates do not move.
+     */
+    public Changes renumberedFor(Changes other, int number) {
+        if (other.oldestFirst.size() < MAX) return this;
+        long median = other.oldestFirst.stream().mapToLong(Change::at).sorted().toArray()[MAX / 2];
+        return new Changes(
+                since,
+                oldestFirst.stream()
+                        .map(change -> change.roster <= other.since
+                                        && change.at > median
+                                        && !other.oldestFirst.contains(change)
+                                ? new Change(change.kind, change.subject, number, change.at, change.hostNumber)
+                                : change)
+                        .toList());
+    }
+
     public boolean has(Kind kind, Id subject) {
         return of(kind).anyMatch(change -> change.subject.equals(subject));
     }

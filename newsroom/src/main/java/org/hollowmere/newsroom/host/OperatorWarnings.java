@@ -21,6 +21,8 @@ final class OperatorWarnings {
     private static final Duration PEER_SILENCE = Duration.ofMinutes(5);
     private static final String MAKE_ROOM =
             " Raise --newsroom-quota-mib, free some disk, or have the journalists delete what they have read.";
+    private static final String COPY_FIRST =
+            " But it began with an empty disk. If it ran on another machine before, first stop it and copy the folder `newsroom` from there, which may have the only copy of some mail.";
     private static final String CATCHING_UP =
             "The newsroom host has not caught up with the other hosts, so some mail may have only one copy. Do not replace another host's disk until this warning has gone.";
 
@@ -71,7 +73,8 @@ final class OperatorWarnings {
                     "The newsroom host cannot check its disk against another host, so nobody can write or read through it alone. "
                             + (peers.isEmpty()
                                     ? "Run `hollowmere newsroom publish` with the newest roster, and add a second host so that a restart does not need that."
-                                    : "Start the other hosts, or remove one that is gone for good with `hollowmere newsroom remove-host` and `publish --abandon`."));
+                                    : "Start the other hosts, or remove one that is gone for good with `hollowmere newsroom remove-host` and `publish --abandon`.")
+                            + (storage.isRosterPublished() ? "" : COPY_FIRST));
         }
         if (storage.takeRefusedForSpace() || peers.stream().anyMatch(Replicator::lacksRoom)) {
             now.add("The newsroom host has refused mail for lack of space." + MAKE_ROOM);
