@@ -12,4 +12,6 @@
 
 **Cost.** A read that fails only once has the file fetched again. Its copy is kept until then.
 
+**A changed test.** `aBackupThatFailsLeavesNoCopyOfTheDesk` used this very fault to make a backup fail. It now has a file that cannot be opened, at the same point, and asserts the same.
+
 **Rerun.** On real processes, the backup is written with the warning, and the restored desk gets the file.

@@ -468,8 +468,8 @@ class DeskRecoveryTest {
     void aBackupThatFailsLeavesNoCopyOfTheDesk(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
-            // It cannot be read, and comes after the vault.
-            Files.createDirectory(root.resolve("Ada/attachments").resolve("0".repeat(64)));
+            // It cannot be opened, and comes after the vault.
+            Files.createSymbolicLink(root.resolve("Ada/attachments").resolve("0".repeat(64)), root.resolve("gone"));
             Path stick = Files.createDirectory(root.resolve("stick"));
             assertThatThrownBy(() -> Backup.write(ada, stick.resolve("backup"))).isInstanceOf(Problem.class);
             assertThat(stick).isEmptyDirectory();
