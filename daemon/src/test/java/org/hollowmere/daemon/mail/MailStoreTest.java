@@ -324,13 +324,7 @@ class MailStoreTest {
 
     @Test
     void anUndoThatIsCutShortLeavesNoGapAndEachMessageWithItsKey() throws Exception {
-        try (var other = MailFile.open(file)) {
-            MailFile.execute(other, """
-                    CREATE TRIGGER broken BEFORE DELETE ON letters WHEN old.seq = 3
-                    BEGIN SELECT RAISE(ABORT, 'the disk fails'); END""");
-        }
-        assertThatThrownBy(() -> store.store(lateBatch(10), 0)).hasMessageContaining("the disk fails");
-        reopen();
+        undoAllButFourAndCrash(lateBatch(10));
 
         assertThat(askFile("SELECT group_concat(seq) FROM letters")).isEqualTo("0,1,2,3");
         assertThat(askFile("SELECT count(*) FROM keys")).isEqualTo("4");
@@ -385,6 +379,15 @@ class MailStoreTest {
                 .containsExactly(LATE);
         reopen();
         assertThat(texts()).isEmpty();
+    }
+
+    /** What is left was stored in time, and has no record by which a start could know it. */
+    @Test
+    void ifThatUndoIsCutShortWhatIsLeftHasNoGapAndHasItsKeys() throws Exception {
+        undoAllButFourAndCrash(lateBatch(10, 20));
+
+        store(keyed(3, "kept with its key"), keyed(5, "undone with its key"));
+        assertThat(texts()).containsExactly("late 0", "late 1", "late 2", "late 3", "undone with its key");
     }
 
     @Test
@@ -730,6 +733,14 @@ class MailStoreTest {
         assertThatThrownBy(() -> store(late)).hasMessageContaining("full");
     }
 
+    private void undoAllButFourAndCrash(List<Arrival> late) throws Exception {
+        changeFile("""
+                CREATE TRIGGER broken BEFORE DELETE ON letters WHEN old.seq = 3
+                BEGIN SELECT RAISE(ABORT, 'the disk fails'); END""");
+        assertThatThrownBy(() -> store.store(late, 0)).hasMessageContaining("the disk fails");
+        reopen();
+    }
+
     /** The clock is read once as the message is written, and next between the phases. */
     private void crashAfterTheFirstPhase() throws Exception {
         var readings = new AtomicLong();
@@ -826,8 +837,13 @@ class MailStoreTest {
 
     /** One stream, in which each message has a key of its own. The process is frozen after it has written the last. */
     private static List<Arrival> lateBatch(int size) {
+        return lateBatch(size, size);
+    }
+
+    /** The clock is read for each message as it is written, and again after each phase. */
+    private static List<Arrival> lateBatch(int size, int readingsInTime) {
         var readings = new AtomicLong();
-        Deadline deadline = deadline(() -> readings.incrementAndGet() > size ? 2 * MINUTE : 0);
+        Deadline deadline = deadline(() -> readings.incrementAndGet() > readingsInTime ? 2 * MINUTE : 0);
         var batch = new ArrayList<Arrival>();
         for (int seq = 0; seq < size; seq++) {
             var message = new StoredMessage("late", seq, sender(seq), Bytes.ascii("late " + seq));
