@@ -522,6 +522,38 @@ class DeskRecoveryTest {
     }
 
     @Test
+    void aRemovedDeskCannotPassOffAHardLinkAsItsDraft(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ben = newsroom.hire("Ben");
+            newsroom.hire("Ada").close();
+            byte[] desk = Files.readAllBytes(root.resolve("Ada/desk.db"));
+            Path draft = killABackup(ben, Files.createDirectory(root.resolve("Ben/notes")));
+            Files.delete(draft);
+            Files.createLink(draft, root.resolve("Ada/desk.db"));
+
+            JournalistStore.unlockFormer(root.resolve("Ben"), FakeNewsroom.PASSPHRASE)
+                    .close();
+            assertThat(root.resolve("Ada/desk.db")).hasBinaryContent(desk);
+        }
+    }
+
+    @Test
+    void aDeskWhoseMendedVaultHasYetToGetItsNameIsStillADesk(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            Path folder = root.resolve("Ada");
+            try (JournalistStore ada = newsroom.hire("Ada")) {
+                Backup.write(ada, root.resolve("backup"));
+            }
+            Files.move(folder.resolve("desk.db"), folder.resolve("desk.db.scratch-mended"));
+            Files.deleteIfExists(folder.resolve("desk.db-journal"));
+
+            assertThatThrownBy(() -> Backup.restore(root.resolve("backup"), folder))
+                    .hasMessageStartingWith(Text.of("problem_desk_exists", folder));
+            assertThat(newsroom.unlock(folder).profile().name()).isEqualTo("Ada");
+        }
+    }
+
+    @Test
     void aStickThatIsPulledOutDuringABackupIsWarnedOf(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             Path stick = Files.createDirectory(root.resolve("stick"));

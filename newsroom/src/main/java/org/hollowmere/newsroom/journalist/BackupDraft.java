@@ -58,11 +58,12 @@ final class BackupDraft {
         }
     }
 
-    /** False if it is not there, as on a stick that has been pulled out. */
+    /** False if it is not there, as on a stick that has been pulled out, or if it has another name too. */
     static boolean tryErase(Path draft) {
-        // A removed desk's owner may have written anything in the note.
-        if (!draft.toString().endsWith(SUFFIX) || !Files.isRegularFile(draft, LinkOption.NOFOLLOW_LINKS)) return false;
         try {
+            // A removed desk's owner may have written anything in the note, and have linked that name to another desk.
+            if (!draft.toString().endsWith(SUFFIX) || !Files.isRegularFile(draft) || JournalistStore.isLink(draft))
+                return false;
             Backup.erase(draft);
             return true;
         } catch (IOException _) {

@@ -54,7 +54,7 @@ public final class JournalistStore implements AutoCloseable {
     }
 
     public static void checkExists(Path folder) throws Problem {
-        if (Files.notExists(folder.resolve(VAULT))) throw Text.problem("no_desk", folder);
+        if (Database.isAbsent(folder.resolve(VAULT))) throw Text.problem("no_desk", folder);
     }
 
     /** Makes a new journalist's keys, and returns what the administrator needs to add them. */
@@ -261,7 +261,7 @@ public final class JournalistStore implements AutoCloseable {
     }
 
     static void checkVacant(Path folder) throws Problem {
-        if (Files.exists(folder.resolve(VAULT))) throw Text.problem("desk_exists", folder);
+        if (!Database.isAbsent(folder.resolve(VAULT))) throw Text.problem("desk_exists", folder);
         // SQLite may play a journal into the new vault, and the new desk would erase the files that it does not know.
         if (Files.exists(folder.resolve(VAULT + "-journal"))) throw Text.problem("desk_remains", folder);
     }
@@ -277,7 +277,7 @@ public final class JournalistStore implements AutoCloseable {
         return Text.problem("desk_disk", folder, Problem.describe(failure));
     }
 
-    private static boolean isLink(Path file) throws IOException {
+    static boolean isLink(Path file) throws IOException {
         return Files.isSymbolicLink(file)
                 || (Files.isRegularFile(file) && (int) Files.getAttribute(file, "unix:nlink") > 1);
     }

@@ -108,6 +108,11 @@ public final class Database implements Closeable {
         scrubber = new Scrubber(connection, file);
     }
 
+    /** False too if only its {@link MendedCopy} is left, which an opening puts in its place. */
+    public static boolean isAbsent(Path file) {
+        return Files.notExists(file) && Files.notExists(MendedCopy.of(file));
+    }
+
     /** A new file appears whole or not at all, so an empty or foreign one is damage, and is left as it is. */
     public static Database open(Path file, int version, List<String> schema) throws IOException {
         Path journal = RollbackJournal.of(file);
@@ -154,12 +159,10 @@ public final class Database implements Closeable {
                 }
             }
             erase(MendedCopy.of(file));
-            if (hasOtherName || keepUntilErased(file)) {
-                Platform.current().disk().publish(draft, file);
-                if (!hasOtherName) Interrupts.deferDuring(() -> overwrite(old, file));
-            } else {
-                MendedCopy.replace(draft, file);
-            }
+            if (hasOtherName || keepUntilErased(file)) Platform.current().disk().publish(draft, file);
+            else MendedCopy.replace(draft, file);
+            // Also after a mended copy, whose own overwriting gives up at the first error.
+            if (!hasOtherName) Interrupts.deferDuring(() -> overwrite(old, file));
             Files.deleteIfExists(replacedOf(file));
         } finally {
             eraseDraft(file);

@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.hollowmere.newsroom.FaultyDisk;
 import org.hollowmere.newsroom.platform.Disk;
 import org.hollowmere.newsroom.platform.Platform;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,19 @@ class DatabaseTest {
             assertThat(new String(blocks.readAllBytes(), StandardCharsets.ISO_8859_1).contains("CREATE TABLE old"))
                     .isEqualTo(table.equals("old"));
             assertThat(folder.toFile().list()).isSubsetOf("a.db", "a.db-journal");
+        }
+    }
+
+    @Test
+    void withoutHardLinksTheOldFileIsOverwrittenEvenIfItsMarkCannotBeSynced(@TempDir Path folder) throws Exception {
+        Path file = folder.resolve("a.db");
+        Database.open(file, 1, List.of("CREATE TABLE old (value)")).close();
+        try (var blocks = Files.newInputStream(file)) {
+            FaultyDisk.failing("force", 1, new IOException("Input/output error"), () -> {
+                Database.replace(file, 1, List.of(), _ -> Files.createFile(Path.of(file + ".scratch-for-salvage")));
+                return true;
+            });
+            assertThat(blocks.readAllBytes()).containsOnly(0);
         }
     }
 
