@@ -19,3 +19,6 @@ One that has left more requests than that still has work for the mailbox, and ke
 **Rerun.** On a real router the first reader got `in_use` without the cure, and the mailbox with it.
 
 **Cost.** Up to three more reads for each opening of a mailbox.
+
+**Attacked** by a second reader, on real processes. While a mailbox loaded, up to four readers stayed, left or shut their output. The one that stayed got the mailbox, unless another had left more than 32 KiB of requests, as said above.
+With the mailbox online, 60 readers sent up to 600 requests behind their `open`, and each was answered. Nothing was found.

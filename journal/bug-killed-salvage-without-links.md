@@ -20,3 +20,6 @@ An opening or a salvage that finds the mark finishes the work. Without the mark,
 **Rerun.** A real desk whose `link` was refused was killed at each of the two renames. After the next command its tip was there, and the old file was zeros. No real FAT disk was tried.
 
 **Cost.** After such a kill, an earlier program finds the database damaged, with nothing in it to save. It leaves the mended copy alone, and this program must be run. The folder must be copied whole until then.
+
+**Attacked** by a second reader. A real desk whose `link` was refused was killed, or given an I/O error, at both renames and at ten syncs. A real host was killed at the last rename. Nothing was lost, also when the earlier program had been run in between.
+Two faults were found, and are fixed: [a failed sync of the mark](bug-failed-mark-leaves-old-database.md), and [a desk with only its mended vault](bug-mended-vault-taken-for-no-desk.md). The changed helper of the tests is as strict as before. No real FAT disk was tried.

@@ -28,3 +28,9 @@ A mistake here would lose confirmed mail, so mail is deleted only if the file's 
 - Between the phases, 256 is added to the file's version. So after a crash there, earlier programs refuse the file until this one has opened it. They would confirm the batch by its keys, and this one would later delete it.
 
 [An error in place of the kill](bug-late-batch-outlives-an-error.md) was fixed earlier.
+
+**Attacked** by a second reader, on real processes. Three mailboxes on ext4 images took the load of `verify/powercut`. They had 65 power cuts, 51 more kills at a drawn write or sync, and I/O errors. Of those stops, 29 fell between the phases, and six were followed by a kill during the next start.
+The files began under the earlier program, which was run again 40 times: it refused the 14 that had an unconfirmed batch, and used the others. Of 92,770 confirmed messages, none was lost or stored twice.
+Four copies of a router that was paused between the phases had all that had been confirmed before. The tester's case showed nothing late. Torn copies and full disks were only read. Nothing was found.
+
+The changed test no longer covered an undo that is cut short and leaves no record, as one after a late second phase does. `ifThatUndoIsCutShortWhatIsLeftHasNoGapAndHasItsKeys` now makes the old assertion for that case.
