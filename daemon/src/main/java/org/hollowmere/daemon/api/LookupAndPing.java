@@ -39,7 +39,7 @@ final class LookupAndPing implements Destination.Listener {
 
     LookupAndPing(RouterLoop loop) {
         this.loop = loop;
-        pings = new Pings(loop::now);
+        pings = new Pings(loop);
         timeout = loop.timer(this::giveUp);
     }
 
@@ -54,7 +54,8 @@ final class LookupAndPing implements Destination.Listener {
     }
 
     void ping(Address address, ApiReply reply) throws Rejection {
-        whenReady(new PendingRequest(from -> ping(from, address, reply), reply));
+        long askedAt = loop.now();
+        whenReady(new PendingRequest(from -> ping(from, address, reply, askedAt), reply));
     }
 
     void close() {
@@ -113,9 +114,9 @@ final class LookupAndPing implements Destination.Listener {
         }
     }
 
-    private void ping(Destination from, Address address, ApiReply reply) {
+    private void ping(Destination from, Address address, ApiReply reply, long askedAt) {
         try {
-            pings.start(from.connect(address), reply);
+            pings.start(from.connect(address), reply, askedAt);
         } catch (Refused e) {
             reply.reject(Rejection.of(e.reason()));
         }

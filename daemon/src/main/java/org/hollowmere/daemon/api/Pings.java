@@ -2,26 +2,33 @@ package org.hollowmere.daemon.api;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.node.Reactor;
 import org.hollowmere.node.StreamKind;
+import org.jspecify.annotations.Nullable;
 
 /** Pings that await their receipt. Each has a new stream, which may have to wait for admission first. */
 final class Pings {
-    private record Ping(ApiReply reply, long askedAt) {}
+    /** As for {@code open} and {@code send}. The waits for tunnels, admission and the receipt could add up to twice that. */
+    private static final long TIMEOUT_MILLIS = 55_000;
 
-    private final LongSupplier clock;
+    private record Ping(ApiReply reply, long startedAt, Timer timeout) {}
+
+    private final Reactor loop;
     // Bounded by the destination's limit on streams.
     private final Map<Stream, Ping> byStream = new HashMap<>();
 
-    Pings(LongSupplier clock) {
-        this.clock = clock;
+    Pings(Reactor loop) {
+        this.loop = loop;
     }
 
-    void start(Stream stream, ApiReply reply) {
-        byStream.put(stream, new Ping(reply, clock.getAsLong()));
+    void start(Stream stream, ApiReply reply, long askedAt) {
+        Timer timeout = loop.timer(() -> giveUp(stream));
+        timeout.at(askedAt + TIMEOUT_MILLIS);
+        byStream.put(stream, new Ping(reply, loop.now(), timeout));
         onRoom(stream);
     }
 
@@ -36,12 +43,23 @@ final class Pings {
     }
 
     void onDelivered(Stream stream) {
-        Ping ping = byStream.remove(stream);
-        if (ping != null) ping.reply.ok("wait_ms", clock.getAsLong() - ping.askedAt);
+        Ping ping = remove(stream);
+        if (ping != null) ping.reply.ok("wait_ms", loop.now() - ping.startedAt);
     }
 
     void onFailed(Stream stream, Reason reason) {
-        Ping ping = byStream.remove(stream);
+        Ping ping = remove(stream);
         if (ping != null) ping.reply.reject(Rejection.of(reason));
+    }
+
+    private void giveUp(Stream stream) {
+        onFailed(stream, Reason.TIMEOUT);
+        stream.abort(Reason.TIMEOUT);
+    }
+
+    private @Nullable Ping remove(Stream stream) {
+        Ping ping = byStream.remove(stream);
+        if (ping != null) ping.timeout.cancel();
+        return ping;
     }
 }

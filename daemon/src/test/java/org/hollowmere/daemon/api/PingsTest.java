@@ -9,34 +9,60 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.daemon.bytes.TestReactor;
 import org.hollowmere.node.Budget;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** A ping on a new stream that is waiting for admission. */
 class PingsTest implements Stream {
-    private final Pings pings = new Pings(() -> 0);
+    @AutoClose
+    private final TestReactor reactor = new TestReactor();
+
+    private final Pings pings = new Pings(reactor);
     private final List<Message> sent = new ArrayList<>();
     private final ApiReply reply =
             new ApiReply(1, new OutputQueue(new Budget(1 << 20), () -> this.replies++), () -> null);
     private int replies;
     private boolean room;
+    private boolean aborted;
 
     @Test
     void itIsSentOnceThereIsRoom() {
-        pings.start(this, reply);
+        pings.start(this, reply, 0);
         room = true;
         pings.onRoom(this);
         assertThat(sent).hasSize(1);
         assertThat(replies).isZero();
         pings.onDelivered(this);
         pings.onFailed(this, Reason.STREAM_CLOSED);
+        reactor.runFor(60_000);
         assertThat(replies).isOne();
+        assertThat(aborted).isFalse();
     }
 
     @Test
     void itIsAnsweredIfTheStreamIsRefused() {
-        pings.start(this, reply);
+        pings.start(this, reply, 0);
         pings.onFailed(this, Reason.NO_CAPACITY);
+        assertThat(replies).isOne();
+        assertThat(aborted).isFalse();
+    }
+
+    @Test
+    void itsWaitsForTunnelsAdmissionAndTheReceiptEndWithinAMinuteTogether() {
+        reactor.runFor(20_000);
+        pings.start(this, reply, 0);
+        reactor.runFor(25_000);
+        room = true;
+        pings.onRoom(this);
+        reactor.runFor(9_000);
+        assertThat(replies).isZero();
+
+        reactor.runFor(2_000);
+        assertThat(replies).isOne();
+        assertThat(aborted).isTrue();
+        pings.onFailed(this, Reason.TIMEOUT);
         assertThat(replies).isOne();
     }
 
@@ -59,7 +85,7 @@ class PingsTest implements Stream {
 
     @Override
     public void abort(Reason reason) {
-        throw new AssertionError("it should wait");
+        aborted = true;
     }
 
     @Override
