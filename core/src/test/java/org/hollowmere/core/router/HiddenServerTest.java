@@ -210,6 +210,28 @@ class HiddenServerTest {
         assertThat(server.guards()).isEqualTo(before);
     }
 
+    /** Most servers do gain one. The test above happens to draw one that does not. */
+    @Test
+    @ExpectedToFail("journal/bug-repeated-stalls-draw-guards.md")
+    void norAtAnyOfSeveralServers() throws Refused {
+        var network = new VirtualNetwork(5, 19);
+        App peer = network.relays.getLast().host();
+        for (int servers = 0; servers < 8; servers++) {
+            Machine server = hiddenServer(network, network.floodfills);
+            App caller = server.hostUnpublished();
+            network.run(15_000);
+            List<Contact> before = server.guards();
+            for (int stall = 0; stall < 30; stall++) {
+                caller.connect(peer).send(new Message(new byte[1]));
+                network.stallUplink(server.endpoint, 9_000);
+                network.run(4_000);
+            }
+
+            assertThat(server.guards()).isEqualTo(before);
+            network.evict(server.endpoint);
+        }
+    }
+
     @Test
     void andAddsNoneWhileItsGuardsCarryNoTunnels() {
         var network = new VirtualNetwork(8, 40);
