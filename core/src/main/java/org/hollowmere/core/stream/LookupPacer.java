@@ -10,6 +10,9 @@ final class LookupPacer {
     private static final long OVER_BUDGET_GAP_MILLIS = 10_000;
     private static final long IDLE_GAP_MILLIS = 60_000;
 
+    /** Well under the 45 s of a message that waits at the peer for our leases. */
+    private static final long OWED_LEASES_GAP_MILLIS = 15_000;
+
     private final StreamEnvironment env;
     private final Resolver resolver;
     private final SendScheduler scheduler;
@@ -25,9 +28,10 @@ final class LookupPacer {
     }
 
     /** Starts a lookup, unless it is too soon. {@code urgent} means that messages are waiting. */
-    void ask(Address peer, long newerThan, boolean urgent, Resolver.Answer answer) {
+    void ask(Address peer, long newerThan, boolean urgent, boolean owesLeases, Resolver.Answer answer) {
         long doubled = MIN_GAP_MILLIS << Math.min(lookupsSincePeerHeard, 8);
-        long gap = urgent ? Math.min(doubled, RestartTimers.MAX_LOOKUP_PAUSE) : Math.min(16 * doubled, IDLE_GAP_MILLIS);
+        long idleGap = owesLeases ? OWED_LEASES_GAP_MILLIS : IDLE_GAP_MILLIS;
+        long gap = urgent ? Math.min(doubled, RestartTimers.MAX_LOOKUP_PAUSE) : Math.min(16 * doubled, idleGap);
         notBefore = lookupsSincePeerHeard == 0 ? Long.MIN_VALUE : answeredAt + gap;
         if (asking || env.now() < notBefore) return;
         // The first lookup does not use the retry budget.

@@ -107,6 +107,11 @@ final class ReplyLeases {
         return offered.stream().noneMatch(Tunnel::isInService);
     }
 
+    /** Whether the peer may lack a lease that works. */
+    boolean areOutdatedAtPeer() {
+        return !confirmed || !offered.stream().allMatch(Tunnel::isInService);
+    }
+
     void suspect() {
         offered.forEach(Tunnel::suspect);
     }

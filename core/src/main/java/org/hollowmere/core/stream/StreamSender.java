@@ -187,6 +187,11 @@ final class StreamSender {
         return refresh.isWanted() || lossDetector.timeouts() > tolerated;
     }
 
+    /** A responder cannot look us up, so its messages may be waiting for these. */
+    boolean owesLeases() {
+        return !responder && replyLeases.areOutdatedAtPeer();
+    }
+
     void onLookedUp(LeaseSet found) {
         peerJustStarted = found.startedAfter(env.time().now() - JUST_STARTED_MILLIS);
         // The selector draws a random subset, so the same version can yield leases that only appear new.
@@ -198,6 +203,8 @@ final class StreamSender {
         // Named before any is dropped for its gateway's role, so that the peer learns nothing of our view of roles.
         writer.onLookedUp(drawn.subList(0, Math.min(drawn.size(), Cloves.MAX_LEASES)));
         boolean news = routes.onLookedUp(drawn) && newer;
+        // An idle stream's probes are so far apart that the strikes against its old route may have lapsed.
+        if (news && lossDetector.timeouts() > 0 && sendBuffer.isEmpty()) routes.forgetPreferred();
         if (outgrown || (news && lossDetector.timeouts() > 0))
             writer.repeatHandshakeIf(lossDetector.giveUpOn(_ -> true));
     }

@@ -32,6 +32,7 @@ final class FakeTunnels implements Tunnels {
 
     final List<Out> outs = new ArrayList<>();
     final List<In> ins = new ArrayList<>();
+    final List<RouterId> takenForGuards = new ArrayList<>();
 
     private final FakeNetwork world;
     private final FakeDestination destination;
@@ -244,7 +245,7 @@ final class FakeTunnels implements Tunnels {
 
     @Override
     public boolean mayBeGateway(Contact router) {
-        return true;
+        return !takenForGuards.contains(router.id());
     }
 
     @Override
