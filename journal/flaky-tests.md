@@ -19,3 +19,7 @@ The counts are from runs in which the race was made wider on purpose.
 
 **What remains.** These tests still run real threads against timeouts of 4 s and 12 s, and a third host gets 100 ms once two have answered. A machine that stalls for that long can fail them.
 `JunkTest.junkThatIsDeletedWhileADeskFetchesIt…` makes hundreds of calls within 12 s, and failed whenever the added delays used that up, but never without them.
+
+**Second reading.** Someone who wrote none of these changes read them, and broke the product under those that were given more time or another fault. Each still failed.
+With its wait, `theFilesOfAReply…` never meets hosts that are still recovering, as it did in a slow run. `soTheyAreIfTheEmptyHostsHaveYetToHearFromEachOther` now always does, and fails if a desk with one receipt does not send the files again.
+`DamagedVaultTest` tries as many bits as before, but new keys only under `scripts/seeds`.

@@ -143,9 +143,7 @@ class SendingAgainTest {
                         || put.item().header().kind() != Item.Kind.LETTER) return;
                 if (first.getAndSet(false)) {
                     assertThatCode(() -> {
-                                for (int host = 1; host <= 2; host++) newsroom.stop(host);
-                                for (int host = 1; host <= 2; host++) Disks.wipe(newsroom.disk(host));
-                                for (int host = 1; host <= 2; host++) newsroom.start(host);
+                                loseBothDisks(newsroom);
                                 // An empty host's receipts count only once it has heard from the other.
                                 newsroom.awaitCaughtUp();
                             })
@@ -162,6 +160,43 @@ class SendingAgainTest {
             assertThat(visit.copyFile(visit.read().replies().getFirst(), 0, OutputStream.nullOutputStream()))
                     .isTrue();
         }
+    }
+
+    @Test
+    void soTheyAreIfTheEmptyHostsHaveYetToHearFromEachOther(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            var first = new AtomicBoolean(true);
+            var lost = new CompletableFuture<Void>();
+            newsroom.network.tap = (from, _, request) -> {
+                if (!first.get() && newsroom.invitation.hosts().contains(from)) throw new IOException("cut");
+                if (!(newsroom.parse(request) instanceof Request.Put put)
+                        || put.item().header().kind() != Item.Kind.LETTER) return;
+                if (first.getAndSet(false)) {
+                    assertThatCode(() -> loseBothDisks(newsroom)).doesNotThrowAnyException();
+                    lost.complete(null);
+                }
+                lost.join();
+            };
+            assertThat(newsroom.connect(ada).reply(source.thread().id(), "reply", List.of(FILE), QUIET))
+                    .isOne();
+
+            newsroom.network.tap = (_, _, _) -> {};
+            newsroom.awaitCaughtUp();
+            newsroom.sync(ada);
+            SourceSession visit = newsroom.visit(source);
+            assertThat(visit.copyFile(visit.read().replies().getFirst(), 0, OutputStream.nullOutputStream()))
+                    .isTrue();
+        }
+    }
+
+    private static void loseBothDisks(FakeNewsroom newsroom) throws Exception {
+        for (int host = 1; host <= 2; host++) newsroom.stop(host);
+        for (int host = 1; host <= 2; host++) Disks.wipe(newsroom.disk(host));
+        for (int host = 1; host <= 2; host++) newsroom.start(host);
     }
 
     @Test
