@@ -13,9 +13,12 @@ A desk that was restored from a backup misplaced its own reply in the same way.
 `ConcurrentReplies` finds numbers that were used again, and the source and the desks are then told that the order is unknown. [A reader who lacks the first use cannot be told](bug-unseen-reply-shown-last.md).
 
 **What would not have done.** The tester's idea was to take only `number` from the fetch, so that a tip which nobody has seen does not look answered. But both orders also go by `answers`,
-so the reply would still have come before that of a colleague who knew more tips. It now counts at least the tips that any earlier reply counts.
+so the reply would still have come before that of a colleague who knew more tips. It now counts at least the tips that any earlier reply on the desk counts.
 
 **Cost.** A reply waits for one more request for the directory and one fetch, which takes as long as a check does if there is a backlog or a silent host. No format has changed.
 The mark is cautious: it can also appear when numbers start again because a colleague has deleted the thread.
 
 **Rerun.** The tester's case, on real processes.
+
+**Attacked.** On real processes, the tester's case held. With one of two hosts paused, a reply from the page took 30 s, and three that were cancelled after 1, 4 and 8 s ended at once and never arrived.
+[A reply still came before one that the source had answered and deleted](bug-reply-precedes-a-deleted-one.md). Restored desks, and numbers that start again, were only read.

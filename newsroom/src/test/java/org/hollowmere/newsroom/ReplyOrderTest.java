@@ -74,6 +74,21 @@ class ReplyOrderTest {
     }
 
     @Test
+    void alsoIfTheSourceHasAnsweredItAndThenDeletedIt() throws Exception {
+        newsroom.send(source, "more");
+        newsroom.sync(ada);
+        reply(ada, "first");
+        newsroom.send(source, "thanks");
+        SourceSession visit = newsroom.visit(source);
+        visit.delete(visit.read().replies().getFirst());
+        reply(ben, "second");
+
+        newsroom.sync(ada);
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "more", "first", "second", "thanks");
+        assertThat(ben.inbox().threads().getFirst().answered()).isFalse();
+    }
+
+    @Test
     void aRestoredDesksReplyFollowsItsOwnEarlierOnes() throws Exception {
         Backup.write(ada, root.resolve("backup"));
         reply(ada, "first", "second");

@@ -102,9 +102,17 @@ final class Contents {
         return tipNumbers.size() < countOf(false) || replyNumbers.size() < countOf(true);
     }
 
-    /** The most tips that the author of any reply knew of. */
+    /**
+     * The most tips that the author of any reply can have known of. If a tip counts a later reply than any that is here,
+     * that reply may have answered all the tips before it.
+     */
     int tipsAnswered() {
-        return all.stream().filter(Entry::reply).mapToInt(Entry::answers).max().orElse(0);
+        int repliesHere = replyNumbers.stream().mapToInt(Letter::after).max().orElse(0);
+        return all.stream()
+                .filter(entry -> entry.reply() || entry.answers() > repliesHere)
+                .mapToInt(entry -> entry.reply() ? entry.answers() : entry.number())
+                .max()
+                .orElse(0);
     }
 
     /** How many replies, or tips, the thread has had. The letters' numbers show this even if some have expired. */
