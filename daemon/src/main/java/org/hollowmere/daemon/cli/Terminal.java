@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,7 +25,7 @@ final class Terminal {
         if (console.isPresent())
             return Optional.of(new String(requireNonNullElse(console.get().readPassword("%s ", prompt), new char[0])));
         // Java has no console once either standard input or output is redirected.
-        if (!isStandardError() || !setEcho(false)) return Optional.empty();
+        if (!isStandardError() || !isInForeground() || !setEcho(false)) return Optional.empty();
         var restore = new Thread(() -> setEcho(true));
         Runtime.getRuntime().addShutdownHook(restore);
         try (var in = new BufferedReader(new InputStreamReader(Files.newInputStream(TTY), UTF_8))) {
@@ -54,7 +55,15 @@ final class Terminal {
                 .orElse(false);
     }
 
-    /** False if it fails, as it does for a process that has no controlling terminal. */
+    /** Any other job is stopped when it touches the terminal, and one under {@code timeout} is never resumed. */
+    private static boolean isInForeground() throws IOException {
+        String stat = Files.readString(Path.of("/proc/self/stat"), ISO_8859_1);
+        // After the name: the state, parent, process group, session, terminal, and the terminal's foreground group.
+        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+        return fields[2].equals(fields[5]);
+    }
+
+    /** False if it fails. */
     private static boolean setEcho(boolean on) {
         try {
             Process stty = new ProcessBuilder("stty", on ? "echo" : "-echo")

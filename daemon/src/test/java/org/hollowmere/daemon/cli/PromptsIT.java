@@ -27,6 +27,14 @@ class PromptsIT {
         assertThat(run(SEND + " < message").err()).contains("this begins a new conversation");
     }
 
+    /** {@code timeout} runs its command in the background, and 0 sets no limit. */
+    @Test
+    void soIsOneWhoseScriptRunsItInTheBackgroundOfATerminal() throws Exception {
+        assertThat(run("script -qec 'timeout 0 " + SEND + " < message; exit' /dev/null")
+                        .out())
+                .contains("this begins a new conversation");
+    }
+
     private Run.Result run(String command) throws Exception {
         String script = "cd \"$1\"; export HM=\"$2\"; unset HOLLOWMERE_PHRASE; echo hello > message;"
                 + " \"$HM\" newsroom init Courier --dir stick > /dev/null; " + command;
