@@ -16,3 +16,6 @@ If the disk is nearly full, or the page is left too soon, the next check downloa
 **Cost.** A reply's files are read once more before it is reported as sent. They are no longer downloaded.
 
 **Rerun.** The tester's case, on real processes.
+
+**Attacked.** On real processes, the tester's case held, and a file of 6 MB that was sent from the page was on the desk as soon as its receipt was shown.
+A kill, a full disk, and a download or a deletion during the copy were only read. Nothing was found.

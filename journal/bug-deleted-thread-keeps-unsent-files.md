@@ -14,3 +14,5 @@ Its cleaned copy was kept meanwhile.
 **Cost.** Deleting a thread also cancels a reply that is being sent in it.
 
 **Rerun.** The test, which uses the real pages.
+
+**Attacked.** On real processes, in Chromium: a thread with a draft and an attached file was deleted, and came back with neither, and a reply could be sent in it. Deleting during a send was only read. Nothing was found.

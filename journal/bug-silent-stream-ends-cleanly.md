@@ -14,3 +14,6 @@ A silent `STREAM ACCEPT` that waited for a call did the same.
 **Cost.** None.
 
 **Rerun.** The tester's case, on real processes.
+
+**Attacked.** On real processes, the tester's case gave a reset 3 times of 3. A silent `ACCEPT` that waited, and a silent `CONNECT` to an unknown name, were reset by SIGKILL, by SIGTERM and by the end of their session.
+Whole silent streams, with answers of 0, 1 and 2,000,000 bytes to a slow reader, still ended in order. Nothing was found.
