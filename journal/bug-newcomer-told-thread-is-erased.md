@@ -10,8 +10,11 @@ The phrase still opened an earlier reply, and a colleague later fetched an earli
 **Cause.** A letter's delete token is sealed inside it, so a desk can erase only what it has opened. That is what keeps strangers from deleting mail. Only the command's result said so.
 
 **Fix.** The question, the guide and the help now say what is erased. If a thread's numbers show letters that the desk lacks, the page says before and after that they may remain, and that a colleague who has them must delete too.
-So does `desk delete`, whose JSON has `others_may_remain`.
+So does `desk delete`, whose JSON has `had_gap`.
 
 **Cost.** The warning also appears if the missing letters have expired or been deleted, since a desk cannot tell which.
 
-**Rerun.** The tester's case, on real processes. The earlier letters stay, as they must, and the page says so.
+**Rerun.** The tester's case, on real processes. The page says that the earlier letters may stay. They do, which is [still open](bug-newcomer-cannot-erase-earlier-letters.md).
+
+**Attacked.** On real processes, `desk delete` with no network erased a newcomer's thread and never gave the warning. It now gives it first. That was rerun on real processes, and has no test, since the commands' tests cannot make such a desk without real routers.
+The page's notice still began by saying that the hosts would erase the threads, and now says what this desk had of them. By reading, the numbers need not show a gap, so the JSON's `others_may_remain` could be untrue, and is now `had_gap`.

@@ -45,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ways in which a confirmed tip could fail to be shown to a journalist. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -265,6 +266,23 @@ class DeskSafetyTest {
             String warning = Text.of("desk_delete_incomplete", 1);
             assertThat(pagesAroundDeletion(ben, "erase it all")).allMatch(page -> page.contains(warning));
             assertThat(pagesAroundDeletion(ada, "erase it all")).noneMatch(page -> page.contains(warning));
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-newcomer-cannot-erase-earlier-letters.md")
+    void nobodyFetchesAThreadThatANewcomerHasDeleted(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "I am Jane");
+            JournalistStore ben = newsroom.hire("Ben");
+            newsroom.send(source, "erase it all");
+            newsroom.sync(ben);
+            var _ = newsroom.connect(ben).delete(List.of(source.thread().id()));
+
+            newsroom.sync(ada);
+            assertThat(FakeNewsroom.texts(ada)).isEmpty();
         }
     }
 
