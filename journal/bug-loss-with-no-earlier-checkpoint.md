@@ -10,7 +10,8 @@ It takes the loss of both copies of a letter, and of everything that shows that 
 
 - A desk's folder goes back to a plain copy from before its first check, and the hosts lose its prekeys with its mail: `evenIfTheHostsHaveLostItsPrekeysToo`.
 - A source sends a tip while one host has an empty disk, and the other, which has their earlier tip, is silent. That one then loses its disk too: `evenIfItsSourceCouldNotSeeTheEarlierTip`.
-  They are told how many of their messages are stored and that any other may be lost, and get no warning beyond that. If that host is back when they send, [they are now warned](bug-tip-after-a-partial-reading-hides-loss.md).
+  They are told how many of their messages are stored and that any other may be lost, and get no warning beyond that. If that host is back when they send, and all but the one with the empty disk say that they have caught up, [they are now warned](bug-tip-after-a-partial-reading-hides-loss.md).
+  A host that has just restarted, or a third that is silent, leaves them unwarned as before.
 
 **Cause.** The only checkpoint from before the loss is lost too.
 
@@ -23,7 +24,7 @@ and its source would be warned after a single restart, against T16.
 **The second reader does not agree that no fix is possible**, so this stays open. Both pairs of histories are alike only for the programs as they are.
 
 - A desk could take its first checkpoint when it is made, so that every copy of its folder has one. Making a desk would then need the network and running hosts, or leave the gap as it is. This was not built.
-- The hosts cannot tell a first tip from a later one, but the source's program knows that it could not read them all. That mended the case in which the silent host is back in time.
+- The hosts cannot tell a first tip from a later one, but the source's program knows that it could not read them all. That mended the case in which the silent host is back in time, and has caught up.
   The test used to skip the reading while both hosts answered, which a source's program does only with a new phrase. Its first host is now silent for the whole visit, and it asserts what it did.
 
 **An attempt that failed.** Such a visit left out every run that had not caught up, even if none remained. The second test then passed. But the source was warned as well when the silent host came back with all its mail,

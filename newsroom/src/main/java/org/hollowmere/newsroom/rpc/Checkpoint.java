@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Id;
@@ -148,19 +149,23 @@ public record Checkpoint(int roster, List<Address> hosts, Map<Address, Long> run
         return addedAfterPeerLeft || startsOf(host, peer).anyMatch(lineage.runsWith(peer)::contains);
     }
 
-    /** A key from another copy of the administrator's folder may lack a peer that it never knew, and that had not left. */
+    /**
+     * A key from another copy of the administrator's folder may lack a peer that it never knew, and that had not left. Each
+     * copy numbers its own rosters, and a signer's clock may be wrong, so neither order is enough by itself.
+     */
     private static boolean hasStayed(Address peer, Address added, Roster.Terms now) {
         return now.hosts().contains(peer)
-                || lastRosterWith(Changes.Kind.HOST_REMOVED, peer, now)
-                        > lastRosterWith(Changes.Kind.HOST_ADDED, added, now);
+                || Stream.<ToLongFunction<Changes.Change>>of(Changes.Change::roster, Changes.Change::at)
+                        .anyMatch(order -> last(Changes.Kind.HOST_REMOVED, peer, now, order)
+                                > last(Changes.Kind.HOST_ADDED, added, now, order));
     }
 
     /** 0 if the change is too old to be listed. */
-    private static int lastRosterWith(Changes.Kind kind, Address host, Roster.Terms now) {
+    private static long last(Changes.Kind kind, Address host, Roster.Terms now, ToLongFunction<Changes.Change> order) {
         return now.changes()
                 .of(kind)
                 .filter(change -> change.subject().equals(host))
-                .mapToInt(Changes.Change::roster)
+                .mapToLong(order)
                 .max()
                 .orElse(0);
     }
