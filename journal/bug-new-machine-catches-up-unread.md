@@ -18,3 +18,7 @@ The limit and the rule about the peer's lineage are gone. The protocol's message
 
 **Rerun.** It had never been shown on real processes. There, of two moves during an upload, one tip was confirmed and kept, and the other's source was told of one receipt.
 Four stories of the promise record that restart, fill and replace hosts pass, and so do 1,000 seeds of the newsroom's fault search.
+
+**Attacked.** Another reader ran all the promise record's stories of hosts on real processes, and all were kept. Hosts restarted, lost their disks and changed their addresses in turn, also beside a peer of 1e7b7c09, and each caught up in 7 to 9 s.
+In two moves during uploads, one of them beside such a peer, all four confirmed tips were kept. The new machine caught up 5 and 65 s after the old one had stopped. A peer that answers and never calls was only reasoned about.
+The changed tests are as strict: three fail without the wait, and the one that is expected to fail does so for the missing warning.

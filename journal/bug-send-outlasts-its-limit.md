@@ -25,3 +25,5 @@ A router that is offline still waits, and the guide now says for how long. In vi
 To wait and give the true reason would be kinder, but would still look like a hang.
 
 **Rerun.** `load3` on seed 11202, on real processes, kept T18. A send again lost its route after one server had its file, and ended after 119 s in all with "There is no safe way".
+
+**Attacked.** Another reader looked for sends that now give up and need not. On real processes, a source's line was cut amid an upload for 25, 70 and 150 s, and a fourth source was suspended for 90 s. All four resumed by themselves and got two receipts. The refusal itself was only read.

@@ -14,3 +14,6 @@ Host 2 has an empty disk, and host 1 is silent when a source comes back, so the 
 **Tests.** `norIfTheHostWithTheEarlierTipCameBackOnlyAfterTheVisitHadBegun` failed before. `butSuchATipRaisesNoneIfTheOtherHostCatchesUpFirst` guards against a false warning.
 
 **Cost.** Such a source is also warned if host 1 only restarts before host 2 has caught up, as desks are, and even if they had no earlier tip. Other visits are as before, so that this does not alarm the many who write for the first time.
+
+**Attacked.** Another reader sent such a tip on real processes, and then replaced each disk in turn. Nobody was warned. The loss itself needs a race of a few seconds, and was only read.
+By reading, the cure does nothing while a second host is silent or has not caught up, as when host 1 came back by restarting a moment ago. That belongs to [the open bug](bug-loss-with-no-earlier-checkpoint.md), whose changed test still fails for the missing warning.
