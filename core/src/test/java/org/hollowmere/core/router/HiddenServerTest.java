@@ -210,9 +210,8 @@ class HiddenServerTest {
         assertThat(server.guards()).isEqualTo(before);
     }
 
-    /** Most servers do gain one. The test above happens to draw one that does not. */
+    /** One server alone may escape by luck. */
     @Test
-    @ExpectedToFail("journal/bug-repeated-stalls-draw-guards.md")
     void norAtAnyOfSeveralServers() throws Refused {
         var network = new VirtualNetwork(5, 19);
         App peer = network.relays.getLast().host();

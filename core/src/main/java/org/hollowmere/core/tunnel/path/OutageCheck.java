@@ -2,6 +2,7 @@ package org.hollowmere.core.tunnel.path;
 
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.link.Links;
+import org.hollowmere.core.time.Timer;
 import org.hollowmere.core.time.Timers;
 
 /**
@@ -16,9 +17,13 @@ final class OutageCheck {
     /** For the guards to answer, once somebody else has. */
     private static final long GRACE_MILLIS = 1_000;
 
+    /** A line that stalls often may be up for only seconds, and the guards must be probed within those. */
+    private static final long CHECK_EVERY_MILLIS = 500;
+
     private final Environment env;
     private final Links links;
     private final Runnable probeGuards;
+    private final Timer recheck;
     private long suspectedAt = Timers.NEVER;
     private long graceUntil = Long.MIN_VALUE;
 
@@ -26,15 +31,21 @@ final class OutageCheck {
         this.env = env;
         this.links = links;
         this.probeGuards = probeGuards;
+        this.recheck = env.timers().timer(this::update);
     }
 
     void onGuardLost() {
         if (links.answeredAt() <= env.now() - SILENCE_MILLIS) suspectedAt = env.now();
+        update();
     }
 
     /** Probes the guards if a suspected outage has ended. */
     void update() {
-        if (links.answeredAt() <= suspectedAt) return;
+        if (suspectedAt == Timers.NEVER) return;
+        if (links.answeredAt() <= suspectedAt) {
+            recheck.after(CHECK_EVERY_MILLIS);
+            return;
+        }
         suspectedAt = Timers.NEVER;
         graceUntil = env.now() + GRACE_MILLIS;
         probeGuards.run();
