@@ -28,25 +28,26 @@ final class Mat2 {
     private static final Set<String> COMMONPLACE = Set.of("create_system", "date_time");
 
     /** Poppler leaves out the letters that it cannot draw, and says so only in its log. */
-    private static final Pattern LETTERS_LEFT_OUT =
-            Pattern.compile("(?i)couldn't (find|create) a font|cannot convert U\\+|no font in show");
+    private static final Pattern LETTERS_LEFT_OUT = Pattern.compile(
+            "(?i)couldn't (find|create) a font|cannot convert U\\+|no font in (move|show)|font thing failed");
 
     /** The transparent part of a page's picture. There is none once {@link #WHITE_PAPER} has done its work. */
     private static final Pattern MASK = Pattern.compile("/SMask \\d+ \\d+ R");
 
     private static final String WHITE_PAPER = "sitecustomize.py";
 
-    private record Result(int status, String output) {}
-
     private Mat2() {}
 
     /** Nothing, if mat2 does not understand the file. It fails if mat2 cannot be run. */
     static List<Finding> findings(Path file) throws IOException {
-        return FIELD.matcher(run("--show", file, Map.of()).output)
-                .results()
-                .filter(field -> !COMMONPLACE.contains(field.group(1)))
-                .map(field -> Finding.of(field.group(1), field.group(2)))
-                .toList();
+        run("--show", file, Map.of());
+        try (InputStream printed = Files.newInputStream(outputFor(file))) {
+            return FIELD.matcher(new String(printed.readNBytes(MAX_OUTPUT), UTF_8))
+                    .results()
+                    .filter(field -> !COMMONPLACE.contains(field.group(1)))
+                    .map(field -> Finding.of(field.group(1), field.group(2)))
+                    .toList();
+        }
     }
 
     /** Replaces the file with a copy without metadata, and says how that went. */
@@ -57,9 +58,11 @@ final class Mat2 {
         }
         String inherited = System.getenv("PYTHONPATH");
         String path = inherited == null || inherited.isEmpty() ? modules.toString() : modules + ":" + inherited;
-        Result result = run("--inplace", file, Map.of("PYTHONPATH", path, "G_MESSAGES_DEBUG", "Poppler"));
-        if (result.status != 0 || hasTransparentPages(file)) return Verdict.NOT_CLEANED;
-        return LETTERS_LEFT_OUT.matcher(result.output).find() ? Verdict.LETTERS_MISSING : Verdict.CLEANED;
+        int status = run("--inplace", file, Map.of("PYTHONPATH", path, "G_MESSAGES_DEBUG", "Poppler"));
+        if (status != 0 || hasTransparentPages(file)) return Verdict.NOT_CLEANED;
+        try (InputStream log = Files.newInputStream(outputFor(file))) {
+            return ByteSearch.finds(LETTERS_LEFT_OUT, log) ? Verdict.LETTERS_MISSING : Verdict.CLEANED;
+        }
     }
 
     private static boolean hasTransparentPages(Path file) throws IOException {
@@ -70,21 +73,24 @@ final class Mat2 {
         return found.get();
     }
 
-    private static Result run(String action, Path file, Map<String, String> variables) throws IOException {
+    private static Path outputFor(Path file) {
+        return file.resolveSibling("output");
+    }
+
+    /** Returns its exit status. */
+    private static int run(String action, Path file, Map<String, String> variables) throws IOException {
         Path folder = requireNonNull(file.getParent());
-        Path output = folder.resolve("output");
         var builder = new ProcessBuilder("mat2", action, file.toString())
                 .redirectErrorStream(true)
-                .redirectOutput(output.toFile());
+                .redirectOutput(outputFor(file).toFile());
         for (String variable : List.of("HOME", "TMPDIR", "XDG_CACHE_HOME")) {
             builder.environment().put(variable, folder.toString());
         }
         builder.environment().put("PYTHONIOENCODING", "utf-8");
         builder.environment().putAll(variables);
         Process process = builder.start();
-        try (InputStream printed = Files.newInputStream(output)) {
-            int status = Futures.await(process.onExit(), TIMEOUT).exitValue();
-            return new Result(status, new String(printed.readNBytes(MAX_OUTPUT), UTF_8));
+        try {
+            return Futures.await(process.onExit(), TIMEOUT).exitValue();
         } finally {
             process.destroyForcibly();
         }

@@ -10,11 +10,13 @@ import java.util.HexFormat;
 import org.hollowmere.newsroom.attachment.Screening.Verdict;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With the real mat2. The pictures that it makes of a PDF's pages must show what those did, and no more. */
 @Tag("slow")
 class DrawnPagesTest {
     private static final String HEADING = "BT /H 14 Tf 20 70 Td (Prepared by) Tj ET";
+    private static final String HELVETICA = "/Type1/BaseFont/Helvetica";
 
     @Test
     void whiteLettersLeaveNoTrace() throws IOException {
@@ -34,6 +36,42 @@ class DrawnPagesTest {
     void textInAFontThatCannotBeLoadedIsHeldBack() throws IOException {
         assertThat(verdictOn(pdf("BT /Absent 14 Tf 20 70 Td (Paid) Tj ET", "", "", "")))
                 .isEqualTo(Verdict.LETTERS_MISSING);
+    }
+
+    @Test
+    void alsoIfItIsShownLineByLine() throws IOException {
+        assertThat(verdictOn(pdf("BT /Absent 14 Tf 20 70 Td (Paid) ' ET", "", "", "")))
+                .isEqualTo(Verdict.LETTERS_MISSING);
+    }
+
+    @Test
+    void orAfterMegabytesOfOtherComplaints() throws IOException {
+        String drawing = "unknown\n".repeat(30_000) + "BT /Absent 14 Tf 20 70 Td (Paid) Tj ET";
+
+        assertThat(verdictOn(pdf(drawing, "", "", ""))).isEqualTo(Verdict.LETTERS_MISSING);
+    }
+
+    /** Browsers show it in another font. */
+    @Test
+    void soIsTextInAnEmbeddedFontThatIsDamaged() throws IOException {
+        String font = """
+                6 0 obj <</Type/FontDescriptor/FontName/Calibri/Flags 32/FontFile2 7 0 R>> endobj
+                7 0 obj <</Length 11>>
+                stream
+                \0\1\0\0damaged
+                endstream endobj""";
+
+        assertThat(verdictOn(pdf(HEADING, "", "", font)
+                        .replace(HELVETICA, "/TrueType/BaseFont/Calibri/FontDescriptor 6 0 R")))
+                .isEqualTo(Verdict.LETTERS_MISSING);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-substitute-font-loses-letters.md")
+    void andTextWhoseLettersTheSubstituteFontLacks() throws IOException {
+        String pdf = pdf(HEADING, "", "", "").replace("/WinAnsiEncoding", "<</Differences[80/uniFDD0]>>");
+
+        assertThat(verdictOn(pdf)).isEqualTo(Verdict.LETTERS_MISSING);
     }
 
     @Test
