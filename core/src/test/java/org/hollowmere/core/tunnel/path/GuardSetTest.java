@@ -21,6 +21,7 @@ import org.hollowmere.core.wire.Internet;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GuardSetTest {
     private final Intruder bystander = new Intruder(new VirtualNetwork(0, 0));
@@ -227,12 +228,38 @@ class GuardSetTest {
         assertThat(triedWhileAllRefuse()).isEqualTo(3);
     }
 
+    /** They could stop it for good, or fail each path whose far end is not their own. */
+    @Test
+    void norWithTwoWhoseBuildsKeepFailing() {
+        listTwelveAndLoseTheLowest(4);
+        for (int build = 0; build < 20; build++) {
+            Objects.requireNonNull(guards.choose(RateClass.CHAT, 4, _ -> 0)).onBuildEnded(false);
+        }
+
+        assertThat(guards.first()).hasSize(3);
+    }
+
     @Test
     void norWithOne() {
         listTwelveAndLoseTheLowest(5);
         guards.choose(RateClass.CHAT, 4, _ -> 0);
 
         assertThat(guards.first()).hasSize(2);
+    }
+
+    /** The two are then all that its calls pass through, and it asks nobody else who is alive. */
+    @Test
+    @ExpectedToFail("journal/bug-dead-cards-leave-two-guards.md")
+    void cardsOfDeadRelaysDoNotLeaveItOnlyTheLowestTwo() {
+        List<Contact> lowestFirst = RelayRoles.unlikelyFarEnds(
+                relays.subList(0, 18).stream().map(RelayList.Entry::contact).toList(), 18, Internet.PUBLIC);
+        selector.roles().expectReturns(lowestFirst);
+        relays.removeIf(relay -> !lowestFirst.contains(relay.contact())
+                || lowestFirst.subList(2, 9).contains(relay.contact()));
+        selector.roles().update(() -> relays);
+        guards.choose(RateClass.CHAT, 4, _ -> 0);
+
+        assertThat(guards.first()).hasSize(4);
     }
 
     private List<Contact> listTwelveAndLoseTheLowest(int count) {
