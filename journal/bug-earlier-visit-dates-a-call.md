@@ -43,3 +43,6 @@ such as a detached process or a key of the kernel with a timeout. That is a trac
 
 **Attacked.** On real processes, the hand-over [refused the next try after a start without a line](bug-retry-refused-after-no-line.md), which is mended. A desk whose guard had become a far end was refused, and again at its next start.
 The program from before the change opened a vault that held witnesses, and fetched with it. The hand-over in the source's pages had no test. It has one now, which fails without it. Backups and clocks that are set were only read.
+
+**Attacked again**, for the writes in the background, on real processes. A desk was killed or interrupted ten times within 90 ms of a write, and then fetched with no sign of damage. Its page was locked and unlocked eight times while its router started.
+With a read-only folder, and with every write refused by a limit on file size, it reported the disk; it worked again afterwards, also without being closed. A backup then succeeded. Nothing was found. A disk that is really full, and the races with closing, were only read.

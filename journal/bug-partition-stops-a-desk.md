@@ -32,9 +32,13 @@ In virtual time, a random half of the relays was hidden for 90 s. Eight desks we
 | 14 | 160 | 36 | 8 |
 | 20 | 120 | 15 | 2 |
 
-As many got a message through during the cut as before. Those that are still refused have [a bug of their own](bug-partition-hides-the-lower-half.md).
+As many got a message through during the cut as before. The table is from before [two guards that keep failing](bug-two-failing-guards-stop-a-source.md) were mended. Those that are still refused have [a bug of their own](bug-partition-hides-the-lower-half.md).
 
 **Rejected.** To wait for some minutes before drawing above the former midpoint would stop a desk whose low relays have died, and would not cover a longer partition.
 
-**Cost.** While low relays of a small network are missing, a source or a desk may have two or three guards where it had four, so each sees more of its traffic. That lasts for as long as its cards or saved peers name the missing ones.
+**Cost.** While low relays of a small network are missing, a source or a desk may have two or three guards where it had four, so each sees more of its traffic. That lasts for as long as its cards or saved peers name the missing ones, which in a small network is for good. [An attacker gains from it](bug-dead-cards-leave-two-guards.md).
 Nothing changes while all that it has known are up, or in a large network. Where slow lines have moved the guards' bound to the midpoint, the rule is not applied, since it would keep a desk from the only fast guards.
+
+**Attacked.** In virtual time, two guards whose builds all failed [stopped a source](bug-two-failing-guards-stop-a-source.md), which is partly mended. Two that carried nothing, or ignored builds, were passed over as they should be.
+On real processes, cards of dead relays [left a source only two guards](bug-dead-cards-leave-two-guards.md). By reading, the rule dials nobody whom the old one could not have, forgets no witness, and counts no relay that only one floodfill lists in this run.
+The real partition was not run again. The test that was expected to fail has the same steps and assertion as before.
