@@ -144,4 +144,5 @@ then cost more. [Now there is one set](router-cpu-and-memory.md).
 - [Real against simulated](lab-bench-against-sim.md): the first figures from real processes.
 - [Loosened tests, and other seeds](tests-on-other-seeds.md): what it took to restore them, and what other seeds found.
 - [Changed tests, checked by someone else](changed-tests-reviewed.md): which became weaker, and which old ones fail today.
+- [Tests that could fail now and then](flaky-tests.md): their races, and the risks that remain.
 - [Fuzzing](fuzzing.md): reaching the parsers behind the cryptography.

@@ -4,7 +4,7 @@
     Status: open
     Test: StarvedRestartTest, ShortOfCpuTest, PacingTest, RefusedBuildsTest, CongestedTunnelTest, VerifiedRouterInfosTest, StartUpIT
 
-A restart can take over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took up to 54 s in the last runs, where it had taken 76 s.
+A restart can take over 45 s when ten routers start at once, during a surge, on one core that they share with ten more and five busy loops. It took up to 58.2 s in the last runs (seed 12103), where it had taken 76 s.
 
 **How it showed.** Row R42 of [the check of the promises](promise-checks.md), in the plans `one-core` and `two-cores`. Each restarted router reopens 13 destinations, and on one core gets about 44 ms of CPU a second.
 

@@ -7,35 +7,39 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | bug | findings |
 | --- | --- |
 | [A flood that the application answers can end a stream without notice](bug-answered-flood-ends-transfers.md) | new |
-| [A reader of a loading mailbox gets `in_use` if a later one came and left](bug-departed-reader-keeps-out-an-earlier.md) | new |
+| [Cards of dead relays can leave a source only the lowest two as guards](bug-dead-cards-leave-two-guards.md) | new |
 | [A tip that is confirmed by a machine which has not noticed its duplicate can be lost with no warning](bug-duplicated-host-noticed-late.md) | new |
 | [A card of one visit can see the call of the next](bug-earlier-visit-dates-a-call.md) | new |
 | [Relays that invent queues make short messages fail](bug-false-queues-slow-a-destination.md) | new |
 | [In a small network ten relays can find a published address at its restart](bug-few-see-every-restart.md) | new |
 | [A flood through a tunnel can spend its endpoint's share at a floodfill](bug-flood-spends-endpoints-share.md) | new |
-| [A backup that is killed leaves a copy of the desk, and nobody is told](bug-killed-backup-leaves-draft.md) | new |
-| [Without hard links, a kill right after a salvage leaves the old database in free blocks](bug-killed-salvage-without-links.md) | new |
+| [Answers can time out while the two ends disagree about a gateway's role](bug-ignored-lease-strands-answers.md) | new |
 | [A host with very many letters can take more than 45 s to come back](bug-large-host-starts-late.md) | new |
 | [A large mailbox can take more than 45 s to come back](bug-large-mailbox-starts-late.md) | new |
 | [A router does not come back while one floodfill is left and no relay may become one](bug-last-floodfill.md) | new |
-| [A mailbox keeps a message that it stored too late, if it is killed before the undo](bug-late-batch-outlives-a-crash.md) | new |
+| [A removal that is published late can hide a loss on a host that a spare folder added](bug-late-published-removal-hides-a-loss.md) | new |
 | [A router whose round trips take over 2.4 s cannot join](bug-line-too-slow-to-join.md) | new |
 | [On a narrow line, the longest messages fail beside a flow of shorter ones](bug-longest-messages-lose-to-shorter.md) | new |
 | [A desk is not warned when a tip is lost that a removed host had confirmed unawares](bug-loss-beside-a-removed-host.md) | new |
 | [A reader who looks like a newcomer is not warned of mail that two hosts have lost](bug-loss-with-no-earlier-checkpoint.md) | new |
 | [A mailbox on a lost or old disk loses confirmed mail](bug-mailbox-one-copy.md) | new |
 | [A restart takes too long when routers are starved of CPU](bug-many-destinations-restart.md) | A7 |
-| [After a short partition of a small network, a desk calls nobody for ten minutes](bug-partition-stops-a-desk.md) | new |
+| [A thread that a newcomer deletes keeps its earlier letters on the hosts](bug-newcomer-cannot-erase-earlier-letters.md) | new |
+| [In a surge, one lookup that times out can make short messages fail for a minute](bug-one-lookup-paces-a-surge.md) | K18 |
+| [A partition that hides nearly all of the lower half still stops a desk for ten minutes](bug-partition-hides-the-lower-half.md) | new |
 | [One address can stop a floodfill's answers with pings](bug-pings-stop-a-floodfills-answers.md) | new |
 | [A restart among overloaded relays can take over 45 s](bug-restart-among-overloaded-relays.md) | K1 |
+| [On a congested line, retries for peers that are away get streams to others refused](bug-retries-crowd-out-new-streams.md) | K18 |
 | [Thousands of SAM connections can fill a router's heap](bug-sam-connections-fill-the-heap.md) | new |
 | [Failures that were seen once, and not explained](bug-seen-once.md) | K18 |
-| [A send that has lost its safe route waits for up to half an hour, and gives a wrong reason](bug-send-outlasts-its-limit.md) | new |
 | [An attacker behind a router's own NAT can slow its link to a relay](bug-shared-address.md) | new |
 | [Three applications that do not read keep long messages from the others](bug-stuck-readers-block-long-messages.md) | new |
+| [A PDF whose font is not embedded can lose letters without a word](bug-substitute-font-loses-letters.md) | new |
 | [A relay that has only two others cannot be reached](bug-three-relays.md) | new |
 | [A plain copy of a mailbox in use is often of no use as a backup](bug-torn-mailbox-copy.md) | new |
 | [A long message times out if congestion grows after it was accepted](bug-transfers-overtaken-by-congestion.md) | new |
+| [A desk that an earlier version made, and never opened, warns falsely of lost mail](bug-unopened-desk-warns-after-upgrade.md) | new |
+| [A reply that a desk could not fetch can be shown after that desk's reply](bug-unseen-reply-shown-last.md) | new |
 | [A tip that a later visit could not see can be shown after that visit's tip](bug-unseen-tip-shown-last.md) | new |
 | [A spare folder's roster that an earlier program signed can undo a removal of version 2](bug-version-2-forks-unseen.md) | new |
 | [Filling two unpublished destinations shows whether a third shares their router](bug-visitors-share-memory.md) | new |
@@ -74,12 +78,16 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [`adopt` doubted a host that the very next roster had added](bug-adopt-doubts-a-good-host.md) | new |
 | [`adopt` said nothing when it kept a removed host, or left out an added one](bug-adopt-drops-hosts.md) | new |
 | [`adopt` brought back a host that version 2 had added and removed, and it counted](bug-adopt-forgets-to-doubt.md) | new |
+| [`adopt` kept a removed journalist who had been given a new desk](bug-adopt-misses-a-new-desk.md) | new |
 | [`adopt` signed a roster that `publish` refused for good](bug-adopt-removes-hosts-at-once.md) | new |
 | [After `adopt`, `remove-host 5` removed host 6](bug-adopt-renumbers-hosts.md) | new |
+| [`adopt` dropped the changes of a spare that was 128 changes behind](bug-adopt-takes-new-changes-for-forgotten.md) | new |
 | [`adopt` could sign a retention that neither folder had](bug-adopt-wrong-retention.md) | new |
 | [A `.b32.i2p` name was not found while its owner was online](bug-alias-denied.md) | new |
 | [A desk or host overwrote the journal of another program's transaction](bug-another-programs-journal-overwritten.md) | new |
 | [The audit blamed a router for the time in which it was frozen](bug-audit-counts-frozen-time.md) | K21 |
+| [The author of a reply did not keep its files, and was told that the hosts had them](bug-author-lacks-own-files.md) | new |
+| [`tip send` under `timeout` in a script stopped without a word](bug-background-send-stops-unasked.md) | new |
 | [Peer backups could be aimed at an address that the attacker had left](bug-backup-amplification.md) | new |
 | [A killed backup left a copy of the desk in its folder](bug-backup-copy-left.md) | B16 |
 | [A backup that was made after damage to the desk's keys could not open later tips](bug-backup-lacks-replaced-keys.md) | new |
@@ -87,6 +95,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A backup left out files that had arrived before a larger one](bug-backup-omits-arrived-files.md) | new |
 | [Two subnets could fill a holder of peer backups](bug-backup-quota.md) | new |
 | [A hostile host could block `publish --force` while the others had only their keys](bug-bad-answer-blocks-force.md) | new |
+| [A bad sector in one attachment blocked every backup](bug-bad-sector-blocks-backups.md) | new |
 | [On Linux, a router took its line for nearly four times as wide](bug-batches-reorder-trains.md) | new |
 | [Two applications that both pipelined deadlocked](bug-blocked-acks.md) | H12 |
 | [One address could stop all cells on a link of its choice](bug-builds-starve-a-link.md) | new |
@@ -104,7 +113,9 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A floodfill could choose a digest, and so escape gossip](bug-chosen-digests.md) | new |
 | [Lengths that junk claimed kept real files from a desk](bug-claimed-lengths.md) | G12 |
 | [A file that was called cleaned still named the source](bug-cleaned-file-names-source.md) | G3, B6 |
+| [A cleaned PDF arrived without some of its letters, and nobody was told](bug-cleaned-pdf-loses-letters.md) | new |
 | [Cleaning changed a document's words, and dropped pages](bug-cleaning-changes-content.md) | G2 |
+| [Cleaning a PDF made a name in white letters readable](bug-cleaning-shows-white-letters.md) | new |
 | [When the whole network's time goes back, an address is lost for a minute](bug-clocks-go-back.md) | new |
 | [A waiting frame kept its closed tunnel and link in memory](bug-closed-hops-in-memory.md) | E1 |
 | [A closed destination could build tunnels for ever](bug-closed-pool-builds.md) | E11 |
@@ -130,7 +141,9 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Deleting a reply made an older tip look like the last word](bug-deleted-reply-hides-an-answer.md) | new |
 | [A reply that the source had deleted left no gap on a colleague's desk](bug-deleted-reply-leaves-no-gap.md) | new |
 | [Acknowledged mail and deleted records stayed in the database file](bug-deleted-rows-stay-on-disk.md) | new |
+| [A deleted thread's unsent files came back](bug-deleted-thread-keeps-unsent-files.md) | new |
 | [Delivered messages stayed in memory](bug-delivered-messages-kept.md) | D5 |
+| [A reader of a loading mailbox got `in_use` if a later one came and left](bug-departed-reader-keeps-out-an-earlier.md) | new |
 | [A desk was cut off for good from new hosts or new routers](bug-desk-cut-off.md) | G6, B3, J4 |
 | [One wrong bit on a desk lost a file or a letter that both hosts had](bug-desk-damage-never-fetched-again.md) | new |
 | [A desk erased any file in its folder whose name began with `desk.db.backup`](bug-desk-erases-own-backups.md) | new |
@@ -163,6 +176,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A backup that failed replaced a damaged key chain, and nobody was told](bug-failed-backup-hides-new-chain.md) | new |
 | [A backup that failed left a copy of the desk](bug-failed-backup-leaves-draft.md) | new |
 | [A failed `keys export` left an empty file, which blocked the next try](bug-failed-export-blocks-retry.md) | new |
+| [Without hard links, one failed sync left a replaced database in free blocks](bug-failed-mark-leaves-old-database.md) | new |
 | [After a salvage had failed, a desk erased an intact letter, and a host wrote on or stayed closed](bug-failed-salvage-spreads-damage.md) | new |
 | [A failed Save marked letters as read](bug-failed-save-marks-read.md) | new |
 | [A deletion was called erased though its scrub had failed](bug-failed-scrub-called-erased.md) | new |
@@ -232,8 +246,11 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [An empty mailbox refused all mail, because old keys filled its quota](bug-keys-fill-the-mailbox.md) | new |
 | [One sender's keys could shut out everybody's keyed messages for eight days](bug-keys-shut-out-keyed-mail.md) | new |
 | [A kill right after a salvage left the old database in free blocks](bug-kill-leaves-replaced-database.md) | new |
+| [A backup that was killed left a copy of the desk, and nobody was told](bug-killed-backup-leaves-draft.md) | new |
+| [Without hard links, a kill right after a salvage left the old database in free blocks](bug-killed-salvage-without-links.md) | new |
 | [Under a lasting overload, messages timed out and were not refused](bug-lasting-overload.md) | new |
 | [After a stalled sync on a full disk, a mailbox refused all mail](bug-late-batch-blocks-a-full-disk.md) | new |
+| [A mailbox kept a message that it had stored too late, if it was killed before the undo](bug-late-batch-outlives-a-crash.md) | new |
 | [A mailbox showed a message that it had stored too late, if the undo failed](bug-late-batch-outlives-an-error.md) | new |
 | [A router that was frozen just before a write handed a message over late](bug-late-hand-over.md) | A8, D10, K12 |
 | [Three liars that answered last kept the time in doubt](bug-late-liars-renew-the-doubt.md) | new |
@@ -271,15 +288,22 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [One floodfill tied a source's address to the newsroom](bug-marked-relay.md) | V1 |
 | [A tip that a source meant to send again was hidden as a repeat](bug-meant-tip-taken-for-a-repeat.md) | new |
 | [A peer that confirmed nothing stopped all of a destination's answers](bug-memory-for-sending.md) | D4, H2 |
+| [A desk that had only its mended vault was taken for no desk](bug-mended-vault-taken-for-no-desk.md) | new |
 | [A session init could name two prekeys](bug-mixed-prekey-ids.md) | D1, X1, X2, D2 |
+| [A move never published if a new host was given up late](bug-move-stuck-on-a-given-up-host.md) | new |
 | [Sources were refused for no good reason, and a desk for good](bug-needless-refusals.md) | new |
 | [A host's new machine said that it had caught up while the old one still confirmed tips](bug-new-machine-catches-up-too-soon.md) | new |
+| [A host's new machine stopped waiting after 20 s, though its peer still called the old one](bug-new-machine-catches-up-unread.md) | new |
+| [The steps for a host's new machine gave up the last copy](bug-new-machine-gives-up-last-copy.md) | new |
 | [Programs that could no longer talk to each other had the same version](bug-new-messages-old-version.md) | new |
 | [A short message timed out while newer streams to the same peer passed it](bug-new-streams-starve-older.md) | new |
 | [A newcomer's desk ended the daily notice for tips that it could not open](bug-newcomer-silences-the-notice.md) | new |
+| [A journalist who joined in the middle of a thread was told that the hosts had erased it](bug-newcomer-told-thread-is-erased.md) | new |
 | [One address could push newcomers out of a full table of links](bug-newcomers-evicted-first.md) | new |
+| [The newest reply was shown before older ones](bug-newest-reply-shown-first.md) | new |
 | [A router that found no majority for the time waited an hour](bug-no-majority-for-an-hour.md) | new |
 | [A message got no outcome if its mailbox's `open` failed](bug-no-outcome-after-failed-open.md) | new |
+| [A removed desk's note of a backup could erase the desk that stays](bug-note-of-backup-erases-a-desk.md) | new |
 | [One peer's notices stopped the proof of work for all others](bug-notices-starve-other-work.md) | new |
 | [An old spare folder that shortens the retention could hide mail early](bug-old-spare-shortens-retention.md) | new |
 | [Newsroom files of an older version were called damaged](bug-older-files-called-damaged.md) | J6 |
@@ -295,9 +319,12 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Each outage showed an unlisted router to two more relays](bug-outages-add-up.md) | new |
 | [A message that had got its turn was ended for overflow memory](bug-overflow-ends-reserved-message.md) | new |
 | ["Save" could write the page, with the phrase in it, to the disk](bug-page-saved-as-file.md) | new |
+| [`newsroom page` printed an invitation to removed hosts](bug-page-with-old-invitation.md) | new |
 | [The test of the pages crashed now and then, at 55 seconds](bug-pages-test-crashes.md) | new |
 | [An address with memory of its own reset the 43rd stalled reader](bug-part-resets-readers-early.md) | new |
+| [After a short partition of a small network, a desk called nobody for ten minutes](bug-partition-stops-a-desk.md) | new |
 | [A cleaned PDF could show a name that its source had covered](bug-pdf-drawn-as-it-prints.md) | new |
+| [A ping could take almost two minutes](bug-ping-outlasts-a-minute.md) | new |
 | [A flood could end some streams before they could pay](bug-places-taken-without-notice.md) | new |
 | [One host could make a desk erase prekeys that tips still needed](bug-prekeys-erased-on-one-hosts-word.md) | G13 |
 | [Mail was erased before its printed copy was on the disk](bug-printed-mail-not-synced.md) | new |
@@ -308,11 +335,14 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [`publish` brought back a removed journalist, and dropped hosts whose files nobody had copied](bug-publish.md) | B14, B9 |
 | [A flood could end streams by pulsing the price of a place](bug-pulsed-price.md) | new |
 | [A minority that answered first set the clock for a moment](bug-quick-liars-set-the-clock.md) | new |
+| [After an outage, answers on a quiet stream timed out while the two ends could talk](bug-quiet-stream-after-an-outage.md) | new |
 | [A server that was found reachable again did not register again](bug-reachable-again-but-unlisted.md) | F10 |
 | [A reader that connected during a restore made a mailbox lose confirmed mail](bug-reader-spoils-a-restore.md) | new |
+| [`desk recover` claimed every message, and had left out replies](bug-recover-claims-every-message.md) | new |
 | [A hard link in a removed journalist's folder could erase the desk that stays](bug-recover-follows-hard-links.md) | new |
 | [`desk recover` let a removed journalist erase the desk that stays](bug-recover-follows-links.md) | new |
 | [`desk recover` did not retry what an earlier version had passed over](bug-recover-skips-earlier-items.md) | new |
+| [`tip send --message - < file` began a new thread without asking for the phrase](bug-redirected-tip-starts-new-thread.md) | new |
 | [A host said that it had caught up while it lacked a file](bug-refused-chunk.md) | G4 |
 | [A refused tip let the one before it be sealed twice](bug-refused-tip-doubles-another.md) | new |
 | [One machine found the relay that hosted a known address, at its next restart](bug-relay-restart-unmasks.md) | new |
@@ -325,9 +355,11 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Tips were sealed to a journalist whose removal had been published](bug-removed-journalist.md) | B2, G15 |
 | [After a renewal, earlier programs said that someone may be posing as the newsroom](bug-renewal-taken-for-forgery.md) | new |
 | [A desk could not always tell a repeated tip from one that was meant twice](bug-repeat-cannot-be-told.md) | new |
+| [An uplink that stalls again and again still drew new guards](bug-repeated-stalls-draw-guards.md) | new |
 | [A replayed link initiation delivered frames twice](bug-replayed-refused-zero-rtt.md) | X3 |
 | [A reply did not always bear its request's id](bug-reply-changes-the-id.md) | new |
 | [`tip replies --to` saved two files under one name](bug-reply-files-share-a-name.md) | new |
+| [A reply was shown before a colleague's earlier one, which the source had answered and deleted](bug-reply-precedes-a-deleted-one.md) | new |
 | [A reply that was sent was reported as failed](bug-reply-reported-as-failed.md) | B11 |
 | [Twelve datagrams a second kept long messages out](bug-reservations-held-by-waiting.md) | D7 |
 | [A reset could cross a byte stream as a clean end](bug-reset-as-clean-end.md) | H14 |
@@ -349,6 +381,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A second browser or profile made an upload fail](bug-second-browser-fails-upload.md) | new |
 | [A second tab made an upload fail](bug-second-tab-fails-upload.md) | new |
 | [`send` did not say that its message might have arrived](bug-send-hides-unknown-outcome.md) | new |
+| [A send that had lost its safe route waited for up to half an hour, and gave a wrong reason](bug-send-outlasts-its-limit.md) | new |
 | [A stranger's files made a desk warn of its own disk](bug-sender-raises-disk-alarm.md) | new |
 | [A reply that had gone out was still a draft](bug-sent-reply-stays-a-draft.md) | new |
 | [A database that its owner had set aside as `desk.db-replaced` was erased](bug-set-aside-database-erased.md) | new |
@@ -360,6 +393,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [On a congested network, a router reset visits through SOCKS and SAM](bug-shorter-frame-resets-visit.md) | new |
 | [Four guards that forwarded nothing stopped a router for good](bug-silent-guards.md) | new |
 | [`publish` dropped a silent host that had the last copy of confirmed mail](bug-silent-host-dropped.md) | new |
+| [A silent SAM stream ended as if complete when its router died early](bug-silent-stream-ends-cleanly.md) | new |
 | [A router that was sent a packet did not always count as a witness](bug-silent-witnesses.md) | new |
 | [Slow answers could confirm a time that was over 3 s off](bug-slow-answers-confirm-a-wrong-time.md) | new |
 | [A dead host held a download for a minute, and a hostile one for days](bug-slow-download.md) | new |
@@ -377,6 +411,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A spare folder could not publish once all its hosts had been replaced](bug-spare-knows-no-host.md) | new |
 | [A spare stick's removal of one journalist could bring back another](bug-spare-removal-undoes-another.md) | new |
 | [After an upgrade, a spare folder undid an earlier removal for good](bug-spare-undoes-unlisted-removal.md) | new |
+| [A host that a spare folder had added hid the loss of confirmed tips](bug-spares-host-hides-a-loss.md) | new |
 | [Whoever knew a `.b32.i2p` name could keep its application from starting](bug-squatted-alias.md) | H11 |
 | [Beside "Sent", the page showed a count that lacked that tip](bug-stale-count-beside-receipt.md) | new |
 | [After a stall, a source could call although a far end had seen it start](bug-stall-hides-a-far-end.md) | new |
@@ -405,14 +440,17 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Warnings of a stolen desk, and of tips that could not be opened, were swallowed](bug-swallowed-warnings.md) | B8 |
 | [Gateways that swallowed datagrams kept their tunnels for a minute](bug-swallowing-gateways.md) | new |
 | [One address could keep sources from starting](bug-sync-floods.md) | new |
+| [The relays of one test shared a cipher, and now and then crashed](bug-test-relays-share-a-cipher.md) | new |
 | [`send` exited with 0 and sent nothing if its text began with -h](bug-text-taken-for-help.md) | new |
 | [A cleaned PDF could show small print that a link's thin border covered](bug-thin-link-border-covers-a-name.md) | new |
 | [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](bug-time-lost-with-few-floodfills.md) | F9 |
+| [A tip from a visit that had missed a host hid the loss of an earlier one, though that host was back](bug-tip-after-a-partial-reading-hides-loss.md) | new |
 | [A tip that nobody deleted moved to "Deleted by others"](bug-tip-set-aside.md) | G7 |
 | [A mailbox restored from a copy of a running one confirmed messages that it lacked](bug-torn-copy-confirms-lost-mail.md) | new |
 | [A torn copy of a mailbox, put beside the original's witness, lacked confirmed mail and said nothing](bug-torn-copy-goes-unnoticed.md) | new |
 | [`desk read` overwrote the only copy of a source's earlier messages](bug-transcript-overwritten.md) | new |
 | [Of two `newsroom` commands at once, one undid the other's removal](bug-two-commands-undo-a-removal.md) | new |
+| [Two guards whose builds all failed kept a source from drawing a third](bug-two-failing-guards-stop-a-source.md) | new |
 | [The two quickest peers could confirm a wrong time](bug-two-peers-confirm-a-wrong-time.md) | new |
 | [Two programs that sent one upload at once shared its files](bug-two-programs-share-files.md) | new |
 | [A send that was never accepted was answered with `timeout`](bug-unaccepted-send-timed-out.md) | new |

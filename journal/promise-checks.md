@@ -59,6 +59,23 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | ab9db456 | newsroom | 11302 | T17 |
 | 8c9aa13d | router: `surge`, `dead-bootstrap`, `mail` | 11306 | R30 |
 | 8c9aa13d | newsroom: `hostile`, and `load2` for 90 s | 11304 | none |
+| 99ea1419 | router, the 18 default plans | 12100 | R8, R30 |
+| 99ea1419 | newsroom | 12101 | none |
+| 99ea1419 | router: eleven other plans, all but `calm`, `long-cut` and `hot-key` | 12102 | R30, R41; R42 but for the judge's margin (45.8 s) |
+| 99ea1419 | router: `hot-key`, `one-core` | 12103 | R42 |
+| 99ea1419, with logging | router: `surge`, three times to trace R45 | 11301 | none; R45 twice, with a failed request injected |
+| before a10c4a19, with its cures | newsroom: `load3` | 11202 | T17 |
+
+## 99ea1419, 2027-01-06
+
+Every broken row was a known bug, matched by its symptoms. The machine's load was up to 200.
+
+- **R8**, in `pause-vm`: four messages were [handed over late](bug-paused-machine-keeps-wrong-time.md), after their senders had been told `unknown`.
+- **R30**, in seven plans: [a mailbox has one copy](bug-mailbox-one-copy.md).
+- **R41**: restarts took 82 s in `isolated` and 121 s in `half-nat`, [with no route at all](bug-no-route-at-all.md).
+- **R42**, in `one-core`: [58.2 s](bug-many-destinations-restart.md).
+
+A separate load of 51,097 messages, under kills, pauses, cuts and crashes of applications, had no loss, duplicate, wrong order, false outcome or stale lookup. Another script found that [a quiet stream's answers could time out](bug-quiet-stream-after-an-outage.md), which the checker misses.
 
 ## 1e7b7c09 to 8c9aa13d, 2027-01-06
 
