@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -52,6 +53,9 @@ public final class AttachmentStore {
 
     /** Downloads leave this much of the disk free, so that a stranger's files cannot crowd out letters. */
     private static final long DISK_TO_SPARE = 256 << 20;
+
+    /** A read error may pass, and a backup must not have zeros for a chunk that is sound. */
+    private static final int READ_TRIES = 3;
 
     /** A chunk is as its sender uploaded it, and does not decrypt. No other host has a better one. */
     static final class Undecryptable extends IOException {
@@ -245,10 +249,10 @@ public final class AttachmentStore {
         }
     }
 
-    /** Returns how many there are. What follows them was damaged by a crash, and must not count as fetched. */
-    private static int keepSoundChunks(FileChannel channel, Item item) throws IOException {
+    /** Returns how many there are. What follows them was damaged by a crash or the disk, and must not count as fetched. */
+    static int keepSoundChunks(SeekableByteChannel channel, Item item) throws IOException {
         int have = 0;
-        while (item.manifest().matches(have, readChunk(channel, have))) have++;
+        while (item.manifest().matches(have, tryReadChunk(channel, have).orElse(new byte[0]))) have++;
         channel.truncate((long) have * Manifest.SEALED_CHUNK);
         return have;
     }
@@ -306,20 +310,19 @@ public final class AttachmentStore {
         return List.of(draftOf(files), partOf(files), fileOf(files), damagedOf(files));
     }
 
-    /** Empty if the disk fails to read it, as for a bad sector. */
-    private static Optional<byte[]> tryReadChunk(FileChannel channel, int index) throws ClosedChannelException {
-        try {
-            return Optional.of(readChunk(channel, index));
-        } catch (ClosedChannelException e) {
-            // The thread was interrupted, which says nothing of the disk.
-            throw e;
-        } catch (IOException _) {
-            return Optional.empty();
+    /** Empty if the disk keeps failing to read it, as for a bad sector. */
+    private static Optional<byte[]> tryReadChunk(SeekableByteChannel channel, int index) throws ClosedChannelException {
+        for (int tries = 0; tries < READ_TRIES; tries++) {
+            try {
+                return Optional.of(Channels.newInputStream(channel.position((long) index * Manifest.SEALED_CHUNK))
+                        .readNBytes(Manifest.SEALED_CHUNK));
+            } catch (ClosedChannelException e) {
+                // The thread was interrupted, which says nothing of the disk.
+                throw e;
+            } catch (IOException _) {
+                // The next try may succeed.
+            }
         }
-    }
-
-    private static byte[] readChunk(FileChannel channel, int index) throws IOException {
-        return Channels.newInputStream(channel.position((long) index * Manifest.SEALED_CHUNK))
-                .readNBytes(Manifest.SEALED_CHUNK);
+        return Optional.empty();
     }
 }
