@@ -13,3 +13,5 @@
 **Cost.** A namesake whom the other copy hired is removed too, and must be added again. So is a new desk, if the other roster has forgotten an earlier replacement that both copies knew of.
 
 **Rerun.** On real processes, the next tip is sealed to Ada alone.
+
+**Attacked.** The case was rerun on real processes, and held. Adopting twice, a new desk in both copies and hiring the same key again were only read. Nothing was found.

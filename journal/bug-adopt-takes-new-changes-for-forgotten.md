@@ -13,3 +13,5 @@
 **Not taken.** Comparing with the oldest change in the list: one wrong date could bring back a host whose removal has been forgotten. The price of the median is that an addition or a retention which the spare signed, and left unpublished while the stick made 64 more changes, counts as history.
 
 **Rerun.** On real processes, both changes are kept.
+
+**Attacked.** By reading, and in one process. The price of the median breaks what the guide says, and is [an open bug](bug-adopt-drops-long-unpublished-changes.md).

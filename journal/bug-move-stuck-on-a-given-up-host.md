@@ -15,3 +15,5 @@
 **Not taken.** Allowing the step if that host is silent: it may be in other hands, and start at any time.
 
 **Rerun.** On real processes, following the advice publishes the move, and the desk gets the tip.
+
+**Attacked.** The case was rerun on real processes, following the advice, and held. The choice of steps was only read. Nothing was found.

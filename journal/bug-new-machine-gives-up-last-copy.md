@@ -13,3 +13,6 @@
 **Not taken.** A warning when all hosts start empty: they then have only their keys, exactly as in a new newsroom. That is the loss of every disk, of which desks and sources are warned.
 
 **Rerun.** On real processes, with only that folder copied, both stories keep the tip.
+
+**Attacked.** On real processes, an only host started empty and was killed, and the old folder was copied over its new one, as the warning says. The desk got the tip.
+If the warning is passed over, the host still says that it has caught up, which is [an open bug](bug-empty-hosts-say-caught-up.md).

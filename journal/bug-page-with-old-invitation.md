@@ -9,3 +9,5 @@
 **Cause.** The page is made from the file `invitation`, which only `invite` writes.
 
 **Fix.** `page` refuses an invitation that names a host which the roster lacks, and the guide's steps for a spare end with `invite`. It does not write one itself, since that would not work until the roster is published. `noPageIsWrittenWithAnInvitationToARemovedHost` failed before. It costs nothing.
+
+**Attacked.** Only read. Nothing was found.

@@ -13,3 +13,5 @@
 **Not taken.** Copying the replies that the former desk has. Its owner can put anything there after the removal, and it would then look as if the newsroom had said it.
 
 **Rerun.** On real processes, the thread is named, and that command prints the reply.
+
+**Attacked.** The case was rerun on real processes: the thread is named, and the command prints the reply. The thread itself has no mark, which is [an open bug](bug-removed-reply-leaves-no-gap.md).

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdministrationTest {
     private static final int TODAY = 20_000;
@@ -638,6 +639,18 @@ class AdministrationTest {
 
         spare.adopt(stick.roster());
         assertThat(spare.hosts()).containsOnlyKeys(1, 2);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-adopt-drops-long-unpublished-changes.md")
+    void adoptKeepsAHostThatWasAddedBeforeTheOtherCopyFilledItsList(@TempDir Path root) throws Exception {
+        Administration stick = withAdaAndBen(root);
+        Administration spare = copy(root);
+        spare.addHost();
+        for (int renewals = 0; renewals < 132; renewals++) stick.renew(35, 30);
+
+        spare.adopt(stick.roster());
+        assertThat(spare.hosts()).containsOnlyKeys(1, 2, 3);
     }
 
     @Test

@@ -126,6 +126,23 @@ class LoneHostTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bug-empty-hosts-say-caught-up.md")
+    void theOnlyHostDoesNotSayThatItHasCaughtUpWithoutItsMail(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            newsroom.hire("Ada");
+            newsroom.send(newsroom.newSource(), "tip");
+            removeHostTwo(newsroom);
+            newsroom.stop(1);
+            Disks.wipe(newsroom.disk(1));
+            newsroom.start(1);
+            new Publication(newsroom.admin.history(), newsroom.network.join(), Waiver.SILENT_HOSTS, _ -> "").run();
+            assertThatThrownBy(() -> Polling.await(
+                    "the warning to go",
+                    () -> !newsroom.host(1).warnings().toString().contains("not caught up")));
+        }
+    }
+
+    @Test
     void publishGivesItTheLaterRosterAndDoesNotVouchForItsOwn(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             restoreDiskFromBeforeHostThreeAndBensRemoval(newsroom, root);

@@ -17,6 +17,7 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.EarlierDesk;
+import org.hollowmere.newsroom.journalist.Export;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Request;
@@ -317,6 +318,25 @@ class RemovedJournalistTest {
             assertThat(ben.inbox().lackingRepliesOf(ada.inbox()))
                     .containsExactly(source.thread().id());
             assertThat(Text.of("desk_recovered")).doesNotContain("every message");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-removed-reply-leaves-no-gap.md")
+    void aRecoveredThreadShowsThatAReplyIsMissing(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            newsroom.sync(ada);
+            newsroom.connect(ada).reply(source.thread().id(), "a question");
+            newsroom.send(source, "the answer");
+            newsroom.admin.removeJournalist("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+
+            var _ = newsroom.connect(ben).recover(ada);
+            assertThat(Export.write(ben, source.thread().id(), Files.createDirectory(root.resolve("saved"))))
+                    .anyMatch(letter -> letter.replyMissing() || letter.afterGap());
         }
     }
 
