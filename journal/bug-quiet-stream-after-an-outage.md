@@ -23,3 +23,7 @@ If the responder's tunnels survive, the lookup brings nothing new and the answer
 It also failed one test of guards, which turned out to [fail on most seeds without any cure](bug-repeated-stalls-draw-guards.md).
 
 **Not built.** One stream's lookup could be passed to the others to that peer. That would shorten the wait only for a caller that happens to open another stream.
+
+**Attacked.** A second reader reran the first case on real processes: all 25 answers arrived, the first ones 9 to 11 s after the healing. The rest was only read. The extra lookups take the same tunnels and rules as the others.
+Their pace tells a replica that some caller of a silent address has replaced a tunnel, or has leases unconfirmed. It does not tell which caller, and the called side can learn as much by sending to the leases.
+Whoever holds a replica and cuts a suspect's line sees the lookups resume within about 15 s and not 60 s, which dates the healing more closely. With a message waiting it was already 3 s. No test was made weaker.

@@ -3,6 +3,7 @@ package org.hollowmere.core.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,25 @@ class QuietStreamTest {
         assertThat(world.sentBy(bob, 0))
                 .isNotEmpty()
                 .noneMatch(datagram -> bob.tunnels().takenForGuards.contains(datagram.gateway()));
+    }
+
+    /** His roles move while his line is down. She could then tell from his answers whether that gateway is his guard. */
+    @Test
+    @ExpectedToFail("journal/bug-outage-admits-a-guards-lease.md")
+    void norIfItsGatewayLackedThatRoleOnlyDuringHisOutage() {
+        RouterId guard = alice.tunnels().ins.getFirst().hops.getLast();
+        loseTheOnlyLeaseThatHeHeeds();
+        bob.mute = true;
+        bob.tunnels().takenForGuards.remove(guard);
+        answerWithin(8_000);
+        bob.tunnels().takenForGuards.add(guard);
+        bob.mute = false;
+        long healedAt = world.now();
+        world.run(30_000);
+
+        assertThat(world.sentBy(bob, healedAt))
+                .isNotEmpty()
+                .noneMatch(datagram -> datagram.gateway().equals(guard));
     }
 
     @Test
