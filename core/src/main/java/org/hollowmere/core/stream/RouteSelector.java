@@ -62,9 +62,6 @@ final class RouteSelector {
     /** The rest of a large lease set, kept until a route works: the floodfills may not be there to be asked again. */
     private List<Lease> spares = List.of();
 
-    /** Leases that the peer sent, at gateways with a guard's role. It will not repeat them, and roles may move. */
-    private List<Lease> ignored = List.of();
-
     private @Nullable Route preferred;
     private @Nullable Route lastSilent;
     private Obstacle obstacle = Obstacle.NO_LEASE;
@@ -80,8 +77,6 @@ final class RouteSelector {
     boolean onPushed(List<Lease> pushed) {
         boolean withdraws = leases.stream().anyMatch(lease -> find(pushed, lease) == null);
         setLeases(permitted(pushed));
-        ignored = List.copyOf(
-                pushed.stream().filter(lease -> !leases.contains(lease)).toList());
         spares = List.of();
         return withdraws;
     }
@@ -190,7 +185,6 @@ final class RouteSelector {
     }
 
     private @Nullable Route best(Need need, @Nullable Route hedge, @Nullable Lease justUsed) {
-        if (!ignored.isEmpty()) reconsiderIgnored();
         List<Tunnel.Outbound> tunnels = env.tunnels().outbound();
         Tunnel.Outbound bestTunnel = null;
         Lease bestLease = null;
@@ -393,16 +387,6 @@ final class RouteSelector {
         return named.stream()
                 .filter(lease -> env.tunnels().mayBeGateway(lease.gateway()))
                 .toList();
-    }
-
-    /** Takes those that would be heeded if the peer sent them now. */
-    private void reconsiderIgnored() {
-        List<Lease> heeded = permitted(ignored);
-        if (heeded.isEmpty()) return;
-        ignored = ignored.stream().filter(lease -> !heeded.contains(lease)).toList();
-        var next = new ArrayList<>(leases);
-        for (Lease lease : heeded) if (next.size() < MAX_LEASES && find(next, lease) == null) next.add(lease);
-        setLeases(List.copyOf(next));
     }
 
     private void setLeases(List<Lease> next) {

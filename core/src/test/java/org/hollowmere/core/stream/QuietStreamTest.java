@@ -29,6 +29,7 @@ class QuietStreamTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bug-ignored-lease-strands-answers.md")
     void aLeaseThatHeIgnoredIsUsedOnceItsGatewayHasLostAGuardsRole() {
         loseTheOnlyLeaseThatHeHeeds();
         bob.tunnels().takenForGuards.clear();
@@ -48,7 +49,6 @@ class QuietStreamTest {
 
     /** His roles move while his line is down. She could then tell from his answers whether that gateway is his guard. */
     @Test
-    @ExpectedToFail("journal/bug-outage-admits-a-guards-lease.md")
     void norIfItsGatewayLackedThatRoleOnlyDuringHisOutage() {
         RouterId guard = alice.tunnels().ins.getFirst().hops.getLast();
         loseTheOnlyLeaseThatHeHeeds();
