@@ -6,10 +6,12 @@ The ids are those of the review of that commit. A bug that was found later is "n
 
 | bug | findings |
 | --- | --- |
+| [`adopt` drops a spare's new host or retention that stayed unpublished for years](bug-adopt-drops-long-unpublished-changes.md) | new |
 | [A flood that the application answers can end a stream without notice](bug-answered-flood-ends-transfers.md) | new |
 | [Cards of dead relays can leave a source only the lowest two as guards](bug-dead-cards-leave-two-guards.md) | new |
 | [A tip that is confirmed by a machine which has not noticed its duplicate can be lost with no warning](bug-duplicated-host-noticed-late.md) | new |
 | [A card of one visit can see the call of the next](bug-earlier-visit-dates-a-call.md) | new |
+| [Hosts that have all lost their disks say that they have caught up](bug-empty-hosts-say-caught-up.md) | new |
 | [Relays that invent queues make short messages fail](bug-false-queues-slow-a-destination.md) | new |
 | [In a small network ten relays can find a published address at its restart](bug-few-see-every-restart.md) | new |
 | [A flood through a tunnel can spend its endpoint's share at a floodfill](bug-flood-spends-endpoints-share.md) | new |
@@ -28,6 +30,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [In a surge, one lookup that times out can make short messages fail for a minute](bug-one-lookup-paces-a-surge.md) | K18 |
 | [A partition that hides nearly all of the lower half still stops a desk for ten minutes](bug-partition-hides-the-lower-half.md) | new |
 | [One address can stop a floodfill's answers with pings](bug-pings-stop-a-floodfills-answers.md) | new |
+| [A thread does not show where a removed journalist's reply was](bug-removed-reply-leaves-no-gap.md) | new |
 | [A restart among overloaded relays can take over 45 s](bug-restart-among-overloaded-relays.md) | K1 |
 | [On a congested line, retries for peers that are away get streams to others refused](bug-retries-crowd-out-new-streams.md) | K18 |
 | [Thousands of SAM connections can fill a router's heap](bug-sam-connections-fill-the-heap.md) | new |
@@ -96,6 +99,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Two subnets could fill a holder of peer backups](bug-backup-quota.md) | new |
 | [A hostile host could block `publish --force` while the others had only their keys](bug-bad-answer-blocks-force.md) | new |
 | [A bad sector in one attachment blocked every backup](bug-bad-sector-blocks-backups.md) | new |
+| [A bad sector in a partial download kept its files from ever arriving](bug-bad-sector-stops-a-download.md) | new |
 | [On Linux, a router took its line for nearly four times as wide](bug-batches-reorder-trains.md) | new |
 | [Two applications that both pipelined deadlocked](bug-blocked-acks.md) | H12 |
 | [One address could stop all cells on a link of its choice](bug-builds-starve-a-link.md) | new |
@@ -323,6 +327,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [The test of the pages crashed now and then, at 55 seconds](bug-pages-test-crashes.md) | new |
 | [An address with memory of its own reset the 43rd stalled reader](bug-part-resets-readers-early.md) | new |
 | [After a short partition of a small network, a desk called nobody for ten minutes](bug-partition-stops-a-desk.md) | new |
+| [One failed read put zeros in a backup, in place of a sound chunk](bug-passing-read-error-zeroes-a-backup.md) | new |
 | [A cleaned PDF could show a name that its source had covered](bug-pdf-drawn-as-it-prints.md) | new |
 | [A ping could take almost two minutes](bug-ping-outlasts-a-minute.md) | new |
 | [A flood could end some streams before they could pay](bug-places-taken-without-notice.md) | new |

@@ -23,5 +23,7 @@ The search did not find [the silent guards](bug-silent-guards.md) or [the slow f
 | --- | --- | --- | --- |
 | 9ce8797d | `sim --explore --seed 94000000 --seeds 900` | 0 | 2 |
 | e1d34c56 | `sim --explore --unlisted --seed 94100000 --seeds 700` | 0 | 1 |
+| 99ea1419 | `sim --explore`, 1,000 seeds from 121000000 in four ranges, half with `--unlisted` | 0 | 2 |
+| 8f2e4216 | `sim --explore --seed 122000000`, about 370 seeds with `--unlisted` and as many without | 0 | 2 |
 
-Both ran before [the cure for a lasting overload](bug-lasting-overload.md). Seed 92320108 fails on [three relays](bug-three-relays.md).
+The first two ran before [the cure for a lasting overload](bug-lasting-overload.md). Seed 92320108 fails on [three relays](bug-three-relays.md).
