@@ -231,6 +231,27 @@ class HiddenServerTest {
         }
     }
 
+    /** One answer ends the suspicion, and the line is gone again before the guards can answer. */
+    @Test
+    @ExpectedToFail("journal/bug-repeated-stalls-draw-guards.md")
+    void norDoesALineThatComesBackOnlyForMoments() {
+        var network = new VirtualNetwork(5, 19);
+        List<Machine> servers = Stream.generate(() -> hiddenServer(network, network.floodfills))
+                .limit(10)
+                .toList();
+        servers.forEach(Machine::hostUnpublished);
+        network.run(15_000);
+        List<List<Contact>> before = servers.stream().map(Machine::guards).toList();
+        for (int outage = 0; outage < 6; outage++) {
+            servers.forEach(server -> network.cutOff.add(server.endpoint));
+            network.run(20_000);
+            network.cutOff.clear();
+            network.run(600);
+        }
+
+        assertThat(servers.stream().map(Machine::guards).toList()).isEqualTo(before);
+    }
+
     @Test
     void andAddsNoneWhileItsGuardsCarryNoTunnels() {
         var network = new VirtualNetwork(8, 40);
