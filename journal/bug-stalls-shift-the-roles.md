@@ -21,7 +21,7 @@ A dial that fails during a suspected outage is not held against the guard's role
 In virtual time, twelve servers in each of three networks (9, 14 and 24 relays) had eight stalls or outages each. They gained 15, 6 and 12 guards before. With the first four ways mended, 72 servers among 7 to 24 relays gained one guard, by the fifth. With that mended too, its network gained none.
 On real processes, among 24 relays, three routers whose packets were dropped eight times for 5 to 12 s each kept their four guards.
 
-Many stalls in quick succession [still drew guards](bug-repeated-stalls-draw-guards.md).
+Many stalls in quick succession [still draw guards](bug-repeated-stalls-draw-guards.md).
 
 **What went wrong.** To spare the hops only while the link was stalled left a third of the draws among 24 relays: the last echo is often missed just after the stall has ended.
 
