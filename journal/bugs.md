@@ -31,6 +31,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A partition that hides nearly all of the lower half still stops a desk for ten minutes](bug-partition-hides-the-lower-half.md) | new |
 | [One address can stop a floodfill's answers with pings](bug-pings-stop-a-floodfills-answers.md) | new |
 | [A thread does not show where a removed journalist's reply was](bug-removed-reply-leaves-no-gap.md) | new |
+| [An uplink that stalls again and again still draws new guards](bug-repeated-stalls-draw-guards.md) | new |
 | [A restart among overloaded relays can take over 45 s](bug-restart-among-overloaded-relays.md) | K1 |
 | [On a congested line, retries for peers that are away get streams to others refused](bug-retries-crowd-out-new-streams.md) | K18 |
 | [Thousands of SAM connections can fill a router's heap](bug-sam-connections-fill-the-heap.md) | new |
@@ -360,7 +361,6 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [Tips were sealed to a journalist whose removal had been published](bug-removed-journalist.md) | B2, G15 |
 | [After a renewal, earlier programs said that someone may be posing as the newsroom](bug-renewal-taken-for-forgery.md) | new |
 | [A desk could not always tell a repeated tip from one that was meant twice](bug-repeat-cannot-be-told.md) | new |
-| [An uplink that stalls again and again still drew new guards](bug-repeated-stalls-draw-guards.md) | new |
 | [A replayed link initiation delivered frames twice](bug-replayed-refused-zero-rtt.md) | X3 |
 | [A reply did not always bear its request's id](bug-reply-changes-the-id.md) | new |
 | [`tip replies --to` saved two files under one name](bug-reply-files-share-a-name.md) | new |

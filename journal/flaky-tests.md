@@ -23,3 +23,9 @@ The counts are from runs in which the race was made wider on purpose.
 **Second reading.** Someone who wrote none of these changes read them, and broke the product under those that were given more time or another fault. Each still failed.
 With its wait, `theFilesOfAReply…` never meets hosts that are still recovering, as it did in a slow run. `soTheyAreIfTheEmptyHostsHaveYetToHearFromEachOther` now always does, and fails if a desk with one receipt does not send the files again.
 `DamagedVaultTest` tries as many bits as before, but new keys only under `scripts/seeds`.
+
+**A second reading** of every test that changed from 6c279b24 to 7c9ed3b5 found none loosened to hide a fault. These are weaker than they were:
+
+- `DamagedVaultTest` uses one key unless it is given a seed.
+- `FakeTransports` drops the calls of an interrupted thread, so it would hide a stopped task that keeps sending.
+- `FakeNewsroom.awaitCaughtUp` and `listingAt` count as a peer's reading, so tests that use them cannot show a host that waits for a peer which never calls.
