@@ -65,6 +65,26 @@ R44 is judged only by the routers' own counters, and R57 only by searching relay
 | 99ea1419 | router: `hot-key`, `one-core` | 12103 | R42 |
 | 99ea1419, with logging | router: `surge`, three times to trace R45 | 11301 | none; R45 twice, with a failed request injected |
 | before a10c4a19, with its cures | newsroom: `load3` | 11202 | T17 |
+| 7c9ed3b5 | router, the 18 default plans | 12300 | R14, R30, R45 |
+| 7c9ed3b5 | newsroom | 12301 | none |
+| 7c9ed3b5 | router: `unlisted` | 12302 | R30 |
+
+## 7c9ed3b5, 2027-01-06
+
+These came after the last change to the product. No run was void or repeated. They broke three rows, and every failed message was reported to its sender. Causes are **matched by symptoms, and were not traced**.
+
+- **R30**, in eight plans: [a mailbox has one copy](bug-mailbox-one-copy.md).
+- **R45**, in `surge`: 145 of 2,146 ordinary messages were refused with `no_capacity`. That is nearly 7 in 100, twice the share of seed 11301. Most refusals were at two of the three routers that retry restarted addresses, which fits [retries that crowd out other streams](bug-retries-crowd-out-new-streams.md).
+  One of the two also had lookups time out 13 s into the surge, which fits [the other bug](bug-one-lookup-paces-a-surge.md).
+- **R14**, twice. A long message timed out while short ones got through, and its sender's other long messages were slow too. That looks like [a transfer that congestion overtook](bug-transfers-overtaken-by-congestion.md).
+  In `floodfills` it had 150 KB, and was accepted while the floodfills were paused. The sender's short messages moved again 23 s before it failed, and its long ones only in the last 2 s.
+  In `dead-bootstrap` it had 20 KB, and was accepted **38 s before the first fault, on lines with no limit**, which that bug's entry does not describe. In 48 s its router had 20 KB of long messages confirmed, and the other two had 530 and 1,060 KB.
+  The machine's load was 140 to 180 then. Why the rate stayed low is not known, so this may be another bug.
+
+The slowest restart took 31.8 s in `two-cores`, and 17.8 s in any other plan. The newsroom's loads were thin: 22 tips, 4 replies and 2 deletions were confirmed, under 15 faults. [Power cuts](#power-cuts) lost nothing, and both controls failed as they must.
+The two checkers ran at once, on seven cores and five, at a machine load of up to 199, and 87 on average. The router's checker never stalled for over 2.7 s.
+
+**Not run:** `isolated`, `half-nat` and `one-core`, which would be expected to break R41 and R42 again, `hot-key` (R37), `all-clocks`, `crowd`, `suspend-all`, `long-cut`, `long-partition`, `narrow`, `twin`, `mtu`, `calm`, and `verify/newsroom/run`.
 
 ## 99ea1419, 2027-01-06
 
@@ -248,5 +268,9 @@ Neither check cut a real machine's power. Each shut an ext4 image down without f
 | 6c279b24 | its control | 4 | 25,454 | 25,422 | 0 |
 | ab9db456 | a newsroom's hosts | 12 | 18 | 0 | 0 |
 | ab9db456 | its control | 3 | 7 | 4 | 0 |
+| 7c9ed3b5 | a mailbox, with `verify/powercut/run` | 9 | 22,616 | 0 | 0 |
+| 7c9ed3b5 | its control | 3 | 17,681 | 17,620 | 0 |
+| 7c9ed3b5 | a newsroom's hosts | 8 | 14 | 0 | 0 |
+| 7c9ed3b5 | its control | 3 | 8 | 5 | 0 |
 
-The mailbox's cuts caught 584 messages on their way at 28d972bc, and 412 at ab9db456. Nobody read or acknowledged mail during those.
+The mailbox's cuts caught 584 messages on their way at 28d972bc, 412 at ab9db456, and 544 at 7c9ed3b5. Nobody read or acknowledged mail during those.
