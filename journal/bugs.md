@@ -42,6 +42,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A relay that has only two others cannot be reached](bug-three-relays.md) | new |
 | [A plain copy of a mailbox in use is often of no use as a backup](bug-torn-mailbox-copy.md) | new |
 | [A long message times out if congestion grows after it was accepted](bug-transfers-overtaken-by-congestion.md) | new |
+| [Two stories fail the newsroom's search](bug-two-stories-fail-the-search.md) | new |
 | [A desk that an earlier version made, and never opened, warns falsely of lost mail](bug-unopened-desk-warns-after-upgrade.md) | new |
 | [A reply that a desk could not fetch can be shown after that desk's reply](bug-unseen-reply-shown-last.md) | new |
 | [A tip that a later visit could not see can be shown after that visit's tip](bug-unseen-tip-shown-last.md) | new |
@@ -177,6 +178,7 @@ The ids are those of the review of that commit. A bug that was found later is "n
 | [A second, equal message was said to be sent, and never was](bug-equal-tip-never-sent.md) | new |
 | [Events came before the reply to `open`](bug-events-before-open.md) | new |
 | [A key that could not be deleted made a mailbox confirm a new message and drop it](bug-expired-key-swallows-mail.md) | new |
+| [`publish` blamed the steps of a move for a roster that had expired](bug-expired-roster-blamed-on-its-steps.md) | new |
 | [An erased tip came back under one wrong clock](bug-expired-tip-comes-back.md) | new |
 | [A backup that failed replaced a damaged key chain, and nobody was told](bug-failed-backup-hides-new-chain.md) | new |
 | [A backup that failed left a copy of the desk](bug-failed-backup-leaves-draft.md) | new |

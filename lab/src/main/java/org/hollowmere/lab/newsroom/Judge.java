@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.node.problem.Problem;
@@ -267,7 +268,7 @@ final class Judge {
             log.check(Rule.INTACT, mail.reply && mail.thread == source.thread, source.name, "is shown " + mail);
             checkNotErased(source, mail, source.startedAt, claimsAll(warnings));
         }
-        checkWarnings(source, warnings);
+        checkWarnings(source, withoutUnknownOrder(source, warnings));
         if (!healed && !claimsAll(warnings)) return;
         for (Mail mail : owedTo(source, truth.all(each -> each.reply && each.thread == source.thread))) {
             if (!world.administrator.hasDismissed(mail.author))
@@ -402,6 +403,17 @@ final class Judge {
     private void checkNotErased(Person reader, Mail mail, long fetchedAt, boolean fromAll) {
         if (mail.tombstoneDestroyed || (world.untrustedHosts(reader) > 0 && !fromAll)) return;
         log.check(Rule.ERASED, mail.toldErasedAt > fetchedAt, reader.name, "is shown " + mail + ", which was erased");
+    }
+
+    /** The order of two replies stays unknown if one was written before the other was confirmed, or after it was destroyed. */
+    private List<String> withoutUnknownOrder(SimSource source, List<String> warnings) {
+        List<Mail> replies = truth.all(mail -> mail.reply && mail.thread == source.thread);
+        boolean unseen = IntStream.range(1, replies.size())
+                .anyMatch(i -> replies.get(i).writtenAt < replies.get(i - 1).confirmedAt
+                        || replies.get(i).writtenAt >= replies.get(i - 1).destroyedAt);
+        return warnings.stream()
+                .filter(warning -> !unseen || !warning.startsWith("The order of the replies"))
+                .toList();
     }
 
     private void checkWarnings(Person person, List<String> warnings) {

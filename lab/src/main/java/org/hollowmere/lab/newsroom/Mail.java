@@ -30,6 +30,7 @@ final class Mail {
 
     int filesExpire = Integer.MAX_VALUE;
     int expires = Integer.MAX_VALUE;
+    long writtenAt;
     long confirmedAt = NEVER;
 
     /** Its receipts, less those that a hostile host or a disk that was lost meanwhile may have given. */

@@ -52,6 +52,7 @@ final class Truth {
 
     Mail write(String author, int thread, boolean reply, byte[] file) {
         var mail = new Mail((reply ? "reply " : "tip ") + byText.size(), author, thread, reply, file, diskLosses);
+        mail.writtenAt = world.scheduler.now();
         byText.put(mail.text, mail);
         return mail;
     }

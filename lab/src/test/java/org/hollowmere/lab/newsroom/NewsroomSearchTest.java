@@ -7,6 +7,7 @@ import java.util.HashSet;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class NewsroomSearchTest {
@@ -22,6 +23,23 @@ class NewsroomSearchTest {
         assertThat(EnumSet.complementOf(EnumSet.of(Rule.NOT_SENT, Rule.REASON)))
                 .map(Rule::name)
                 .isSubsetOf(checked);
+    }
+
+    @Test
+    void aJumpOfTheNetworksTimeDuringAMoveIsNotBlamedOnItsSteps() throws Exception {
+        assertThat(StoryRun.run(RandomStory.draw(12_500_049)).findings()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-two-stories-fail-the-search.md")
+    void aDeskIsAnsweredThoughBothHostsHaveForgottenARemoval() throws Exception {
+        assertThat(StoryRun.run(RandomStory.draw(12_501_927)).findings()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-two-stories-fail-the-search.md")
+    void aSourceIsWarnedOfTheLastHostsRestartsOnlyWithReason() throws Exception {
+        assertThat(StoryRun.run(RandomStory.draw(12_505_296)).findings()).isEmpty();
     }
 
     @Test

@@ -349,6 +349,7 @@ public final class Publication {
         };
         if (stepsAfter(theirs).anyMatch(dropsOneAtMost)
                 || history.newestFirst().stream().noneMatch(dropsOneAtMost)) return;
+        checkInDate(newest, hosts); // The network's time may have moved since this began.
         throw new Problem(
                 "Roster " + newest.terms().number()
                         + " was not published: hosts leave one at a time, and the rosters in"
