@@ -14,3 +14,4 @@
 
 **The judge did change in another place.** 21 of those stories failed because a source is told for good that [the order of two replies is not known](bug-newest-reply-shown-first.md). The judge now accepts that sentence if one reply was written before the other was confirmed, or after it was destroyed.
 The same reader agreed that the old check was wrong, rejected a first version that accepted any two replies, and asked for such a condition.
+Another reader found no fault in the cure, but the condition is still looser than it could be: one such pair excuses that sentence for any day of its thread, even if the first reply was never sent. Both only read.
