@@ -7,7 +7,7 @@ from .history import describe, percentile
 from .rules import rule
 
 ON_TIME_S = 1
-MEMORY_MIB = 192 + 80  # The largest heap, and all that a quiet router may use: see journal/router-footprint.md.
+MEMORY_MIB = 192 + 80  # The largest heap, and all that a quiet router may use: see journal/decisions/router-footprint.md.
 CREDIT_TIMEOUT_S = 20
 
 

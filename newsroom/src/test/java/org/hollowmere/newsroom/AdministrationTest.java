@@ -642,7 +642,7 @@ class AdministrationTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-adopt-drops-long-unpublished-changes.md")
+    @ExpectedToFail("journal/bugs/adopt-drops-long-unpublished-changes.md")
     void adoptKeepsAHostThatWasAddedBeforeTheOtherCopyFilledItsList(@TempDir Path root) throws Exception {
         Administration stick = withAdaAndBen(root);
         Administration spare = copy(root);

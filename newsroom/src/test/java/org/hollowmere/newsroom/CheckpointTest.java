@@ -61,7 +61,7 @@ class CheckpointTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-late-published-removal-hides-a-loss.md")
+    @ExpectedToFail("journal/bugs/late-published-removal-hides-a-loss.md")
     void orHadSignedThatEarlierAndPublishedItOnlyAfterwards(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             Checkpoint before = checkpoint(newsroom);

@@ -270,7 +270,7 @@ class DeskSafetyTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-newcomer-cannot-erase-earlier-letters.md")
+    @ExpectedToFail("journal/bugs/newcomer-cannot-erase-earlier-letters.md")
     void nobodyFetchesAThreadThatANewcomerHasDeleted(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");

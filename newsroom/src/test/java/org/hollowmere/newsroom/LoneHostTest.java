@@ -113,7 +113,7 @@ class LoneHostTest {
 
     /** With nobody to run `publish`. Until the newer host calls, {@link #norIfThatHostStaysAway} shows it the same. */
     @Test
-    @ExpectedToFail("journal/bug-only-host-waits-for-a-person.md")
+    @ExpectedToFail("journal/bugs/only-host-waits-for-a-person.md")
     void theOnlyHostIsReadAgainAfterAPlainRestart(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");
@@ -126,7 +126,7 @@ class LoneHostTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-empty-hosts-say-caught-up.md")
+    @ExpectedToFail("journal/bugs/empty-hosts-say-caught-up.md")
     void theOnlyHostDoesNotSayThatItHasCaughtUpWithoutItsMail(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ada");

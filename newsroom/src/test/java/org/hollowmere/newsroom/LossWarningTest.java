@@ -105,7 +105,7 @@ class LossWarningTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-loss-beside-a-removed-host.md")
+    @ExpectedToFail("journal/bugs/loss-beside-a-removed-host.md")
     void evenIfTheDeskHasCheckedSinceTheRemoval(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -119,7 +119,7 @@ class LossWarningTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-loss-beside-a-removed-host.md")
+    @ExpectedToFail("journal/bugs/loss-beside-a-removed-host.md")
     void orIfTheDiskBeforeItIsRestored(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 3)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -420,7 +420,7 @@ class LossWarningTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-unopened-desk-warns-after-upgrade.md")
+    @ExpectedToFail("journal/bugs/unopened-desk-warns-after-upgrade.md")
     void aDeskThatAnEarlierVersionMadeAndNeverOpenedIsNotWarned(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.unlock(addJournalist(newsroom, root));
@@ -461,7 +461,7 @@ class LossWarningTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-loss-with-no-earlier-checkpoint.md")
+    @ExpectedToFail("journal/bugs/loss-with-no-earlier-checkpoint.md")
     void evenIfTheHostsHaveLostItsPrekeysToo(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             Disks.copy(addJournalist(newsroom, root), root.resolve("copy"));
@@ -534,7 +534,7 @@ class LossWarningTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-loss-with-no-earlier-checkpoint.md")
+    @ExpectedToFail("journal/bugs/loss-with-no-earlier-checkpoint.md")
     void evenIfItsSourceCouldNotSeeTheEarlierTip(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             SourceKeys source = newsroom.newSource();

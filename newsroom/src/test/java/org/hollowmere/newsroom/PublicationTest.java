@@ -250,7 +250,7 @@ class PublicationTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-host-cannot-know-its-successors.md")
+    @ExpectedToFail("journal/bugs/host-cannot-know-its-successors.md")
     void untilThenNoTipIsSealedToSomeoneWhoWasRemovedSince(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             newsroom.hire("Ben");

@@ -322,7 +322,7 @@ class RemovedJournalistTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-removed-reply-leaves-no-gap.md")
+    @ExpectedToFail("journal/bugs/removed-reply-leaves-no-gap.md")
     void aRecoveredThreadShowsThatAReplyIsMissing(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");

@@ -120,7 +120,7 @@ class ReplyOrderTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-unseen-reply-shown-last.md")
+    @ExpectedToFail("journal/bugs/unseen-reply-shown-last.md")
     void soIsASourceWhoHasDeletedTheFirstReplyOfThatNumber() throws Exception {
         reply(ada, "first");
         SourceSession visit = newsroom.visit(source);

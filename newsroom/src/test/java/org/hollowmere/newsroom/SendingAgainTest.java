@@ -967,7 +967,7 @@ class SendingAgainTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-unseen-tip-shown-last.md")
+    @ExpectedToFail("journal/bugs/unseen-tip-shown-last.md")
     void soDoesATipThatALaterVisitCouldNotSee(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");

@@ -100,7 +100,7 @@ class PowDifficultyTest {
 
     /** Three workers try about six million stamps a second, and the SOCKS proxy keeps 24 destinations. */
     @Test
-    @ExpectedToFail("journal/bug-work-shows-shared-cores.md")
+    @ExpectedToFail("journal/bugs/work-shows-shared-cores.md")
     void norDoAsManyAsTheProxyKeepsAskMoreThanItsWorkersCanDo() throws Malformed {
         site.keys.ask(28);
         for (int i = 0; i < 24; i++) new End().open(site.leaseSet());

@@ -72,7 +72,7 @@ class HiddenServerTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-few-see-every-restart.md")
+    @ExpectedToFail("journal/bugs/few-see-every-restart.md")
     void inASmallNetworkOnlyItsGuardsSeeItRestart() {
         var network = new VirtualNetwork(8, 24);
         Machine server = hiddenServer(network, network.relays.subList(0, 3));
@@ -233,7 +233,7 @@ class HiddenServerTest {
 
     /** One answer ends the suspicion, and the line is gone again before the guards can answer. */
     @Test
-    @ExpectedToFail("journal/bug-repeated-stalls-draw-guards.md")
+    @ExpectedToFail("journal/bugs/repeated-stalls-draw-guards.md")
     void norDoesALineThatComesBackOnlyForMoments() {
         var network = new VirtualNetwork(5, 19);
         List<Machine> servers = Stream.generate(() -> hiddenServer(network, network.floodfills))
@@ -359,7 +359,7 @@ class HiddenServerTest {
 
     /** The relays of this network refuse promotion. */
     @Test
-    @ExpectedToFail("journal/bug-last-floodfill.md")
+    @ExpectedToFail("journal/bugs/last-floodfill.md")
     void andWhenOneFloodfillIsLeft() {
         var network = new VirtualNetwork(4, 8);
         Machine server = hiddenServer(network, network.floodfills);

@@ -69,7 +69,7 @@ class SafeRouteTest {
 
     /** It cannot tell this from their death, which it must outlive. */
     @Test
-    @ExpectedToFail("journal/bug-partition-hides-the-lower-half.md")
+    @ExpectedToFail("journal/bugs/partition-hides-the-lower-half.md")
     void evenIfThatHidAllButOneOfTheLowerHalf() throws Refused, Malformed {
         assertThat(refusedAfterAPartitionHides(RELAYS / 2 - 1)).containsOnly(false);
     }

@@ -128,7 +128,7 @@ class SecondRoleTest {
 
     /** A source's program writes nothing, so its next run does not know whom the last one dialled. */
     @Test
-    @ExpectedToFail("journal/bug-earlier-visit-dates-a-call.md")
+    @ExpectedToFail("journal/bugs/earlier-visit-dates-a-call.md")
     void norJustAfterwardsWithOtherCards() throws Refused {
         App host = network.relays.getLast().host();
         Machine endpoint = machineOf(host.paths.getFirst().getLast());
@@ -257,7 +257,7 @@ class SecondRoleTest {
 
     /** The card takes whoever dialled it last for the sender of each tip that its owner's host gets. */
     @Test
-    @ExpectedToFail("journal/bug-second-machine-matches-times.md")
+    @ExpectedToFail("journal/bugs/second-machine-matches-times.md")
     void aCardWhoseOwnerRunsTheHostCannotTellWhoSentATip() throws Refused {
         App host = network.relays.getLast().host();
         Endpoint card = network.relays.getFirst().endpoint;

@@ -16,7 +16,7 @@ class SharedLineTest {
     private final App accomplice = network.relays.get(1).host();
 
     @Test
-    @ExpectedToFail("journal/bug-visitors-share-memory.md")
+    @ExpectedToFail("journal/bugs/visitors-share-memory.md")
     void anUploadIsNoSlowerBesideAnotherFromItsOwnRouter() throws Refused {
         long apart = uploadMillis(laptop(), laptop());
         Machine shared = laptop();

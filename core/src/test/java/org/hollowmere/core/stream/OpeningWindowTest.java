@@ -93,7 +93,7 @@ class OpeningWindowTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-retries-crowd-out-new-streams.md")
+    @ExpectedToFail("journal/bugs/retries-crowd-out-new-streams.md")
     void norDoRetriesForAFewPeersThatAreAway() {
         assertThat(refusedOnANarrowLineWhileRetrying(4)).isZero();
     }

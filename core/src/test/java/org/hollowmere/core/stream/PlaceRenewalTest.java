@@ -126,7 +126,7 @@ class PlaceRenewalTest {
 
     /** Bob answers on every stream of the flood, and must keep the routes that those answers have taken. */
     @Test
-    @ExpectedToFail("journal/bug-answered-flood-ends-transfers.md")
+    @ExpectedToFail("journal/bugs/answered-flood-ends-transfers.md")
     void norIfTheFloodHasMessagesUnderWayToo() throws Refused {
         converse();
         while (bob.leaseSet(0).preKey().effort() == 0) join();

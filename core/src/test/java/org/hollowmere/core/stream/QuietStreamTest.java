@@ -29,7 +29,7 @@ class QuietStreamTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-ignored-lease-strands-answers.md")
+    @ExpectedToFail("journal/bugs/ignored-lease-strands-answers.md")
     void aLeaseThatHeIgnoredIsUsedOnceItsGatewayHasLostAGuardsRole() {
         loseTheOnlyLeaseThatHeHeeds();
         bob.tunnels().takenForGuards.clear();
@@ -66,7 +66,7 @@ class QuietStreamTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-ignored-lease-strands-answers.md")
+    @ExpectedToFail("journal/bugs/ignored-lease-strands-answers.md")
     void anAnswerArrivesWhileTheTwoDisagreeAboutOneGatewaysRole() {
         loseTheOnlyLeaseThatHeHeeds();
 

@@ -85,7 +85,7 @@ class TransferPacingTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-transfers-overtaken-by-congestion.md")
+    @ExpectedToFail("journal/bugs/transfers-overtaken-by-congestion.md")
     void aMessageThatWasAcceptedBeforeTheCongestionLastedDoesNotTimeOut() {
         Letter letter = alice.app().send(alice.app().connect(bob.address), 200_000);
         reportEvery(1_000, Stream.OUTCOME_WITHIN_MILLIS);

@@ -16,7 +16,7 @@ import picocli.CommandLine.TypeConversionException;
 final class AppOptions {
     // Lets curl or a browser visit sites unchanged. The gain was not measured. Off because every user of the machine
     // can reach a loopback port. Turn it on to visit sites from a machine whose users you trust. See
-    // journal/apps-byte-streams.md.
+    // journal/decisions/apps-byte-streams.md.
     @Option(
             names = "--socks",
             paramLabel = "PORT",
@@ -26,7 +26,7 @@ final class AppOptions {
 
     // Lets I2P applications run unchanged. The gain was not measured. Off because every user of the machine can reach
     // a loopback port, and publish addresses through it. Turn it on while you run such an application. See
-    // journal/apps-byte-streams.md and journal/apps-aliases.md.
+    // journal/decisions/apps-byte-streams.md and journal/decisions/apps-aliases.md.
     @Option(
             names = "--sam",
             paramLabel = "PORT",
@@ -37,7 +37,7 @@ final class AppOptions {
 
     // Shows the router's health to a browser and to Prometheus. The gain was not measured. Off because every user of
     // the machine can read it, and it loads an HTTP server. Turn it on to watch a relay. See
-    // journal/operator-console-and-packages.md.
+    // journal/decisions/operator-console-and-packages.md.
     @Option(
             names = "--console",
             paramLabel = "PORT",
@@ -62,7 +62,7 @@ final class AppOptions {
     // Makes a host count towards a network's six subnets, and mixes its traffic with relayed traffic. The gain was
     // not measured. Off because sources may then dial it: a host that was a floodfill matched the source's IP address
     // to the tip 20 times of 20. Turn it on only where sources need not hide from the host. See
-    // journal/bug-host-was-a-floodfill.md.
+    // journal/bugs/host-was-a-floodfill.md.
     @Option(
             names = "--newsroom-relay",
             fallbackValue = RouterCommand.ON,

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 final class FileOptions {
     // Sends a file byte for byte, even one that cannot be cleaned. The gain was not measured. Off because metadata
     // can name the sender, as a photograph's location does. Turn it on when the metadata is the evidence, and is safe
-    // to show. See journal/newsroom-safe-defaults.md.
+    // to show. See journal/decisions/newsroom-safe-defaults.md.
     @Option(
             names = "--keep-metadata",
             description = "Send the originals, with any authors and places that are hidden in them.")

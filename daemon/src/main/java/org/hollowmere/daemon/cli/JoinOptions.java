@@ -20,7 +20,7 @@ final class JoinOptions {
 
     // Lets the command join a network on private addresses. The gain was not measured. Off because it gives no
     // anonymity: one machine can be every hop. Turn it on only for a network that was started with the same switch.
-    // See journal/bug-guides-and-packages.md.
+    // See journal/bugs/guides-and-packages.md.
     @Option(names = "--testnet", description = "Allow private addresses. This gives no anonymity.")
     private boolean testnet;
 

@@ -32,7 +32,7 @@ final class ListenCommand extends ClientCommand {
 
     // Keeps the address online, and its mail on disk, while nothing listens. The gain was not measured. Off because
     // it writes messages to the disk, and a receipt then means stored and not read. Turn it on for a reader that is
-    // often away. See journal/socket-and-mailboxes.md and journal/bug-mailbox-one-copy.md.
+    // often away. See journal/decisions/socket-and-mailboxes.md and journal/bugs/mailbox-one-copy.md.
     @Option(
             names = "--mailbox",
             description = "Keep the address online, and store its messages on disk, while no application listens.")

@@ -191,7 +191,7 @@ final class NewsroomCommand {
                     Path file,
             // Lets a roster take effect though a host is dead. The gain was not measured. Off because a silent host
             // may have the last copy of confirmed mail. Turn it on only when that host is known to be gone for good.
-            // See journal/bug-silent-host-dropped.md.
+            // See journal/bugs/silent-host-dropped.md.
             @Option(
                             names = "--abandon",
                             description =
@@ -200,7 +200,7 @@ final class NewsroomCommand {
             // Removes a seized host, which could otherwise answer and never let the others catch up. The gain was not
             // measured. Off because a host that answers may have the last copy of confirmed mail. Turn it on only for
             // a host in other hands.
-            // See journal/bug-abandon-drops-live-host.md.
+            // See journal/bugs/abandon-drops-live-host.md.
             @Option(
                             names = "--force",
                             description =

@@ -73,7 +73,7 @@ final class TipCommand implements Callable<Integer> {
 
         // Lets a source join with no contact cards but the invitation's. The gain was not measured. Off because the
         // newsroom chose those routers, and they see the source's IP address. Turn it on only with no other list, and
-        // nothing to hide from the newsroom. It has no journal entry of its own; journal/bug-one-contact-card.md
+        // nothing to hide from the newsroom. It has no journal entry of its own; journal/bugs/one-contact-card.md
         // shows what a card can learn.
         @Option(
                 names = "--join-by-invitation",
@@ -134,7 +134,7 @@ final class TipCommand implements Callable<Integer> {
 
         // Lets a tip go, with no question, while the hosts cannot vouch for the roster. The gain was not measured.
         // Off because the tip may be sealed to a journalist who has been removed. Turn it on when waiting is the
-        // greater danger. See journal/bug-warning-too-late.md.
+        // greater danger. See journal/bugs/warning-too-late.md.
         @Option(
                 names = "--send-unchecked",
                 description =
@@ -209,7 +209,7 @@ final class TipCommand implements Callable<Integer> {
     static final class Replies extends Step implements ReplyExport.Display {
         // Leaves no replies on the hosts for whoever later gets the phrase. The gain was not measured. Off because it
         // cannot be undone. Turn it on once the replies are no longer needed. See
-        // journal/bug-source-not-told-of-lost-files.md.
+        // journal/bugs/source-not-told-of-lost-files.md.
         @Option(
                 names = "--delete",
                 description = {

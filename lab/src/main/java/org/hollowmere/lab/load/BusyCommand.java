@@ -4,7 +4,7 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "busy",
-        description = "Measure the capacity of one machine; journal/busy-machine.md has the figures.",
+        description = "Measure the capacity of one machine; journal/measurements/busy-machine.md has the figures.",
         subcommands = {
             RelayCommand.class,
             ContactsCommand.class,

@@ -40,7 +40,7 @@ public final class NewsroomSearch implements Callable<Integer> {
 
     // Gives a shorter story that breaks the same rule. The gain was not measured. Off because it runs the seed again
     // for each step that it tries to remove. Turn it on to trace a seed that failed. The search is in
-    // journal/newsroom-fault-search.md.
+    // journal/decisions/newsroom-fault-search.md.
     @Option(names = "--shrink", description = "First remove every step that is not needed to break the same rule.")
     boolean shrink;
 

@@ -1,7 +1,7 @@
 package org.hollowmere.lab.sim;
 
 /**
- * What work costs a router whose {@code cpu} is 1, as measured on real processes. {@code journal/lab-real-lines.md} has
+ * What work costs a router whose {@code cpu} is 1, as measured on real processes. {@code journal/decisions/lab-real-lines.md} has
  * the measurements, and says how to make them again.
  */
 public enum Cost {

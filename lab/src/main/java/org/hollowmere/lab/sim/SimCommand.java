@@ -68,7 +68,7 @@ public final class SimCommand implements Callable<Integer> {
 
     // Finds broken promises in networks that nobody wrote down: 24 of the first 400 seeds failed. Off because `sim`
     // otherwise runs the scenario that it is given. Turn it on after a change to the router. See
-    // journal/sim-fault-search.md.
+    // journal/measurements/sim-fault-search.md.
     @Option(
             names = "--explore",
             description = "Search small random networks and faults for a broken promise, from --seed on."
@@ -83,14 +83,14 @@ public final class SimCommand implements Callable<Integer> {
 
     // Searches with unlisted routers, which is what users run. It has found no failure, in 700 seeds. Off because the
     // search began without them, and recorded seeds name those networks. Turn it on, in a second search, after a
-    // change to joining or restarts. See journal/fault-search-after-the-merge.md.
+    // change to joining or restarts. See journal/measurements/fault-search-after-the-merge.md.
     @Option(
             names = "--unlisted",
             description = "With --explore: the routers behind NAT are unlisted, as a router with no options is.")
     private boolean unlisted;
 
     // Finds long waits and failures that need no fault: 33 of 96 seeds failed at first. Off because it draws larger
-    // networks, and no faults. Turn it on after a change to links or congestion control. See journal/calm-search.md.
+    // networks, and no faults. Turn it on after a change to links or congestion control. See journal/measurements/calm-search.md.
     @Option(
             names = "--calm",
             description = "With --explore: search larger networks with no faults, on any lines, for long waits and"
@@ -99,7 +99,7 @@ public final class SimCommand implements Callable<Integer> {
 
     // Finds what goes wrong only when lines change: a prototype failed 14 of 100 seeds. Off because the calm search
     // is about lines that hold still. Turn it on after a change to the estimate of the uplink. See
-    // journal/changing-lines.md.
+    // journal/decisions/changing-lines.md.
     @Option(names = "--changing", description = "With --calm: the lines' rate, delay and loss change during the run.")
     private boolean changing;
 

@@ -31,13 +31,13 @@ class NewsroomSearchTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-two-stories-fail-the-search.md")
+    @ExpectedToFail("journal/bugs/two-stories-fail-the-search.md")
     void aDeskIsAnsweredThoughBothHostsHaveForgottenARemoval() throws Exception {
         assertThat(StoryRun.run(RandomStory.draw(12_501_927)).findings()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail("journal/bug-two-stories-fail-the-search.md")
+    @ExpectedToFail("journal/bugs/two-stories-fail-the-search.md")
     void aSourceIsWarnedOfTheLastHostsRestartsOnlyWithReason() throws Exception {
         assertThat(StoryRun.run(RandomStory.draw(12_505_296)).findings()).isEmpty();
     }

@@ -67,7 +67,7 @@ class DrawnPagesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-substitute-font-loses-letters.md")
+    @ExpectedToFail("journal/bugs/substitute-font-loses-letters.md")
     void andTextWhoseLettersTheSubstituteFontLacks() throws IOException {
         String pdf = pdf(HEADING, "", "", "").replace("/WinAnsiEncoding", "<</Differences[80/uniFDD0]>>");
 

@@ -118,7 +118,7 @@ class ForksTest {
 
     /** The same bytes as above, but here the lower was signed on top of roster 2, and removed the host. */
     @Test
-    @ExpectedToFail("journal/bug-version-2-forks-unseen.md")
+    @ExpectedToFail("journal/bugs/version-2-forks-unseen.md")
     void aHostThatVersion2RemovedStaysRemovedByALaterCopy() throws Malformed {
         Roster spare = next(next(Example.roster(2, ada), ada), ada);
         assertThat(spare.merge(withOneHost(Example.roster(3, ada))).terms().hosts())
@@ -133,7 +133,7 @@ class ForksTest {
 
     /** The higher says nothing of since when it has named the host, so the lower looks like its ancestor. */
     @Test
-    @ExpectedToFail("journal/bug-version-2-forks-unseen.md")
+    @ExpectedToFail("journal/bugs/version-2-forks-unseen.md")
     void norThroughAHigherRosterThatAnEarlierProgramSigned() throws Malformed {
         assertOnlyItsHostsCount(withOneHost(Example.roster(3, ada)), Example.roster(4, ada));
     }

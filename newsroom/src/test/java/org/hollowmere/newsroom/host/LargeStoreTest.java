@@ -49,7 +49,7 @@ class LargeStoreTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-large-host-starts-late.md")
+    @ExpectedToFail("journal/bugs/large-host-starts-late.md")
     void itOpensBeforeItsWholeFileHasBeenRead() throws Exception {
         long before = bytesReadByThisThread();
         new HostStore(folder, NEWSROOM).close();

@@ -2,7 +2,7 @@ package org.hollowmere.core.tunnel.cell;
 
 /**
  * The sizes that a cell may have in each direction. A cell has the smallest that holds its payload, and keeps it from
- * hop to hop. More sizes would save bandwidth but leak more to relays: see journal/cell-sizes.md.
+ * hop to hop. More sizes would save bandwidth but leak more to relays: see journal/decisions/cell-sizes.md.
  */
 public enum CellFormat {
     /** Each size holds one datagram with its longest instruction. */

@@ -68,7 +68,7 @@ class ReportedQueuesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-one-lookup-paces-a-surge.md")
+    @ExpectedToFail("journal/bugs/one-lookup-paces-a-surge.md")
     void norDoesOneInWhichASingleLookupHasTimedOut() throws Exception {
         assertThat(messagesDeliveredInASurge(true)).isEqualTo(BURST);
     }

@@ -249,7 +249,7 @@ class GuardSetTest {
 
     /** The two are then all that its calls pass through, and it asks nobody else who is alive. */
     @Test
-    @ExpectedToFail("journal/bug-dead-cards-leave-two-guards.md")
+    @ExpectedToFail("journal/bugs/dead-cards-leave-two-guards.md")
     void cardsOfDeadRelaysDoNotLeaveItOnlyTheLowestTwo() {
         List<Contact> lowestFirst = RelayRoles.unlikelyFarEnds(
                 relays.subList(0, 18).stream().map(RelayList.Entry::contact).toList(), 18, Internet.PUBLIC);

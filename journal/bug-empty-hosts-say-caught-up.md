@@ -1,16 +1,0 @@
-# Hosts that have all lost their disks say that they have caught up
-
-    Findings: new
-    Status: open
-    Test: LoneHostTest
-
-It takes an empty disk at every host, or at the only one. So copy the folder `newsroom` to a host's new machine, and move one host at a time.
-
-**How it shows.** Found by a tester of the operator's tools, on real processes. It is what remains of [the steps for a new machine](bug-new-machine-gives-up-last-copy.md).
-An only host starts on an empty disk, and its `status` asks for the old one. After `publish --abandon` it says that it has caught up, and has no mail, against T14: `theOnlyHostDoesNotSayThatItHasCaughtUpWithoutItsMail`.
-Two hosts that start empty together say so without asking. Desks and sources are warned, but the operator may by then have wiped the last copy.
-
-**Cause.** A host has caught up when it has what the other hosts have. With only their keys, they look like the hosts of a new newsroom.
-
-**What is left to try.** Nothing was built. `publish` could warn when no host has a stored roster, but that is also so at the first publication, and the administrator's folder does not record whether there has been one.
-A host cannot simply never catch up: if the disks are really lost, T17 asks that the newsroom opens again.

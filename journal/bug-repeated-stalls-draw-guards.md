@@ -1,38 +1,0 @@
-# An uplink that stalls again and again still draws new guards
-
-    Findings: new
-    Status: open
-    Test: HiddenServerTest
-
-Each new guard sees an unlisted router's address, and may see its line come back. [An earlier cure](bug-stalls-shift-the-roles.md) was thought to have ended this.
-
-**How it showed.** Found by the developer of [the cure for quiet streams](bug-quiet-stream-after-an-outage.md), in virtual time, when a first attempt failed `norDoStallsInQuickSuccessionBringInAReserve`.
-There an unlisted router among 24 relays has 30 stalls of 9 s, with 4 s between them. That test failed on 18 of the seeds 0 to 29: the router ended with five guards on 13, six on 3 and seven on 2, where it had four.
-Seed 0, which `./check` uses, was among those that passed. With the first attempt, 20 of the 30 failed.
-
-**One cause.** In that test every draw replaced a guard that had been marked down in a stall. `OutageCheck` noticed that an outage had ended only when a guard was next wanted, which could be as the next stall began. Its probes were then lost, and the second of grace ran out.
-
-**A partial fix.** While an outage is suspected, it looks for its end twice a second. `norAtAnyOfSeveralServers` gives the same stalls to eight servers in turn, and failed before. Of 20 such servers, none now gains a guard in virtual time.
-
-**Cost.** A timer while the line is down. Guards are probed sooner after it returns, as they already were when a tunnel was wanted.
-
-**What failed.** A reserve and a shift of the roles were the first guesses, and were wrong. To await a new dial to each guard, and suspect the line again if that failed, also cured it. But a router whose guards had all died might then never have drawn another. Neither half of that helped alone.
-
-**Attacked.** A second reader ran unlisted routers with the fix and without it side by side, on real processes among 24 relays. **The fix made no difference that could be measured there.** Each router had 11 to 19 stalls, nearly all of 9 s with 4 s between them.
-
-| routers that gained a guard | with the fix | without |
-| --- | --- | --- |
-| packets held back until the stall ends | 8 of 10 (10 guards) | 5 of 10 (8 guards) |
-| packets dropped | 0 of 5 | 2 of 5 (2 guards) |
-| no stalls | 0 of 2 | 0 of 2 |
-
-These numbers are too small to exclude a slight harm or gain. In one more run the machine was overloaded, and 18 routers of each kind gained 89 guards with the fix and 109 without.
-In virtual time, 20 servers whose packets were held back gained none against 13. But 40 that were cut off for 9 s in every 13 gained 10 against 11, and 1,540 outages at least 12 s apart drew 4 against 1. About as many packets were sent.
-
-Promise 4 held on real processes. Half of twenty relays were killed five times, and servers were reached in 5 to 17 s, with the fix or without. Servers that lost all four guards, also at a restart or in an outage, were reached within 12 s. Sources and desks were not tried. No test was made weaker.
-
-**Why it is open.** Traces in virtual time show three ways that remain, and no cure was built for them:
-
-1. The line goes again before the guards have answered. They are down already, so no new outage is suspected. `norDoesALineThatComesBackOnlyForMoments` cuts the line in this way, and is expected to fail.
-2. One guard has not answered when the second of grace ends. Probably its probe waits on a dial that began in the stall.
-3. The roles shift, and a guard that is up loses its place.

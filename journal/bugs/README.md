@@ -1,0 +1,481 @@
+# Bugs
+
+Written by `scripts/journal-index`.
+
+## Open
+
+- [`adopt` drops a spare's new host or retention that stayed unpublished for years](adopt-drops-long-unpublished-changes.md)
+- [A flood that the application answers can end a stream without notice](answered-flood-ends-transfers.md)
+- [Cards of dead relays can leave a source only the lowest two as guards](dead-cards-leave-two-guards.md)
+- [A tip that is confirmed by a machine which has not noticed its duplicate can be lost with no warning](duplicated-host-noticed-late.md)
+- [A card of one visit can see the call of the next](earlier-visit-dates-a-call.md)
+- [Hosts that have all lost their disks say that they have caught up](empty-hosts-say-caught-up.md)
+- [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
+- [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
+- [A flood through a tunnel can spend its endpoint's share at a floodfill](flood-spends-endpoints-share.md)
+- [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
+- [A host with very many letters can take more than 45 s to come back](large-host-starts-late.md)
+- [A large mailbox can take more than 45 s to come back](large-mailbox-starts-late.md)
+- [A router does not come back while one floodfill is left and no relay may become one](last-floodfill.md)
+- [A removal that is published late can hide a loss on a host that a spare folder added](late-published-removal-hides-a-loss.md)
+- [A router whose round trips take over 2.4 s cannot join](line-too-slow-to-join.md)
+- [On a narrow line, the longest messages fail beside a flow of shorter ones](longest-messages-lose-to-shorter.md)
+- [A desk is not warned when a tip is lost that a removed host had confirmed unawares](loss-beside-a-removed-host.md)
+- [A reader who looks like a newcomer is not warned of mail that two hosts have lost](loss-with-no-earlier-checkpoint.md)
+- [A mailbox on a lost or old disk loses confirmed mail](mailbox-one-copy.md)
+- [A restart takes too long when routers are starved of CPU](many-destinations-restart.md)
+- [A thread that a newcomer deletes keeps its earlier letters on the hosts](newcomer-cannot-erase-earlier-letters.md)
+- [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
+- [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
+- [One address can stop a floodfill's answers with pings](pings-stop-a-floodfills-answers.md)
+- [A thread does not show where a removed journalist's reply was](removed-reply-leaves-no-gap.md)
+- [An uplink that stalls again and again still draws new guards](repeated-stalls-draw-guards.md)
+- [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
+- [On a congested line, retries for peers that are away get streams to others refused](retries-crowd-out-new-streams.md)
+- [Thousands of SAM connections can fill a router's heap](sam-connections-fill-the-heap.md)
+- [Failures that were seen once, and not explained](seen-once.md)
+- [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
+- [Three applications that do not read keep long messages from the others](stuck-readers-block-long-messages.md)
+- [A PDF whose font is not embedded can lose letters without a word](substitute-font-loses-letters.md)
+- [A relay that has only two others cannot be reached](three-relays.md)
+- [A plain copy of a mailbox in use is often of no use as a backup](torn-mailbox-copy.md)
+- [A long message times out if congestion grows after it was accepted](transfers-overtaken-by-congestion.md)
+- [Two stories fail the newsroom's search](two-stories-fail-the-search.md)
+- [A desk that an earlier version made, and never opened, warns falsely of lost mail](unopened-desk-warns-after-upgrade.md)
+- [A reply that a desk could not fetch can be shown after that desk's reply](unseen-reply-shown-last.md)
+- [A tip that a later visit could not see can be shown after that visit's tip](unseen-tip-shown-last.md)
+- [A spare folder's roster that an earlier program signed can undo a removal of version 2](version-2-forks-unseen.md)
+- [Filling two unpublished destinations shows whether a third shares their router](visitors-share-memory.md)
+- [The pace of proofs of work shows that many destinations share a machine](work-shows-shared-cores.md)
+
+## No fix is possible
+
+- [A desk is warned of a loss when one host is replaced and one then gets a new disk](false-warning-after-removal-and-new-disk.md)
+- [Hosts that know none of the present hosts are believed until one of those reaches them](host-cannot-know-its-successors.md)
+- [A flood from many addresses has a mailbox's keyed messages refused while it lasts](key-flood-from-many-addresses.md)
+- [Promise 4 cannot be kept with under three relays, or with no live address](no-route-at-all.md)
+- [A newsroom with one host stays closed after a restart, until someone runs `publish`](only-host-waits-for-a-person.md)
+- [A paused virtual machine kept a wrong time for minutes](paused-machine-keeps-wrong-time.md)
+- [A host with an old disk can release a held-back tip to a removed journalist](provisional-tip-released.md)
+- [A source's card or guard can match times with a host or a floodfill](second-machine-matches-times.md)
+
+## Not a bug
+
+- [A source who deletes a reply erases it for colleagues who have not fetched it](deleted-reply-lost-to-colleagues.md)
+- [`listen` with blocked output finishes printing a message after its deadline](listen-prints-late.md)
+
+## Fixed
+
+- [`publish --abandon` dropped a healthy host before its mail was copied](abandon-drops-live-host.md)
+- [`publish --abandon` dropped two running hosts at once, with a tip that they had just confirmed](abandon-drops-two-live-hosts.md)
+- [Uploads that a browser had left shut the SOCKS proxy for hours](abandoned-uploads-fill-the-proxy.md)
+- [A stranger could make a relay drop, delay or ignore what it had accepted](accepted-cells-dropped.md)
+- [One peer could fill the heap with records of ACKs](ack-records-fill-the-heap.md)
+- [On a full disk, a mailbox's acks held up all mail for minutes](acks-on-a-full-disk.md)
+- [`adopt` doubted a host that the very next roster had added](adopt-doubts-a-good-host.md)
+- [`adopt` said nothing when it kept a removed host, or left out an added one](adopt-drops-hosts.md)
+- [`adopt` brought back a host that version 2 had added and removed, and it counted](adopt-forgets-to-doubt.md)
+- [`adopt` kept a removed journalist who had been given a new desk](adopt-misses-a-new-desk.md)
+- [`adopt` signed a roster that `publish` refused for good](adopt-removes-hosts-at-once.md)
+- [After `adopt`, `remove-host 5` removed host 6](adopt-renumbers-hosts.md)
+- [`adopt` dropped the changes of a spare that was 128 changes behind](adopt-takes-new-changes-for-forgotten.md)
+- [`adopt` could sign a retention that neither folder had](adopt-wrong-retention.md)
+- [A `.b32.i2p` name was not found while its owner was online](alias-denied.md)
+- [A desk or host overwrote the journal of another program's transaction](another-programs-journal-overwritten.md)
+- [The audit blamed a router for the time in which it was frozen](audit-counts-frozen-time.md)
+- [The author of a reply did not keep its files, and was told that the hosts had them](author-lacks-own-files.md)
+- [`tip send` under `timeout` in a script stopped without a word](background-send-stops-unasked.md)
+- [Peer backups could be aimed at an address that the attacker had left](backup-amplification.md)
+- [A killed backup left a copy of the desk in its folder](backup-copy-left.md)
+- [A backup that was made after damage to the desk's keys could not open later tips](backup-lacks-replaced-keys.md)
+- [Restoring the only desk lost confirmed tips](backup-loses-tips.md)
+- [A backup left out files that had arrived before a larger one](backup-omits-arrived-files.md)
+- [Two subnets could fill a holder of peer backups](backup-quota.md)
+- [A hostile host could block `publish --force` while the others had only their keys](bad-answer-blocks-force.md)
+- [A bad sector in one attachment blocked every backup](bad-sector-blocks-backups.md)
+- [A bad sector in a partial download kept its files from ever arriving](bad-sector-stops-a-download.md)
+- [On Linux, a router took its line for nearly four times as wide](batches-reorder-trains.md)
+- [Two applications that both pipelined deadlocked](blocked-acks.md)
+- [One address could stop all cells on a link of its choice](builds-starve-a-link.md)
+- [A router that was a little short of CPU overflowed its modem](bursts-overflow-modem.md)
+- [One gateway could fail first contacts by saying "busy"](busy-gateway-fails-first-contacts.md)
+- [After Cancel, a tip that had arrived was called unsent](cancelled-tip-called-unsent.md)
+- [Three lying floodfills captured a router's table for good](captured-table.md)
+- [A contact card could also be the far end of a source's tunnel](card-as-far-end.md)
+- [A source used a card that had a second role, if it could not do without](card-cannot-be-spared.md)
+- [One contact card let a minority set an unlisted router's clock](card-chooses-the-clocks.md)
+- [One machine could see a source start, and then its call to the newsroom](card-in-a-second-role.md)
+- [Contact cards saw every restart, and an outage showed a router to most relays](cards-and-new-guards-see-restarts.md)
+- [A hostile host could put a removal into effect before the mail was copied](catch-up-gives-roster-away.md)
+- [The checker dated a pause from before the router had stopped](checker-dates-a-pause-early.md)
+- [A floodfill could choose a digest, and so escape gossip](chosen-digests.md)
+- [Lengths that junk claimed kept real files from a desk](claimed-lengths.md)
+- [A file that was called cleaned still named the source](cleaned-file-names-source.md)
+- [A cleaned PDF arrived without some of its letters, and nobody was told](cleaned-pdf-loses-letters.md)
+- [Cleaning changed a document's words, and dropped pages](cleaning-changes-content.md)
+- [Cleaning a PDF made a name in white letters readable](cleaning-shows-white-letters.md)
+- [When the whole network's time goes back, an address is lost for a minute](clocks-go-back.md)
+- [A waiting frame kept its closed tunnel and link in memory](closed-hops-in-memory.md)
+- [A closed destination could build tunnels for ever](closed-pool-builds.md)
+- [A popular destination behind narrow relays collapsed with no fault](collapse-on-narrow-gateways.md)
+- [In a surge, the crowd's own long messages timed out and were not refused](crowd-transfers-time-out.md)
+- [Four small faults of the daemon](daemon-small-things.md)
+- [A host with one damaged bit said that it had caught up, and the good copy was then removed](damaged-host-caught-up.md)
+- [A damaged id makes a host erase a letter that is intact](damaged-id-erases-sound-mail.md)
+- [A flipped bit in a mailbox's index made `ack` erase another message, or keep its own](damaged-index-erases-mailbox-mail.md)
+- [A damaged mailbox came back at a restart, and confirmed mail that it could not show](damaged-mailbox-comes-back.md)
+- [A mailbox's damaged key could be neither imported over nor deleted](damaged-mailbox-key-is-stuck.md)
+- [One flipped bit in SQLite's own structures locked a desk, or hid intact letters](damaged-page-locks-desk.md)
+- [A damaged row number makes a host erase two letters, or never catch up](damaged-row-number.md)
+- [Damage beside an item, in a host's database, went unnoticed](damaged-rows-unnoticed.md)
+- [One flipped bit kept a host from listing or from catching up, or erased a sound letter](damaged-tombstone-stops-host.md)
+- [A datagram was lost, with no fault, if it met the end of its idle stream](datagram-lost-to-idle-close.md)
+- [A datagram was lost, with no fault, if both sides spoke after a silence](datagram-lost-when-peer-leaves-stream.md)
+- [Datagrams did not arrive in order](datagram-order.md)
+- [Datagrams did not reach a restarted destination for 52 s](datagrams-miss-a-restarted-peer.md)
+- [A renewal under a date far ahead hid stored mail from its source](date-ahead-forgets-retention.md)
+- [Dead saved guards stopped a router for ten minutes at each start](dead-saved-guards.md)
+- [A source who deleted replies had a new tip shown before an older reply](deleted-replies-disorder-tips.md)
+- [Deleting a reply made an older tip look like the last word](deleted-reply-hides-an-answer.md)
+- [A reply that the source had deleted left no gap on a colleague's desk](deleted-reply-leaves-no-gap.md)
+- [Acknowledged mail and deleted records stayed in the database file](deleted-rows-stay-on-disk.md)
+- [A deleted thread's unsent files came back](deleted-thread-keeps-unsent-files.md)
+- [Delivered messages stayed in memory](delivered-messages-kept.md)
+- [A reader of a loading mailbox got `in_use` if a later one came and left](departed-reader-keeps-out-an-earlier.md)
+- [A desk was cut off for good from new hosts or new routers](desk-cut-off.md)
+- [One wrong bit on a desk lost a file or a letter that both hosts had](desk-damage-never-fetched-again.md)
+- [A desk erased any file in its folder whose name began with `desk.db.backup`](desk-erases-own-backups.md)
+- [A desk erased the journalist's own files in a folder called `attachments`](desk-erases-own-files.md)
+- [A desk with four silent guards waited a day](desk-without-reserves.md)
+- [`serve` could connect to itself while its service was down](dial-connects-to-itself.md)
+- [One tunnel's dials took a router's whole thread](dials-take-the-thread.md)
+- [A mailbox took different keys for one, and confirmed mail that it did not store](different-keys-taken-for-one.md)
+- [Sending again, as the program advised, doubled a tip](doubled-tip.md)
+- [Mail could be left to a host that may have been removed](doubted-host-takes-over.md)
+- [After a downgrade the hosts erased their roster, and a tip was sealed to a removed journalist alone](downgrade-erases-roster.md)
+- [After a downgrade a mailbox forgot its newest keys, and showed a message twice](downgrade-forgets-keys.md)
+- [A draft was lost if its page was left while it was being saved](draft-lost-on-leaving.md)
+- [A desk command printed a stack trace while another program tidied its temporary files](driver-tidies-temporary-files.md)
+- [Changes that `adopt` had dropped could take effect at any later time](dropped-roster-returns.md)
+- [Two routers with the same keys could forget each other](duplicate-keys-tie.md)
+- [A host whose key ran on two machines lost confirmed tips, and no desk was warned](duplicated-host-loses-tips.md)
+- [A desk restored from a backup made before its first check was not warned of lost mail](early-backup-hides-loss.md)
+- [A network time in 1970 put a floodfill into an endless loop](early-time-loop.md)
+- [A host with an empty disk confirmed a tip together with a removed host](empty-disk-confirms-with-removed-host.md)
+- [A mailbox that started empty in place of a lost file did not tell its reader](empty-mailbox-tells-nobody.md)
+- [An ended stream answered ahead of all others](ended-stream-flood.md)
+- [An endpoint dropped reserved datagrams for a recipient that worked](endpoint-drops-reserved-datagrams.md)
+- [Enter on a checkbox erased a reply, or sent an unfinished message](enter-presses-first-button.md)
+- [The epoch missed losses, invented others, and obeyed one host](epoch.md)
+- [A second, equal message was said to be sent, and never was](equal-tip-never-sent.md)
+- [Events came before the reply to `open`](events-before-open.md)
+- [A key that could not be deleted made a mailbox confirm a new message and drop it](expired-key-swallows-mail.md)
+- [`publish` blamed the steps of a move for a roster that had expired](expired-roster-blamed-on-its-steps.md)
+- [An erased tip came back under one wrong clock](expired-tip-comes-back.md)
+- [A backup that failed replaced a damaged key chain, and nobody was told](failed-backup-hides-new-chain.md)
+- [A backup that failed left a copy of the desk](failed-backup-leaves-draft.md)
+- [A failed `keys export` left an empty file, which blocked the next try](failed-export-blocks-retry.md)
+- [Without hard links, one failed sync left a replaced database in free blocks](failed-mark-leaves-old-database.md)
+- [After a salvage had failed, a desk erased an intact letter, and a host wrote on or stayed closed](failed-salvage-spreads-damage.md)
+- [A failed Save marked letters as read](failed-save-marks-read.md)
+- [A deletion was called erased though its scrub had failed](failed-scrub-called-erased.md)
+- [A router whose start had failed could go on writing, without its lock](failed-start-goes-on-writing.md)
+- [A tip with files and one receipt was shown twice after another upload had failed](failed-upload-doubles-a-tip.md)
+- [Sources were told untrue things about what the hosts had](false-absence.md)
+- [`not_found` for an address that was online](false-not-found.md)
+- [A page said "Sent" for a message that was not sent, and lost a reply's text](false-sent.md)
+- [A desk was warned of a loss after disks and hosts were replaced one at a time](false-warning-after-new-host.md)
+- [A desk was warned of a loss when one host was replaced and one then restarted](false-warning-after-removal-and-restart.md)
+- [Sources were warned of a loss when hosts had restarted one at a time, or not at all](false-warning-to-sources.md)
+- [Duplicated hosts confirmed the removal of a journalist, who could then read new tips](fenced-host-confirms-a-removal.md)
+- [A popular address can have too few cache nodes](few-cache-nodes.md)
+- [With half of a network up but under six relays, a restarted destination was never reached](few-relays.md)
+- [A first message was delivered twice if the receiver's time went back and the sender's did not](first-message-twice.md)
+- [Some of a router's destinations got eight tunnels, and others none](first-tunnels-lost-priority.md)
+- [Some earlier fixes had no test](fixes-without-tests.md)
+- [`--client` turned client-only mode off](flag-given-twice.md)
+- [A flood from many addresses could end streams that pause](flood-ends-paused-streams.md)
+- [A flood of new streams failed other people's first messages](flood-of-new-streams.md)
+- [Six subnets among fifty set every clock](floodfills-set-every-clock.md)
+- [Forcing a new host past a wrong clock could hide the loss of two disks](forced-host-hides-loss.md)
+- [A host could make a desk say that a reply was missing](forged-missing-reply.md)
+- [One hostile host could hide from a source what a removed host and another had lost](forged-takeover.md)
+- [`publish` dropped a silent host that the others had forgotten](forgotten-host-dropped.md)
+- [A forced spare folder dropped a hiring or a retention, and nobody was told](fork-drops-retention.md)
+- [On a full disk, a mailbox could not delete many short messages at once](full-disk-cannot-delete-short-mail.md)
+- [A mailbox that had once filled its disk refused all mail when its keys expired](full-disk-cannot-expire-keys.md)
+- [When a peer's gateways were full, messages timed out and were not refused](full-gateways-time-out.md)
+- [A full host vouched for mail that it had no room for](full-host-takes-over.md)
+- [Hosts that could not write could not be read](full-hosts-unread.md)
+- [A peer list that was dated in the future never expired](future-peer-list.md)
+- [Garbage filled the larger heap](garbage-fills-heap.md)
+- [A flood's heavy streams outlived honest ones that had grown a little](growth-ends-light-streams.md)
+- [Two failures a day apart unseated a guard](guard-unseated-by-two-failures.md)
+- [A folder that had adopted under an earlier program still removed the wrong host](guessed-numbers-outlast-upgrade.md)
+- [A desk showed a guessed order of tips as though it were known](guessed-order-shown-as-known.md)
+- [The guide's steps for moving three hosts needed six](guide-exceeds-host-limit.md)
+- [Guides and packages did not do what they said](guides-and-packages.md)
+- [A SAM client that shut its output and read late lost commands](half-closed-sam-client-loses-replies.md)
+- [One visitor could close a site, and a site could hold its visitor](half-closed-streams.md)
+- [A half-closed upload to a slow but steady reader was reset after five minutes](half-closed-upload-reset.md)
+- [A mailbox that looked at its backup while that was being copied stayed offline](half-copied-mailbox-stays-offline.md)
+- [Handshakes had bounds for each destination, and none for the router](handshake-memory.md)
+- [An application that died under back-pressure kept its name](hang-up-under-back-pressure.md)
+- [Refusals and junk drove a router to new guards](herding-to-new-guards.md)
+- [Slow messages kept long ones out](hoarded-receive-memory.md)
+- [Among a dozen relays, a holder of backups was also a far end](holder-as-far-end-among-few.md)
+- [The holders of a router's backups were the far ends of its tunnels](holder-as-far-end.md)
+- [A holder of backups that became a guard was counted twice](holder-counted-twice.md)
+- [One failed look at a file made a host disown it for good](host-disowns-intact-file.md)
+- [A new host's key could put a removal into effect before the mail was copied](host-key-gives-roster-away.md)
+- [A host whose key had left the administrator's folder lost its number to the next](host-number-used-again.md)
+- [A full host never caught up, and one that could not erase froze its warnings](host-upkeep.md)
+- [A newsroom's host was a relay and a floodfill, so sources dialled it](host-was-a-floodfill.md)
+- [A running host could not be removed once all hosts had nothing but their keys](hosts-with-only-keys-never-copy.md)
+- [Idle streams kept newcomers out, and filled the heap](idle-streams.md)
+- [Imported keys that were lost before their first use were silently replaced](imported-key-lost-unnoticed.md)
+- [`newsroom init` overwrote a folder whose root key was kept elsewhere](init-overwrites-newsroom.md)
+- [Interrupting one thread closed the Java client for all](interrupt-closes-client.md)
+- [An interrupt left copies of deleted records in a journal](interrupt-stops-erasure.md)
+- [Deleted rows stayed on the disk if the database was a symbolic link](journal-of-a-linked-file.md)
+- [One junk letter stopped every desk for minutes](junk-stalls-desks.md)
+- [A kept reply was dropped in silence](kept-reply-dropped.md)
+- [A kept reply was sent after a colleague who could open it had been removed](kept-reply-for-removed-colleague.md)
+- [`keys delete` zeroed linked copies of the key](keys-delete-zeroes-links.md)
+- [An empty mailbox refused all mail, because old keys filled its quota](keys-fill-the-mailbox.md)
+- [One sender's keys could shut out everybody's keyed messages for eight days](keys-shut-out-keyed-mail.md)
+- [A kill right after a salvage left the old database in free blocks](kill-leaves-replaced-database.md)
+- [A backup that was killed left a copy of the desk, and nobody was told](killed-backup-leaves-draft.md)
+- [Without hard links, a kill right after a salvage left the old database in free blocks](killed-salvage-without-links.md)
+- [Under a lasting overload, messages timed out and were not refused](lasting-overload.md)
+- [After a stalled sync on a full disk, a mailbox refused all mail](late-batch-blocks-a-full-disk.md)
+- [A mailbox kept a message that it had stored too late, if it was killed before the undo](late-batch-outlives-a-crash.md)
+- [A mailbox showed a message that it had stored too late, if the undo failed](late-batch-outlives-an-error.md)
+- [A router that was frozen just before a write handed a message over late](late-hand-over.md)
+- [Three liars that answered last kept the time in doubt](late-liars-renew-the-doubt.md)
+- [A line that came up just after a start showed the router to many relays](late-line-shows-a-start.md)
+- [One contact card could still put a floodfill into a source's table](late-marks.md)
+- [A thread that was starred after the question was erased](late-star.md)
+- [A tip that was sent between two lost disks hid from its source that earlier mail was lost](later-tip-hides-loss.md)
+- [`publish` removed a running host before its mail had been copied](leaving-host-not-copied.md)
+- [Tunnels were replaced just as our own line came back](line-returns-tunnels-replaced.md)
+- [`listen --mailbox` said that a sender would get no receipt, who had one](listen-misreports-refused-ack.md)
+- [Honest applications, within every limit, exhausted the router's heap](local-buffers.md)
+- [Without a UTF-8 locale, texts were destroyed and passphrases lost their secret](locale.md)
+- [A short lock on the mail file ended a reader that was connecting](locked-mail-ends-its-reader.md)
+- [A host whose disk named only itself was believed at once, and yet said that it had not caught up](lone-host.md)
+- [A stream with much to send timed out while new ones got through](long-message-lags-new-streams.md)
+- [Shorter messages could keep a long one waiting until it was refused](long-message-passed-for-ever.md)
+- [Opening a stranger's long thread ended the desk's program](long-thread.md)
+- [A peer could use up a destination's lookups](lookups-used-up.md)
+- [A disk that was lost between two receipts could lose a tip with no warning](loss-between-receipts.md)
+- [Lost files, and a source's full disk, were blamed on the hosts being down](lost-files-misreported.md)
+- [A site whose key file was missing silently got a new address](lost-key-new-address.md)
+- [One lost packet ended a busy tunnel](lost-lease-ends-tunnel.md)
+- [A mailbox lost confirmed mail that was only in SQLite's log](mail-in-the-log.md)
+- [A large mailbox exhausted the heap of a Java reader](mailbox-backlog.md)
+- [A wrong wall clock made a mailbox store a key twice](mailbox-key-clock.md)
+- [An `ack` under a reused label could delete another stream's mail](mailbox-label-reused.md)
+- [A mailbox lost its place at a restart](mailbox-loses-its-place.md)
+- [A mailbox that was taking mail refused its reader](mailbox-opens-late.md)
+- [After one failed read, a mailbox showed its reader nothing for minutes](mailbox-silent-after-failed-read.md)
+- [A mailbox wrote onto a damaged page, and a damaged key let a message in twice](mailbox-writes-on-damage.md)
+- [Another program's `VACUUM` or `ANALYZE` was taken for damage](maintenance-taken-for-damage.md)
+- [A PDF that is malformed on purpose could lose a cover when it is cleaned](malformed-pdf-hides-a-cover.md)
+- [One address took a router's line with many links](many-links-take-the-line.md)
+- [One machine gave one router a floodfill that nobody else used](marked-floodfill.md)
+- [One floodfill tied a source's address to the newsroom](marked-relay.md)
+- [A tip that a source meant to send again was hidden as a repeat](meant-tip-taken-for-a-repeat.md)
+- [A peer that confirmed nothing stopped all of a destination's answers](memory-for-sending.md)
+- [A desk that had only its mended vault was taken for no desk](mended-vault-taken-for-no-desk.md)
+- [A session init could name two prekeys](mixed-prekey-ids.md)
+- [A move never published if a new host was given up late](move-stuck-on-a-given-up-host.md)
+- [Sources were refused for no good reason, and a desk for good](needless-refusals.md)
+- [A host's new machine said that it had caught up while the old one still confirmed tips](new-machine-catches-up-too-soon.md)
+- [A host's new machine stopped waiting after 20 s, though its peer still called the old one](new-machine-catches-up-unread.md)
+- [The steps for a host's new machine gave up the last copy](new-machine-gives-up-last-copy.md)
+- [Programs that could no longer talk to each other had the same version](new-messages-old-version.md)
+- [A short message timed out while newer streams to the same peer passed it](new-streams-starve-older.md)
+- [A newcomer's desk ended the daily notice for tips that it could not open](newcomer-silences-the-notice.md)
+- [A journalist who joined in the middle of a thread was told that the hosts had erased it](newcomer-told-thread-is-erased.md)
+- [One address could push newcomers out of a full table of links](newcomers-evicted-first.md)
+- [The newest reply was shown before older ones](newest-reply-shown-first.md)
+- [A router that found no majority for the time waited an hour](no-majority-for-an-hour.md)
+- [A message got no outcome if its mailbox's `open` failed](no-outcome-after-failed-open.md)
+- [A removed desk's note of a backup could erase the desk that stays](note-of-backup-erases-a-desk.md)
+- [One peer's notices stopped the proof of work for all others](notices-starve-other-work.md)
+- [An old spare folder that shortens the retention could hide mail early](old-spare-shortens-retention.md)
+- [Newsroom files of an older version were called damaged](older-files-called-damaged.md)
+- [One address could take a router's thread, its cookies or a floodfill's requests](one-address-spends-shared-work.md)
+- [One contact card chose a newcomer's floodfills](one-contact-card.md)
+- [One hostile host of three could keep every letter at one copy](one-host-spoils-the-count.md)
+- [One subnet could use up a router's signature checks](one-subnet-spends-all-checks.md)
+- [One wrong bit locked a whole desk, and a damaged backup was accepted](one-wrong-bit.md)
+- [An only host was believed after 90 s, whatever its disk](only-host-believed.md)
+- [A host that began alone was believed with an empty disk](only-host-with-empty-disk.md)
+- [An address that was opened twice within a second was unreachable for a minute](opened-twice-in-a-second.md)
+- [After an outage of over ten minutes, an open desk called nobody for ten more](outage-stops-a-desks-calls.md)
+- [Each outage showed an unlisted router to two more relays](outages-add-up.md)
+- [A message that had got its turn was ended for overflow memory](overflow-ends-reserved-message.md)
+- ["Save" could write the page, with the phrase in it, to the disk](page-saved-as-file.md)
+- [`newsroom page` printed an invitation to removed hosts](page-with-old-invitation.md)
+- [The test of the pages crashed now and then, at 55 seconds](pages-test-crashes.md)
+- [An address with memory of its own reset the 43rd stalled reader](part-resets-readers-early.md)
+- [After a short partition of a small network, a desk called nobody for ten minutes](partition-stops-a-desk.md)
+- [One failed read put zeros in a backup, in place of a sound chunk](passing-read-error-zeroes-a-backup.md)
+- [A cleaned PDF could show a name that its source had covered](pdf-drawn-as-it-prints.md)
+- [A ping could take almost two minutes](ping-outlasts-a-minute.md)
+- [A flood could end some streams before they could pay](places-taken-without-notice.md)
+- [One host could make a desk erase prekeys that tips still needed](prekeys-erased-on-one-hosts-word.md)
+- [Mail was erased before its printed copy was on the disk](printed-mail-not-synced.md)
+- [A router answered a private address](private-address-answered.md)
+- [A new network promoted too many floodfills](promotion-draws-twice.md)
+- [`publish` failed just after an only host had restarted, and advised `--abandon`](publish-fails-after-only-host-restarts.md)
+- [`publish` gave a removal to hosts that could not vouch for their roster](publish-through-stale-hosts.md)
+- [`publish` brought back a removed journalist, and dropped hosts whose files nobody had copied](publish.md)
+- [A flood could end streams by pulsing the price of a place](pulsed-price.md)
+- [A minority that answered first set the clock for a moment](quick-liars-set-the-clock.md)
+- [After an outage, answers on a quiet stream timed out while the two ends could talk](quiet-stream-after-an-outage.md)
+- [A server that was found reachable again did not register again](reachable-again-but-unlisted.md)
+- [A reader that connected during a restore made a mailbox lose confirmed mail](reader-spoils-a-restore.md)
+- [`desk recover` claimed every message, and had left out replies](recover-claims-every-message.md)
+- [A hard link in a removed journalist's folder could erase the desk that stays](recover-follows-hard-links.md)
+- [`desk recover` let a removed journalist erase the desk that stays](recover-follows-links.md)
+- [`desk recover` did not retry what an earlier version had passed over](recover-skips-earlier-items.md)
+- [`tip send --message - < file` began a new thread without asking for the phrase](redirected-tip-starts-new-thread.md)
+- [A host said that it had caught up while it lacked a file](refused-chunk.md)
+- [A refused tip let the one before it be sealed twice](refused-tip-doubles-another.md)
+- [One machine found the relay that hosted a known address, at its next restart](relay-restart-unmasks.md)
+- [A page wiped typed text by reloading itself after a pause of its program](reload-wipes-typed-text.md)
+- [Removing a journalist stranded the tips that only their desk could open](removal-strands-tips.md)
+- [A host that had just been removed counted as a second copy](removed-host-is-a-second-copy.md)
+- [Mail that only a removed host had was never fetched, though that host was running](removed-host-keeps-its-mail.md)
+- [A removed host said so up to a minute after it had heard](removed-host-warns-late.md)
+- [Hosts that were all dropped at once went on confirming tips](removed-hosts-never-told.md)
+- [Tips were sealed to a journalist whose removal had been published](removed-journalist.md)
+- [After a renewal, earlier programs said that someone may be posing as the newsroom](renewal-taken-for-forgery.md)
+- [A desk could not always tell a repeated tip from one that was meant twice](repeat-cannot-be-told.md)
+- [A replayed link initiation delivered frames twice](replayed-refused-zero-rtt.md)
+- [A reply did not always bear its request's id](reply-changes-the-id.md)
+- [`tip replies --to` saved two files under one name](reply-files-share-a-name.md)
+- [A reply was shown before a colleague's earlier one, which the source had answered and deleted](reply-precedes-a-deleted-one.md)
+- [A reply that was sent was reported as failed](reply-reported-as-failed.md)
+- [Twelve datagrams a second kept long messages out](reservations-held-by-waiting.md)
+- [A reset could cross a byte stream as a clean end](reset-as-clean-end.md)
+- [A restore into the old folder was corrupted by the old journal](restore-beside-a-journal.md)
+- [An upload resumed on a later visit only if every host answered](resume-needs-every-host.md)
+- [A tip that was sent again after a kill did not become the last word](resumed-tip-not-last-word.md)
+- [After a start without a line, the next try was refused](retry-refused-after-no-line.md)
+- [A mailbox that was restored from a backup told nobody](rollback-unnoticed.md)
+- [A salvage took what a sender had put in an index for rows](salvage-reads-forged-rows.md)
+- [A host that had salvaged a file's item never stored its chunks, and fetched them for ever](salvaged-file-never-copied.md)
+- [A SAM client that wrote without a pause silenced its router](sam-client-keeps-the-thread.md)
+- [A SAM session that closed during a name lookup dropped what was written](sam-close-during-lookup.md)
+- [A SAM client that was run again was refused, since its old session still had the place](sam-closing-session-holds-place.md)
+- [SAM called a name unknown when the lookup had only failed](sam-denies-on-timeout.md)
+- [A SAM datagram session with an IPv6 host stopped the router](sam-ipv6-host.md)
+- [A SAM client that was run again destroyed what its last run had written](sam-session-cuts-its-predecessor.md)
+- [A mailbox stayed offline if its backup had the size of the damaged file](same-size-backup-stays-offline.md)
+- [A scanner found unlisted routers by their port, and saw them restart](scanner-sees-restarts.md)
+- [A second browser or profile made an upload fail](second-browser-fails-upload.md)
+- [A second tab made an upload fail](second-tab-fails-upload.md)
+- [`send` did not say that its message might have arrived](send-hides-unknown-outcome.md)
+- [A send that had lost its safe route waited for up to half an hour, and gave a wrong reason](send-outlasts-its-limit.md)
+- [A stranger's files made a desk warn of its own disk](sender-raises-disk-alarm.md)
+- [A reply that had gone out was still a draft](sent-reply-stays-a-draft.md)
+- [A database that its owner had set aside as `desk.db-replaced` was erased](set-aside-database-erased.md)
+- [Records of confirmed messages were not weighed](settled-fragments-not-weighed.md)
+- [Two letters that linked to the same files made them unreadable](shared-files.md)
+- [Filling addresses with streams showed which shared a router](shared-memory-links-destinations.md)
+- [An attacker in a router's own /16 could spend its shares at a relay](shared-subnet.md)
+- [With a short list, a source dialled a card that had a second role](short-card-list.md)
+- [On a congested network, a router reset visits through SOCKS and SAM](shorter-frame-resets-visit.md)
+- [Four guards that forwarded nothing stopped a router for good](silent-guards.md)
+- [`publish` dropped a silent host that had the last copy of confirmed mail](silent-host-dropped.md)
+- [A silent SAM stream ended as if complete when its router died early](silent-stream-ends-cleanly.md)
+- [A router that was sent a packet did not always count as a witness](silent-witnesses.md)
+- [Slow answers could confirm a time that was over 3 s off](slow-answers-confirm-a-wrong-time.md)
+- [A dead host held a download for a minute, and a hostile one for days](slow-download.md)
+- [A new network took 40 s to form](slow-forming.md)
+- [A router whose round trips took just over 2 s was never reached after a restart](slow-line-has-no-time.md)
+- [The router hung up on a slow reader](slow-reader-hung-up-on.md)
+- [One slow relay kept a small network from the time](slow-relay-stops-the-clock.md)
+- [A source or desk that is short of CPU gives up, with a false reason](slow-router-called-failed.md)
+- [An upload to a slow but steady reader was reset after five minutes](slow-upload-reset.md)
+- [Small holes that a peer could use](small-holes.md)
+- [At a start, a small mailbox waited for the check of a large one](small-mailbox-waits-for-large.md)
+- [A source dialled every floodfill, the newsroom's own host too](source-dials-floodfills.md)
+- [A source was told to try again for a reply's file that no host had](source-not-told-of-lost-files.md)
+- [A source could not tell that a reply was lost](source-not-warned-of-lost-reply.md)
+- [A spare folder could not publish once all its hosts had been replaced](spare-knows-no-host.md)
+- [A spare stick's removal of one journalist could bring back another](spare-removal-undoes-another.md)
+- [After an upgrade, a spare folder undid an earlier removal for good](spare-undoes-unlisted-removal.md)
+- [A host that a spare folder had added hid the loss of confirmed tips](spares-host-hides-a-loss.md)
+- [Whoever knew a `.b32.i2p` name could keep its application from starting](squatted-alias.md)
+- [Beside "Sent", the page showed a count that lacked that tip](stale-count-beside-receipt.md)
+- [After a stall, a source could call although a far end had seen it start](stall-hides-a-far-end.md)
+- [A recipient that took nothing jammed a tunnel for all others](stalled-recipient-jams-tunnel.md)
+- [An uplink that stalled made an unlisted router draw new guards](stalled-uplink-draws-guards.md)
+- [An uplink that stalled made an unlisted router replace its holders](stalled-uplink-draws-holders.md)
+- [In a small network, an uplink that stalled still drew new guards](stalls-shift-the-roles.md)
+- [A stand-in could be the far end of an open tunnel](stand-in-as-far-end.md)
+- [Simulated routers found stamps twice as fast as real ones](stand-in-stamps-too-easy.md)
+- [A floodfill, or a failed line, made an unlisted router dial strangers](stand-ins-unmask.md)
+- [A host that copied a roster while it started went on waiting for a removed host](starting-host-misses-a-roster.md)
+- [Reading a router's status changed what it did](status-changes-the-run.md)
+- [A draft that was typed without a pause was not kept](steady-typing-unsaved.md)
+- [`publish` hid stored mail with a step that had been signed after a wrong date](step-forgets-retention.md)
+- [A reader did not learn why its mailbox had stopped](stopped-never-heard.md)
+- [A router that was stopping blamed the site](stopping-blames-site.md)
+- [Floodfills told any stranger the address of each router that started](strangers-as-diallers.md)
+- [A message timed out although three later ones got through](stream-misses-last-route.md)
+- [A stuck message did not look its peer up every five seconds](stuck-message-no-lookup.md)
+- [A stream stayed stuck for 52 s after many relays died](stuck-stream.md)
+- [The bounds added up to more than the heap](sum-of-bounds.md)
+- [The start of a surge could delay conversations](surge-onset-delays.md)
+- [A surge made a destination refuse its ordinary messages](surge-refuses-ordinary-streams.md)
+- [A surge stalled conversations](surge-stalls-conversations.md)
+- [After a suspend, outcomes came late and messages were handed over late](suspend-and-outcomes.md)
+- [Warnings of a stolen desk, and of tips that could not be opened, were swallowed](swallowed-warnings.md)
+- [Gateways that swallowed datagrams kept their tunnels for a minute](swallowing-gateways.md)
+- [One address could keep sources from starting](sync-floods.md)
+- [The relays of one test shared a cipher, and now and then crashed](test-relays-share-a-cipher.md)
+- [`send` exited with 0 and sent nothing if its text began with -h](text-taken-for-help.md)
+- [A cleaned PDF could show small print that a link's thin border covered](thin-link-border-covers-a-name.md)
+- [With fewer than nine floodfill subnets, every router lost the time after 90 minutes](time-lost-with-few-floodfills.md)
+- [A tip from a visit that had missed a host hid the loss of an earlier one, though that host was back](tip-after-a-partial-reading-hides-loss.md)
+- [A tip that nobody deleted moved to "Deleted by others"](tip-set-aside.md)
+- [A mailbox restored from a copy of a running one confirmed messages that it lacked](torn-copy-confirms-lost-mail.md)
+- [A torn copy of a mailbox, put beside the original's witness, lacked confirmed mail and said nothing](torn-copy-goes-unnoticed.md)
+- [`desk read` overwrote the only copy of a source's earlier messages](transcript-overwritten.md)
+- [Of two `newsroom` commands at once, one undid the other's removal](two-commands-undo-a-removal.md)
+- [Two guards whose builds all failed kept a source from drawing a third](two-failing-guards-stop-a-source.md)
+- [The two quickest peers could confirm a wrong time](two-peers-confirm-a-wrong-time.md)
+- [Two programs that sent one upload at once shared its files](two-programs-share-files.md)
+- [A send that was never accepted was answered with `timeout`](unaccepted-send-timed-out.md)
+- [A personal router said "not found" without asking its cards](unasked-cards-false-denial.md)
+- [A tip without a receipt was shown after the next one](unconfirmed-tip-shown-last.md)
+- [Strangers captured a router whose bootstrap peers were silent](uninvited-peers.md)
+- [`desk delete` erased a tip that nobody had seen](unseen-tip-deleted.md)
+- [A tip that was sent again arrived twice if its upload was only on a silent host](upload-on-silent-host-doubles.md)
+- [A host that version 2 had added and removed gave the second receipt again](version-2-added-host-counts.md)
+- [A spare folder that had outnumbered a removal under version 2 brought a first host back](version-2-first-host-outnumbered.md)
+- [A spare folder that had outnumbered a removal under version 2 brought the journalist back](version-2-hirings-unlisted.md)
+- [A lower roster of a spare folder brought back a host that version 2 had removed](version-2-lower-spare-adds-host.md)
+- [After the whole network's time has gone back, a restart is slow](versions-ahead-of-the-clock.md)
+- [A suspend of the machine excused failures that had nothing to do with it](void-run-hides-failures.md)
+- [One application's requests could fill its router's heap](waiting-requests-fill-the-heap.md)
+- [A laptop that woke took far ends for guards](waking-laptop-dials-far-ends.md)
+- [`tip send` advised coming back later, and sent at once](warning-too-late.md)
+- [A relay that only watched learnt which published address writes to which](watching-endpoint.md)
+- [A link to the web in a cleaned document could name the source](web-links-name-source.md)
+- [One lying gateway held back what was sent to a slow application](window-counts-the-application.md)
+- [A link's window grew for one round too many](window-overshoots.md)
+- [Hostile destinations could fill a caller's thread with proof of work](work-fills-the-thread.md)
+- [A clock that said 1970 let a host with an empty disk count at once](wrong-clock-ends-recovery.md)
+- [Setting a wrong clock ended a mailbox's warning that it had been restored](wrong-clock-ends-restore-warning.md)
+- [A host that was started once with another newsroom's key erased all its mail](wrong-key-erases-host.md)
+- [One flipped bit in a desk's index could leave it unable to store anything](wrong-length-blocks-salvage.md)
+- [Wrong verdicts on NAT after a wipe, and an invented guard](wrong-nat-verdicts.md)
+- [After a deletion, a desk showed tips in a wrong order with no mark](wrong-order-after-a-deletion.md)
+- [Two tests wanted `not_found` from a network that was too young to say it](young-network-in-tests.md)

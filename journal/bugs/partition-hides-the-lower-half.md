@@ -1,0 +1,20 @@
+# A partition that hides nearly all of the lower half still stops a desk for ten minutes
+
+    Findings: new
+    Status: open
+    Test: SafeRouteTest
+
+If a partition of a small network leaves a source or a desk only one working relay in the lower half of positions, it dials one in the upper half. After the cut has healed it says that there is no safe way, for ten minutes or a little more.
+It loses no mail, and the refusal ends by itself. That breaks [T17](../../verify/promises/promises-newsroom.md).
+
+**How it showed.** Found by the author of [the cure for partitions](partition-stops-a-desk.md), on attacking it, in virtual time. With a random half of the relays hidden for 90 s, every desk was refused afterwards in 4 of 15 cuts among 8 relays, none of 20 among 12, and 1 of 20 among 14.
+Those were exactly the cuts that left one low relay. By arithmetic, under two are left by 24% of all halves of 8 relays, 4% of 12, 1.5% of 14, and 0.05% of 20.
+
+Among 20 relays, two of 120 desks were refused a minute after the heal for a guard just below the usual midpoint. The lists probably still lacked a high relay, which would end by itself within minutes. That was not followed up.
+
+**Cause.** A router needs two proxies, since a lone one could choose who seems alive and whose clocks count. So it must take one from the upper half, as a stand-in or as a guard. That relay has then seen its address, and may be a far end of the host once the others are back.
+
+**Why it stays.** The desk cannot tell a partition from the death of those relays, and must work while half of the network is up. To wait before it dials would fail every command for as long in that case, and would still not cover a longer partition.
+To forget the witness would [let it see the call](earlier-visit-dates-a-call.md). Neither was built.
+
+**Test.** `evenIfThatHidAllButOneOfTheLowerHalf` hides the lowest five of twelve relays for 45 s, and starts eight desks again two minutes later.

@@ -1,0 +1,36 @@
+# Failures that were seen once, and not explained
+
+    Findings: K18
+    Status: open
+    Test: verify/audit/small
+
+Two runs once showed failures or long waits that nobody has explained, and a third has only a likely cause. Their histories are gone and none has been reproduced, so no test shows them.
+
+| what | now |
+| --- | --- |
+| [4.1% of an `everyday` failed](../measurements/real-processes-after-15ca741.md) with no fault | **Probably mended.** [A bug with the same symptoms](../measurements/real-processes-after-15ca741.md#a-likely-cause-found-later) was found later, and `RelaySampleTest` guards its cure. The same command and seed failed none of 13,436 in the simulator, and none of 13,592 on its 120 real processes at 99ea1419. That was one run, on four cores, and it had first failed in one of three |
+| [A worst minute of 17 s](../measurements/busy-machine.md) | **Open.** Not run again |
+| [`outage` 812 went from 58 failures to 537](../measurements/scenarios-after-15ca741.md) | **Open.** Not run again at its 4,000 routers. Nearly all were timeouts. The only ones that have been traced in that scenario, five at 400 routers, were [a long message that congestion overtook](transfers-overtaken-by-congestion.md#in-the-simulated-outage) and those behind it |
+| [3% of ordinary messages failed in a `surge`](../reviews/promise-checks.md), against R45, at ab9db456 with seed 11301 | Reproduced in kind. It is now two open bugs, each with a test: [pacing after one lookup has timed out](one-lookup-paces-a-surge.md), and [retries that crowd out other streams](retries-crowd-out-new-streams.md) |
+| [Receipts never came](../measurements/small-network-on-real-processes.md) for over 100 s | Not seen again. `verify/audit/small --quick`, seeds 116 and 119 in both modes, kept every rule and failed none of 2,335. Two mended bugs look the same from outside |
+| [21 failures in one `unsteady`](../decisions/smaller-receipts.md), all `no_capacity` | Reproduced in kind. That command in the simulator, on three commits, refused 0, 25, 0 and 22 of 52,546 with `no_capacity`, failed none otherwise, and broke no promise. Relays there refuse over half of all builds. A later run was traced: its 25 were the messages of five new streams, on two destinations. `StreamBacklog` refused them after 4 to 30 s, as it is meant to when half of the tunnels have a queue. But a destination that seldom opens streams takes any request for a surge, and these were held to one stream in 12 to 83 s |
+| [Memory rose by 1 MB an hour](../decisions/quiet-links-and-quick-acks.md) | Explained, below |
+| A disk whose 24 saved guards are all gone | Explained and mended, as F1 |
+
+## The memory is compiled code
+
+Ten real routers at 550eb3a8 ran for 68 minutes with `-XX:NativeMemoryTracking=summary`. They carried 7,415 messages, each on a new stream, from destinations that were replaced every minute. None failed.
+The median of their private memory rose by about 0.7 MB an hour, much as before. Three were sampled every ten minutes, from minute 4 to minute 54:
+
+| kB | a floodfill | another | a router with a mailbox and senders |
+| --- | --- | --- | --- |
+| live heap | 5,010 to 5,012 | 5,025 to 5,028 | 5,836 to 5,811 |
+| compiled code | 7,805 to 8,854 | 8,341 to 8,825 | 11,351 to 14,374 |
+| of that, in the last ten minutes | 30 | 22 | 50 |
+
+The heap's size, the metaspace, direct buffers and the JVM's internal memory stayed level, and so did the number of open files. Methods that seldom run reach the compiler's threshold late, so the
+code cache grows ever more slowly. `-XX:ReservedCodeCacheSize` bounds it at 48 MB. An hour cannot rule out a much slower leak.
+
+## To try next
+
+Repeat the first three runs on a machine with 32 free cores, keep their histories, and run one router for a day.

@@ -1,0 +1,84 @@
+# Decisions
+
+Written by `scripts/journal-index`.
+
+- [Finding a destination from a hash](apps-aliases.md)
+- [Byte streams: credit, and when to say "connected"](apps-byte-streams.md)
+- [Cell sizes](cell-sizes.md)
+- [Lines that change](changing-lines.md)
+- [Congestion control above the links](congestion-control.md)
+- [A crowd of strangers](crowds.md)
+- [Calling libsodium without allocating](crypto-libsodium.md)
+- [Not waking for acks and keepalives](deferrable-packets.md)
+- [How a drop resumes, and what that leaves behind](drop-resuming.md)
+- [Fail-stop: a router that meets a bug exits](fail-stop.md)
+- [Fuzzing behind the cryptography](fuzzing.md)
+- [Work for openings](garlic-proof-of-work.md)
+- [One session for each stream, behind a masked header](garlic-sessions.md)
+- [A conversation beside a flood of openings](gateway-turns.md)
+- [Hostile neighbours, and a relay that took a jam for idleness](hostile-neighbours.md)
+- [Invalid keys, and retry loops that keep a dead choice](invalid-keys.md)
+- [Can the checker fail?](lab-checker.md)
+- [Where bytes, packets and time go](lab-cost-by-purpose.md)
+- [A history that is small enough to keep, carry and check](lab-history.md)
+- [Real lines in the lab](lab-real-lines.md)
+- [Acks, keepalives, dead neighbours and roaming](link-acks-and-liveness.md)
+- [A link's loss detection and window, on real lines](link-congestion-control.md)
+- [Frames before the handshake is answered](link-early-frames.md)
+- [Paying for dials to strangers](link-postage.md)
+- [How a link repairs losses, backs off and gives up](link-repair-and-congestion.md)
+- [Mailboxes under real power loss](mailbox-power-loss.md)
+- [What a floodfill may tell one router](marking-by-floodfills.md)
+- [A line that narrows, and relays that step aside](narrow-lines.md)
+- [A network that started as two](netdb-cold-start.md)
+- [What the network database costs](netdb-cost.md)
+- [Crowded hosting ranges](netdb-crowded-subnets.md)
+- ["Not found" for a live address, and the load of an absent one](netdb-false-denials.md)
+- [Floodfills that lie together, and a NAT that remembers](netdb-hostile-lists-and-nat.md)
+- [Joining without a circular wait, and whom to count](netdb-joining.md)
+- [A floodfill that is full of junk](netdb-junk.md)
+- [Floodfills that appoint themselves](netdb-promotion.md)
+- [Knowing the floodfills, the relays and the time](netdb-table.md)
+- [The newsroom's fault search](newsroom-fault-search.md)
+- [The newsroom format](newsroom-format.md)
+- [Newsroom hosts, uploads and pages](newsroom-hosts-and-pages.md)
+- [An inbox for 1,000 threads, and hearing of a tip](newsroom-inbox.md)
+- [Warning of lost mail, and sending through a stale host](newsroom-loss-and-stale-hosts.md)
+- [Pages that keep a hurried source safe](newsroom-safe-defaults.md)
+- [Small files first, and leaving a dead host on a slow line](newsroom-transfers.md)
+- [Telling people only what is known](newsroom-what-is-known.md)
+- [The console and the packages](operator-console-and-packages.md)
+- [Overload: who must yield, and how soon](overload.md)
+- [Packages, names and shared primitives](packages-and-names.md)
+- [Guards that fail paths, and relays that lie](path-bias.md)
+- [A wiped router whose bootstrap list is dead](peer-backups.md)
+- [The first paths of a new network](provisional-paths.md)
+- [Quiet links, quick acks and a smaller heap](quiet-links-and-quick-acks.md)
+- [Rebuild storms](rebuild-storms.md)
+- [Roles: one rule for small networks](relay-roles.md)
+- [Promise 4 by addition](restart-budget.md)
+- [A router's CPU and memory, with the options that ship](router-cpu-and-memory.md)
+- [A router's footprint: one thread, the quick compiler and a shared start-up cache](router-footprint.md)
+- [Backups that a bootstrap peer signs](signed-peer-lists.md)
+- [A stand-in for the cryptography in large simulations](sim-stand-in-crypto.md)
+- [Running one simulation on many threads](sim-windows.md)
+- [Receipts on a narrow line](smaller-receipts.md)
+- [Handing messages over: the application socket and mailboxes](socket-and-mailboxes.md)
+- [Stale leases](stale-leases.md)
+- [Admission that cannot shut a peer out](stream-admission.md)
+- [Transfers, busy gateways and overload](stream-congestion.md)
+- [Second copies, and a route that anonymity forbids](stream-copies-and-routes.md)
+- [Hedging only after a failure](stream-hedging.md)
+- [Messages that are begun and never finished](stream-hoarding.md)
+- [A stream that its own earlier tries had walled in](stream-walled-in.md)
+- [A surge beside conversations](surge.md)
+- [A whole network that is suspended](suspended-machine.md)
+- [The job, the target and the first choices](the-job.md)
+- [A budget of builds for the whole router](tunnel-build-budget.md)
+- [Cells that carry no mark, and tunnels that are known to work](tunnel-cells.md)
+- [A hop is known by its subnet, not only by its identity](tunnel-one-operator.md)
+- [Rent for reservations](tunnel-rent.md)
+- [Rings: keeping a peer from feeling for guards](tunnel-rings.md)
+- [Starting up among relays that drop](tunnel-silent-guards.md)
+- [Finding out what the uplink carries](uplink-capacity.md)
+- [When a popular destination dies](vanished-destinations.md)

@@ -1,31 +1,0 @@
-# Tests that could fail now and then
-
-A whole run of the checks had failed for one such test, so the newsroom's tests were run many times each, up to 100 at once on five cores. In most runs a private copy of the fakes held up
-threads at random, for up to 150 ms, and keys were not stretched. The faults were all the tests' own. No assertion has changed.
-
-| test | cause | cure | failures before, and after |
-| --- | --- | --- | --- |
-| two in `DeskSafetyTest`, three in `SendingAgainTest` | A request that was sent into a cut arrived after the cut had healed, if its thread ran late. One test that is expected to fail then passed. | `FakeTransports` shows a call to the tap under which it was sent too, and drops that of a task that has been stopped. | 24 of 200 with only the first half of the cure, 0 of 300 |
-| `LossWarningTest.anOldDiskThatHasForgotten…` | An answer crossed a cut that began after its request had arrived, and carried a later roster. | A new tap also sees the calls that are yet to be answered. | 8 of 1,100, 0 of 1,000 |
-| `SpareFolderTest.norAfterAnAdoptionOfARoster…` | Two renewals that are signed in the same millisecond are one change. | It waits for the next millisecond. | 10 of 10 with a coarse clock; once without |
-| `UploadTest.aReceiptFromOneHost…`, `SendingAgainTest.anEqualTipIsNewOnceTheFirst…` | The fakes' short timeouts gave a host that had been silent 100 ms to answer. | That one step has the product's own 2 s. | 35 of 100, 0 of 100 |
-| `SendingAgainTest.filesThatWereLost…` | The call to the other host set off the loss of the disk, which could then come after the letter was stored. | Only the call to that host does. | 12 of 30, 0 of 30 |
-| `SendingAgainTest.theFilesOfAReply…` | It counted the receipts of two empty hosts before they had heard from each other. | It waits until they have. | 6 of 30, 0 of 30 |
-| `MailboxesTest` | It used a store while the disk's thread was retracting what a crash might have left, and so lost its own batch. | It waits for that job. | 8 of 435, 0 of 440 |
-| `DamagedVaultTest` | Its vault had a random key, which [once found a bug](bug-wrong-length-blocks-salvage.md). | The key is seeded, and `-Dhollowmere.seed` gives others. | None on 41 seeds |
-| users of `FreePorts` | Two test processes, or one and an audit, could start at the same port. | Each process claims a block. | Found by reading |
-
-The counts are from runs in which the race was made wider on purpose.
-
-**What remains.** These tests still run real threads against timeouts of 4 s and 12 s, and a third host gets 100 ms once two have answered. A machine that stalls for that long can fail them.
-`JunkTest.junkThatIsDeletedWhileADeskFetchesIt…` makes hundreds of calls within 12 s, and failed whenever the added delays used that up, but never without them.
-
-**Second reading.** Someone who wrote none of these changes read them, and broke the product under those that were given more time or another fault. Each still failed.
-With its wait, `theFilesOfAReply…` never meets hosts that are still recovering, as it did in a slow run. `soTheyAreIfTheEmptyHostsHaveYetToHearFromEachOther` now always does, and fails if a desk with one receipt does not send the files again.
-`DamagedVaultTest` tries as many bits as before, but new keys only under `scripts/seeds`.
-
-**A second reading** of every test that changed from 6c279b24 to 7c9ed3b5 found none loosened to hide a fault. These are weaker than they were:
-
-- `DamagedVaultTest` uses one key unless it is given a seed.
-- `FakeTransports` drops the calls of an interrupted thread, so it would hide a stopped task that keeps sending.
-- `FakeNewsroom.awaitCaughtUp` and `listingAt` count as a peer's reading, so tests that use them cannot show a host that waits for a peer which never calls.

@@ -1,0 +1,24 @@
+# Measurements
+
+Written by `scripts/journal-index`.
+
+- [Against `first-working`: a tie](against-first-working.md)
+- [Against i2pd and Tor](against-i2pd-and-tor.md)
+- [One busy machine](busy-machine.md)
+- [What real lines and the calm search found](calm-search.md)
+- [What the fixes after `557cbaf4` cost](cost-of-the-fixes.md)
+- [The fault search on the merged router](fault-search-after-the-merge.md)
+- [The first working commit](first-working.md)
+- [Floodfill hotspots](hotspots.md)
+- [Real processes against the simulator: first figures](lab-bench-against-sim.md)
+- [The newsroom's last search, and its last measurements](newsroom-last-search.md)
+- [Old against new on real processes](old-against-new.md)
+- [On real machines](real-machines.md)
+- [Real processes after `15ca741`](real-processes-after-15ca741.md)
+- [`unsteady` and `everyday` on real processes](real-processes-unsteady.md)
+- [Scale](scale.md)
+- [Every scenario after the work on changing lines, crowds and hosting ranges](scenarios-after-15ca741.md)
+- [Every scenario, after the redesign of traffic control](scenarios-after-the-redesign.md)
+- [What the fault search has found](sim-fault-search.md)
+- [A small network on real processes](small-network-on-real-processes.md)
+- [Copies, repair, renewals and liveness: what each costs and buys](trade-offs.md)

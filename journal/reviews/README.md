@@ -1,0 +1,29 @@
+# Reviews
+
+Written by `scripts/journal-index`.
+
+- [The review's attacks, repeated on the merged code](attacks-repeated.md)
+- [The tests that changed with the testers' later fixes](changed-tests-after-testers.md)
+- [The daemon's tests that changed after `557cbaf4`](changed-tests-daemon.md)
+- [The desk's changed tests, checked by a second reader](changed-tests-desk.md)
+- [Changed tests of hosts and sources, checked by someone else](changed-tests-hosts.md)
+- [The tests that changed after `1e7b7c09`](changed-tests-last.md)
+- [Changed tests of membership and peer backups, checked by someone else](changed-tests-membership.md)
+- [The checkers that changed with `--abandon` and `--force`](changed-tests-moving-hosts.md)
+- [The changed tests of links and relays, checked by a second reader](changed-tests-relays.md)
+- [Changed tests, checked by someone else](changed-tests-reviewed.md)
+- [The tests that changed after `6d35a584`](changed-tests-second-reading.md)
+- [The changed tests of uploads, replies and cleaning, checked by a second reader](changed-tests-sources.md)
+- [Changed tests of streams, checked by someone else](changed-tests-streams.md)
+- [Changed tests: time, floodfills and reachability](changed-tests-time.md)
+- [Changed tests of transfers and places, checked by someone else](changed-tests-transfers.md)
+- [The tests of tunnels and guards that changed after `557cbaf4`](changed-tests-tunnels.md)
+- [Does each rule of congestion control have a test?](congestion-rules-tested.md)
+- [A first reader](first-reader.md)
+- [Tests that could fail now and then](flaky-tests.md)
+- [Another attempt to silence a router from one machine](floods-second-attempt.md)
+- [A third attempt to stop or silence a router](floods-third-attempt.md)
+- [Checks of every promise, on real processes](promise-checks.md)
+- [A second reader](second-reader.md)
+- [Loosened tests, and other seeds](tests-on-other-seeds.md)
+- [Another try at unmasking with one machine](unmasking-again.md)

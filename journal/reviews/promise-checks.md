@@ -1,0 +1,276 @@
+# Checks of every promise, on real processes
+
+Each run of [the two checkers](../../verify/promises/README.md), the bad ones too, by someone who wrote none of the product. No plan was run twice on one commit. The sections of 2027-01-06 have the exceptions.
+*Kept* means only that no run broke a row. The checkers had 3 to 23 of the machine's 32 cores. **The rest of it was mostly busy**, so none of this shows what an idle machine does.
+
+Power cuts (R31, T55) were [checked apart](#power-cuts). The checks up to 15a2d0e4 lacked hostile routers and hosts (R60, T54) and hot keys (R37), which [now have plans](#hostile-routers-and-hosts-and-a-popular-address).
+R44 is judged only by the routers' own counters, and R57 only by searching relays' memory and disks.
+
+| commit | checker | seed | broken |
+| --- | --- | --- | --- |
+| 557cbaf4 | router, 86 runs | several | R2, R8, R13, R25, R29, R30, R33, R36, R41, R42, R45, R46, R50, R53, R54, R56 |
+| 557cbaf4 | newsroom | several | T4, T5, T8, T16, T17, T22, T26, T27, T29, T31 to T34, T36, T38, T41, T45, T47, T50, T51, T53 |
+| 4e1dd2ff | router, the 17 default plans | 7101 | R30, R45, R48 |
+| 4e1dd2ff | newsroom | 7102 | none |
+| 28d972bc | router, the other plans but `calm` | 7103 | R30, R41, R42 |
+| 7fcf2c88 | newsroom | 7104 | none |
+| 344f737d | router: `isolated`, `half-nat`, `one-core`, `narrow`, `crowd` | 7105 | R16, R30, R41, R42 |
+| 15a2d0e4 | router, the 17 default plans | 7106 | R14, R30, R42, R45 |
+| 15a2d0e4 | newsroom | 7107 | T17 |
+| a873a761 | router, the 18 default plans | 8101 | R30 |
+| a873a761 | newsroom | 8102 | T16, which voided `load2` and one story |
+| 6a94026c | router: `isolated`, `half-nat`, `narrow`, `unlisted`, `hot-key` | 8103 | R30, R37, R41 |
+| 59020086 | newsroom | 8104 | none by its rules, but T16 once |
+| 59020086 | router: `all-clocks`, `crowd`, `long-partition`, `mtu`, `suspend-all`, `twin` | 8105 | R13, R36, R53, R54 |
+| f4a661bc | router: `one-core`, `unlisted`, `long-cut` | 8106 | R30, R42 |
+| 102a277f | router: `one-core`, `two-cores`, `surge` | 8107 | R30, R42 |
+| 2c825c9a | router, the 18 default plans | 8201 | R30 |
+| 9cfa9918 | newsroom | 8202 | none |
+| 2c825c9a | router: `hot-key`, `unlisted`, `all-clocks`, `one-core` | 8203 | R30, R42 |
+| 7894c4fb | router, the 18 default plans | 9101 | R30 |
+| 7894c4fb | newsroom | 9101 | none |
+| 7894c4fb | router, the other plans but `calm` | 9101 | R14, R30, R41, R42 |
+| 7894c4fb | router, a custom plan of crashes, losses, pauses and clock steps | 9102 to 9104 | none |
+| 94481485 | router: `unlisted` | 9301 | R30 |
+| 94481485 | router: `surge` | 9401 | R30 |
+| e8f3111a | router: `one-core` | 9501, 7105 | R42, on both |
+| e8f3111a, with the change of 4938ff85 | router: `unlisted` | 9302 | R30 |
+| ccca6f29, with the change of 9bb7e590 | router: `all-clocks`, `twin` | 9502 | none |
+| after ccca6f29, with work in progress | router: `half`, `half-nat` | 9503 | R30, R41 |
+| 87d9cfca | newsroom | 9601 | T18 |
+| 338c7f5d | router, the 18 default plans | 9701 | R30; R8 and R26, by the checker's fault |
+| 9f1fb9af | newsroom | 9702 | none |
+| 338c7f5d | router: `unlisted`, `hot-key`, `all-clocks` | 9703 | R30 |
+| 338c7f5d | router: `quota` and `freeze-at-write` alone, with the checker mended | 9704 | none |
+| ecfcc2d8 | router, the 18 default plans | 10101 | R30; R38, R42, R45 and R60, while the machine stalled |
+| ecfcc2d8 | newsroom | 10102 | none |
+| ecfcc2d8 | router: `two-cores`, `hostile`, `surge`, `hot-key` | 10103 | R30 |
+| bd784813, or soon after | newsroom | 10201 | none |
+| e2cf4db8 | router: `unlisted` | 10400 | R30 |
+| 460ea61b | router, the 18 default plans | 10401 | R30 |
+| 6748fa95 | newsroom | 10402 | none |
+| 6748fa95 | router: `mail`, `manners`, `full-disk` | 10403 | none |
+| 1e7b7c09 | router, the 18 default plans | 11101 | R30 |
+| 1e7b7c09 | newsroom | 11102 | none |
+| 1e7b7c09 | router, the other plans but `one-core` | 11103 to 11106 | R30, R41 |
+| 6c279b24 | newsroom | 11202 | T17, T18 |
+| 6c279b24 | router: `unlisted` | 11203 | R30 |
+| ab9db456 | router, the 18 default plans | 11301 | R30, R45 |
+| ab9db456 | newsroom | 11302 | T17 |
+| 8c9aa13d | router: `surge`, `dead-bootstrap`, `mail` | 11306 | R30 |
+| 8c9aa13d | newsroom: `hostile`, and `load2` for 90 s | 11304 | none |
+| 99ea1419 | router, the 18 default plans | 12100 | R8, R30 |
+| 99ea1419 | newsroom | 12101 | none |
+| 99ea1419 | router: eleven other plans, all but `calm`, `long-cut` and `hot-key` | 12102 | R30, R41; R42 but for the judge's margin (45.8 s) |
+| 99ea1419 | router: `hot-key`, `one-core` | 12103 | R42 |
+| 99ea1419, with logging | router: `surge`, three times to trace R45 | 11301 | none; R45 twice, with a failed request injected |
+| before a10c4a19, with its cures | newsroom: `load3` | 11202 | T17 |
+| 7c9ed3b5 | router, the 18 default plans | 12300 | R14, R30, R45 |
+| 7c9ed3b5 | newsroom | 12301 | none |
+| 7c9ed3b5 | router: `unlisted` | 12302 | R30 |
+
+## 7c9ed3b5, 2027-01-06
+
+These came after the last change to the product. No run was void or repeated. They broke three rows, and every failed message was reported to its sender. Causes are **matched by symptoms, and were not traced**.
+
+- **R30**, in eight plans: [a mailbox has one copy](../bugs/mailbox-one-copy.md).
+- **R45**, in `surge`: 145 of 2,146 ordinary messages were refused with `no_capacity`. That is nearly 7 in 100, twice the share of seed 11301. Most refusals were at two of the three routers that retry restarted addresses, which fits [retries that crowd out other streams](../bugs/retries-crowd-out-new-streams.md).
+  One of the two also had lookups time out 13 s into the surge, which fits [the other bug](../bugs/one-lookup-paces-a-surge.md).
+- **R14**, twice. A long message timed out while short ones got through, and its sender's other long messages were slow too. That looks like [a transfer that congestion overtook](../bugs/transfers-overtaken-by-congestion.md).
+  In `floodfills` it had 150 KB, and was accepted while the floodfills were paused. The sender's short messages moved again 23 s before it failed, and its long ones only in the last 2 s.
+  In `dead-bootstrap` it had 20 KB, and was accepted **38 s before the first fault, on lines with no limit**, which that bug's entry does not describe. In 48 s its router had 20 KB of long messages confirmed, and the other two had 530 and 1,060 KB.
+  The machine's load was 140 to 180 then. Why the rate stayed low is not known, so this may be another bug.
+
+The slowest restart took 31.8 s in `two-cores`, and 17.8 s in any other plan. The newsroom's loads were thin: 22 tips, 4 replies and 2 deletions were confirmed, under 15 faults. [Power cuts](#power-cuts) lost nothing, and both controls failed as they must.
+The two checkers ran at once, on seven cores and five, at a machine load of up to 199, and 87 on average. The router's checker never stalled for over 2.7 s.
+
+**Not run:** `isolated`, `half-nat` and `one-core`, which would be expected to break R41 and R42 again, `hot-key` (R37), `all-clocks`, `crowd`, `suspend-all`, `long-cut`, `long-partition`, `narrow`, `twin`, `mtu`, `calm`, and `verify/newsroom/run`.
+
+## 99ea1419, 2027-01-06
+
+Every broken row was a known bug, matched by its symptoms. The machine's load was up to 200.
+
+- **R8**, in `pause-vm`: four messages were [handed over late](../bugs/paused-machine-keeps-wrong-time.md), after their senders had been told `unknown`.
+- **R30**, in seven plans: [a mailbox has one copy](../bugs/mailbox-one-copy.md).
+- **R41**: restarts took 82 s in `isolated` and 121 s in `half-nat`, [with no route at all](../bugs/no-route-at-all.md).
+- **R42**, in `one-core`: [58.2 s](../bugs/many-destinations-restart.md).
+
+A separate load of 51,097 messages, under kills, pauses, cuts and crashes of applications, had no loss, duplicate, wrong order, false outcome or stale lookup. Another script found that [a quiet stream's answers could time out](../bugs/quiet-stream-after-an-outage.md), which the checker misses.
+
+## 1e7b7c09 to 8c9aa13d, 2027-01-06
+
+The last whole checks, seeds 11301 and 11302, were of ab9db456. Neither was void. They broke three rows:
+
+- **R30**, in seven plans, after a mailbox was given an old or empty disk. [It has one copy](../bugs/mailbox-one-copy.md).
+- **R45**, in `surge`: 88 of 2,799 ordinary messages failed, where one in 100 may. Every failure was explicit. One router sent 84 of them, on seven streams whose first failed message was sent in the surge's first 26 s. Two of those streams timed out, and five had `no_capacity`.
+  It was later put down to two open bugs: [pacing after one lookup has timed out](../bugs/one-lookup-paces-a-surge.md), which is new since 1e7b7c09, and [retries that crowd out other streams](../bugs/retries-crowd-out-new-streams.md), which is not.
+- **T17**, in `load3`: after a partition of 20 s, [a desk found no safe way](../bugs/partition-stops-a-desk.md) at all of its last seven calls.
+
+The slowest restart took 34.8 s in `two-cores`, and 13.5 s in any other plan. The newsroom's loads confirmed 26 tips, 10 replies and 4 deletions, under 19 faults.
+Beside them, [`verify/newsroom/run`](../../verify/newsroom/README.md) kept every rule with three hosts and seed 11303, in 34 tips and 15 replies under 13 faults of hosts. Six of its 27 rules had no case. [Power cuts](#power-cuts) lost nothing.
+These ran at once, on eight, ten and five cores, at a machine load of up to 217, and 129 on average.
+
+The earlier runs broke R30 too, and these:
+
+- **T17**, on seed 11202, by the same bug. It is new since 1e7b7c09. With one partition and no other fault, five of eight desks were refused afterwards, and none of eight desks of 1e7b7c09 beside them.
+- **T18**, once, on seed 11202: [a `tip send` was still trying after 300 s](../bugs/send-outlasts-its-limit.md). Its cause was found by reading, and six more sources under a partition did not show it. Seed 11302 kept the row, but nothing was mended.
+- **R41**, at 1e7b7c09. A restart took 80 s in `isolated`, and 117 s in `half-nat`. That looks like [the want of any route](../bugs/no-route-at-all.md), and was not traced.
+
+Seeds 11101 to 11203 had eight cores, which they shared with other small networks, at a load of up to 135. At 1e7b7c09 the slowest restart of the default plans took 26.7 s. In `hot-key` all 1,440 lookups were answered, and the eight busiest floodfills served 21% of the requests.
+The newsroom's loads were thin on seed 11102: 20 tips, 7 replies and no deletion, under 19 faults. On seed 11202 they confirmed 30, 8 and 4, under 19.
+At 1e7b7c09, separate scripts broke R8, R11 and R26, by three bugs that no plan provokes. All are fixed: [acknowledgements on a full disk](../bugs/acks-on-a-full-disk.md), [a reply's id](../bugs/reply-changes-the-id.md) and [a late batch](../bugs/late-batch-outlives-an-error.md).
+
+**Not run** on ab9db456 or later: `isolated` and `half-nat`, which would be expected to break R41 again, `hot-key` (R37), `unlisted`, `all-clocks`, `crowd`, `suspend-all`, `long-cut`, `long-partition`, `narrow`, `twin`, `mtu`, `calm`, and `verify/newsroom/run --scripted`. `one-core`, which has broken R42, was run on none of these commits.
+
+**Changes to the product since.** After ab9db456 the router changed in [how subnets share a floodfill's checks](../bugs/one-subnet-spends-all-checks.md), and the newsroom in [a host's start](../bugs/starting-host-misses-a-roster.md). 8c9aa13d has both, and **neither checker was run whole on it**. Its short runs broke only R30, and eight power cuts of its hosts lost none of 14 tips. Its `surge` kept R45, but nothing was mended for that, so both results stand.
+
+## ecfcc2d8 to 6748fa95, 2027-01-06
+
+No run was void. The last checks, seeds 10400 to 10403, broke one row:
+
+- **R30**, in six plans, after a mailbox was given an old or empty disk. Confirmed mail was gone, or mail was shown or stored again. [It has one copy](../bugs/mailbox-one-copy.md).
+
+The slowest restart took 40.3 s in `two-cores`, and 12.5 s in any other plan.
+The newsroom's loads confirmed 33 tips, 14 replies and 14 deletions, under 20 faults. One `publish` among their 353 commands [found no safe way](../bugs/needless-refusals.md), after 67 s. That breaks no rule, and was not traced.
+Seed 10400 had three cores, which it shared. Seed 10401 had ten, at a machine load of 10 to 63. Seeds 10402 and 10403 overlapped, on 23 cores and seven of those, at a load of 8 to 134.
+
+Seed 10101 broke R30 too, and four more rows. All eight plans that were then running recorded a stall of the checker itself, for about 55 s at once and 68 to 97 s in all. Nobody had injected it, and **its cause is not known**. The load was 110 just after.
+The ten later plans stalled for under 1 s each, and broke only R30. Because of the stall, three plans were run once more on the same commit, with seed 10103. Both results stand.
+
+| row | seed 10101 | the stall | seed 10103 |
+| --- | --- | --- | --- |
+| R38, in `hostile` | one restart took 84.7 s | about 62 s of that | at most 2.6 s |
+| R60, in `hostile` | six silences; those printed lasted 65 to 86 s | those printed span it | kept |
+| R42, in `surge` | up to 87.4 s | about 63 s of that | at most 10.9 s |
+| R45, in `surge` | 160 of 5,007 ordinary messages failed | it fell in the surge, but the failures were not traced one by one | kept |
+| R42, in `two-cores` | up to 121.8 s | about 73 s of that | at most 32.7 s |
+
+The first four are put down to the stall. The last **leaves about 49 s**, so it may also be [the open bug](../bugs/many-destinations-restart.md).
+In `hot-key` all 1,440 lookups were answered, and the eight busiest floodfills served 21% of the requests. Seeds 10101 to 10103 had eight cores, and the newsroom's shared them with other tests.
+
+The newsroom's loads confirmed 38 tips, 8 replies and 15 deletions under 17 faults with seed 10102, and 26, 5 and 4 under 18 with seed 10201.
+Seed 10201 was run before the cures of e2cf4db8, by their author, and five of its commands found no safe way. Since 53c94306 the checker gives sources and desks [every relay's card](../bugs/card-cannot-be-spared.md), so it no longer tries a short list. It has also gained three stories.
+
+At ecfcc2d8, separate scripts broke R22, R23, R26, R29 and R38, by six bugs that no plan provokes. All are fixed: [a damaged index](../bugs/damaged-index-erases-mailbox-mail.md), [a damaged letter](../bugs/damaged-mailbox-comes-back.md), [a spoilt restore](../bugs/reader-spoils-a-restore.md),
+[keys](../bugs/full-disk-cannot-expire-keys.md) and [short mail](../bugs/full-disk-cannot-delete-short-mail.md) on a full disk, and [a slow line](../bugs/slow-line-has-no-time.md).
+Runs with the checker's network altered to have [narrow relays](../bugs/transfers-overtaken-by-congestion.md#on-narrow-relays) broke R13, R14 and R53, [also after the cure for reset visits](../bugs/shorter-frame-resets-visit.md). They are not in the table above, and the default plans do not show those bugs.
+
+**Not run** on 460ea61b or later: `one-core`, `isolated` and `half-nat`, which would be expected to break R42 and R41 again, `hot-key` (R37), `unlisted`, `all-clocks`, `crowd`, `suspend-all`, `long-cut`, `long-partition`, `narrow`, `twin`, `mtu`, `calm`, and the power cuts (R31, T55).
+
+**Changes to the product since.** After 460ea61b the router changed only in [a mailbox's restore](../bugs/same-size-backup-stays-offline.md), which is why seed 10403 was run. The newsroom changed in [the order of tips](../bugs/unconfirmed-tip-shown-last.md), and 6748fa95 has both.
+From there to 8713bbc2, nothing under any `src/main` changed.
+
+## 7894c4fb to 9f1fb9af, 2027-01-06
+
+No run was void. The last checks, seeds 9701 to 9703, broke three rows:
+
+- **R30**, in six plans, after a mailbox was given an old or empty disk. [It has one copy](../bugs/mailbox-one-copy.md).
+- **R8**, once in `freeze`. The router was right, and [the checker dated a pause too early](../bugs/checker-dates-a-pause-early.md).
+- **R26**, once in `manners`. To show that an emptied mailbox has room, the checker sent one message, 8.6 s after a restart, and did not try again. It failed with `peer_restarted`, which was true.
+  At 7894c4fb the same message was delivered: this is the stated cost of [never sending a first message again](../bugs/first-message-twice.md). Seed 9704 traced it. The first try failed in the same way, and a second was delivered.
+
+The slowest restart took 30.2 s in `two-cores`, and 12.9 s in any other plan. In `hot-key` all 1,440 lookups were answered, and the eight busiest floodfills served 21% of the requests.
+The newsroom's loads confirmed 38 tips, 11 replies and 4 deletions, under 21 faults. Seed 9701 had eight cores, at a machine load of 4 to 77. Seeds 9702 and 9703 overlapped, on 15 and 8 cores, at a load of up to 111.
+
+The earlier runs broke R30 too, and these:
+
+- **R14**, once in `half-nat`, seed 9101. A message timed out while two later streams got through. Only two relays were up for all but its first 14.5 s, in which three of four senders were very slow. **The cause was not established.** Seed 9503 kept the row.
+- **R41.** A restart took up to 80 s in `isolated`, and 79 s and 120 s in the two runs of `half-nat`. [There was no route at all](../bugs/no-route-at-all.md).
+- **R42**, in all three runs of `one-core`: [50.3 s, 46.1 s and 54.0 s](../bugs/many-destinations-restart.md). The last shared its cores with a build.
+- **T18**, once: [a desk command printed a stack trace](../bugs/driver-tidies-temporary-files.md), and then succeeded. That is fixed. The run had three cores, so its loads were thin, and confirmed no deletion.
+
+Seeds 7105 and 9301 to 9503 were run while attacking single cures, in part by people who also changed the product. Their commits are those checked out when each run began. [An attempt to mirror a mailbox](../bugs/mailbox-one-copy.md) has its own runs.
+At 7894c4fb, separate scripts broke R1, R2, R6, R10, R12 to R16, R21 to R23, R26 and R36, by [bugs that no plan had shown](../bugs/README.md). Six power cuts of a newsroom's hosts there lost none of 13 confirmed items; the control was not run.
+
+**Not run** on 338c7f5d or later: `one-core`, `isolated` and `half-nat`, which would be expected to break R42 and R41 again, `crowd`, `suspend-all`, `long-cut`, `long-partition`, `narrow`, `twin`, `mtu`, `calm`, and the power cuts (R31, T55).
+With the mended checker, `freeze` kept every rule on seed 9701, and so did the fault `quota` alone. `manners` was not run whole again. A second reader found both changes as strict about what is promised.
+The lookup that `quota` now makes may itself return the old lease set for 24 s, so R26 can still break falsely.
+
+**Changes to the product since.** After 338c7f5d only the newsroom changed, in `adopt` (87cd8899) and a host's damaged store (078436b0), and 9f1fb9af has both.
+From there to ef1a7784, nothing under any `src/main` changed.
+
+## 2c825c9a and 9cfa9918, 2027-01-05
+
+No run was void, and nothing new broke. Both broken rows are open bugs, and neither is the checker's fault.
+
+- **R30**, in seven plans, each time after a mailbox was given an old or empty disk. Confirmed mail was gone, or mail was shown or stored again. [It has one copy](../bugs/mailbox-one-copy.md).
+- **R42**, in `one-core`: one restart of eight [took 46.2 s](../bugs/many-destinations-restart.md). The slowest took 33.5 s in `two-cores`, and 12.8 s in any other plan.
+
+The three new bugs of the check before had been fixed, and did not show, in one run each. `all-clocks` kept every rule. In `hot-key` all 1,440 lookups were answered, and the eight busiest floodfills served 22% of the requests.
+No newsroom command gave either of T16's false reasons. The seeds were new, so these are not reruns of the cases that broke.
+
+Seeds 8201 and 8202 overlapped, on 8 and 14 cores, and the newsroom's shared its cores with other tests. The machine's load was 13 to 147, and 11 to 57 for seed 8203. That seed's `one-core` had two cores, and its other plans ran at once on six.
+
+**Not run** on these commits: `isolated` and `half-nat`, which broke R41 before and would be expected to again, `crowd`, `suspend-all`, `long-cut`, `long-partition`, `narrow`, `twin`, `mtu`, `calm`, and the power cuts.
+
+**Changes to the product since.** After 2c825c9a only the newsroom changed, in [the permit to catch up](../bugs/catch-up-gives-roster-away.md) and [a lapsed folder's retention](../bugs/old-spare-shortens-retention.md), and 9cfa9918 has both.
+From there to 83d2ee26, nothing under any `src/main` changed.
+
+## a873a761 to 102a277f, 2027-01-05
+
+The lists were compared with those of 557cbaf4, and every change to the checkers since 550eb3a8 was read. No row or rule had been weakened. The machine's load was 40 to 165. `calm` was not run.
+
+Every broken row was the product's fault, and none the checker's.
+
+- **R36, R13, R53 and R54**, new: in `all-clocks`, [an address was lost for a minute](../bugs/clocks-go-back.md) after every clock went back, and was wrongly `not_found` for 6 s.
+- **R37**, new: in `hot-key`, [eleven cache nodes had all the load](../bugs/few-cache-nodes.md). Every lookup was answered.
+- **T16**, new: three of about 2,500 commands [gave up with a false reason](../bugs/slow-router-called-failed.md). No rule looks for that sentence. Two were noticed because a story could not go on.
+- **R30**, in the ten runs that gave a mailbox an old or empty disk and showed it. [It has one copy](../bugs/mailbox-one-copy.md).
+- **R41.** A restart took 81 s in `isolated`, and up to 121 s in `half-nat`, which left two relays. [There was no route at all](../bugs/no-route-at-all.md) until others came back.
+- **R42**, only in `one-core`: [up to 56 s](../bugs/many-destinations-restart.md) at f4a661bc, and 49 s at 102a277f. The slowest in `two-cores` took 38 s and 32 s.
+
+R14, R16, R45 and T17, which broke before, were kept. A row that is kept here can still be broken by [an open bug](../bugs/README.md) that no plan provokes.
+
+## 4e1dd2ff to 15a2d0e4, 2027-01-05
+
+Every broken row was the product's fault. R30 and R41 broke as above.
+
+- **R14.** In `floodfills`, [one message timed out although three later ones got through](../bugs/stream-misses-last-route.md).
+- **R16.** In `one-core`, [a mailbox that was taking mail refused its reader](../bugs/mailbox-opens-late.md).
+- **R42.** A restart took up to 76 s in `one-core`, and once 56 s in `two-cores`.
+- **R45.** In `surge`, 182 of 2,243 ordinary messages failed, and later 193 of 3,198, in [a stall](../bugs/surge-stalls-conversations.md) that lasted for the whole surge.
+- **R48.** In `applications`, [garbage took a router to 455 MiB](../bugs/garbage-fills-heap.md). After the cure it peaked at 212 MiB.
+- **T17.** [A source was told at every visit to try again](../bugs/source-not-told-of-lost-files.md) for a file that was lost with its one host's disk.
+
+The last two plans of seed 7101 overlapped with the newsroom's checker, and the machine ran out of memory. On seed 7102, `publish` refused to replace both hosts at once, so that story judged nothing.
+
+## Hostile routers and hosts, and a popular address
+
+The first runs of [these plans](../../verify/promises/README.md#hostile-routers-and-hosts-and-a-popular-address), each on four cores of a busy machine. Their author also wrote the cure below. The first four ran before the plans were committed, on 550eb3a8 or soon after.
+
+| plan | seed | result |
+| --- | --- | --- |
+| router, `hostile` | 8101 | Void. The forger crashed its own routers on an empty cell, and the hostile routers' own drops were counted under R44 |
+| router, `hot-key` | 8101 | Void. The checker did not record when its lookups were asked |
+| newsroom, `hostile` | 8102 | **T54 kept**, in 40 claims |
+| router, `hostile` | 8103 | R60's own rules were kept, but **R13 broke**: [one address was silent for 57 s](../bugs/swallowing-gateways.md), where R60's rule allows 60 |
+| router, `hostile`, at `ad0eb235`, with the cure | 8103 | **Every rule kept.** The slowest message took 24 s |
+| newsroom, `hostile`, at `b643f8bf`, on three cores | 8105 | **T54 kept**, in 40 claims |
+| router, `hot-key` | 8104 | **R37 kept.** All 1,440 lookups were answered, and the eight busiest of 50 floodfills served 35% of the requests |
+| its control, with cache nodes taken out | 8104 | R37 broke, as it should: they served 92% |
+
+Nothing was sent to a private address. The bystander got at most 5.7 KB more than the stranger sent, which is within the stated 10 KB. Invented announcements made the floodfill send nothing at all.
+The rules on private addresses and amplification, and T54's claims, have had no control with a faulty product.
+
+## Power cuts
+
+Neither check cut a real machine's power. Each shut an ext4 image down without flushing it, and killed the process. The disk never wrote half a block.
+
+| commit | check | cuts | confirmed | lost | doubled or damaged |
+| --- | --- | --- | --- | --- | --- |
+| 28d972bc | a mailbox (R31), with [`verify/powercut/run`](../../verify/powercut/README.md) | 19 | 65,800 | 0 | 0 |
+| 28d972bc | its control, with syncing disabled | 19 | 29,917 | 28,957 | 0 |
+| 7fcf2c88 | a newsroom's hosts (T55), with `verify/powercut/newsroom` | 12 | 17 | 0 | 0 |
+| 7fcf2c88 | its control | 2 | 4 | 2 | 0 |
+| 1e7b7c09 | a mailbox, by a separate script with a reader that acknowledged, I/O errors and full disks. No control | 14 | 21,395 | 0 | 0 |
+| 1e7b7c09 | a newsroom's hosts. No control | 8 | 13 | 0 | 0 |
+| ab9db456 | a mailbox, with `verify/powercut/run` | 13 | 31,722 | 0 | 0 |
+| 6c279b24 | its control | 4 | 25,454 | 25,422 | 0 |
+| ab9db456 | a newsroom's hosts | 12 | 18 | 0 | 0 |
+| ab9db456 | its control | 3 | 7 | 4 | 0 |
+| 7c9ed3b5 | a mailbox, with `verify/powercut/run` | 9 | 22,616 | 0 | 0 |
+| 7c9ed3b5 | its control | 3 | 17,681 | 17,620 | 0 |
+| 7c9ed3b5 | a newsroom's hosts | 8 | 14 | 0 | 0 |
+| 7c9ed3b5 | its control | 3 | 8 | 5 | 0 |
+
+The mailbox's cuts caught 584 messages on their way at 28d972bc, 412 at ab9db456, and 544 at 7c9ed3b5. Nobody read or acknowledged mail during those.
