@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ import org.hollowmere.core.stream.Resolver;
 import org.hollowmere.core.time.Timers;
 import org.hollowmere.core.tunnel.cell.Lease;
 import org.hollowmere.core.tunnel.client.CircuitManager;
+import org.hollowmere.core.tunnel.path.PathPolicy;
 import org.hollowmere.core.tunnel.client.TraceTag;
 import org.hollowmere.core.tunnel.client.Tunnel;
 import org.hollowmere.core.tunnel.client.Tunnels;
@@ -58,7 +60,9 @@ public final class HostilePeer {
         loop = (RouterLoop) field(router, "loop");
         // An attacker has no address to hide, and so refuses no route.
         onLoop(() -> {
-            ((CircuitManager) field(loop.router(), "circuits")).hideCallsFrom(List::of);
+            var errand = CircuitManager.class.getDeclaredField("errand");
+            errand.setAccessible(true);
+            errand.set(field(loop.router(), "circuits"), new PathPolicy.Errand(List::of, Set.of()));
             return null;
         });
         var deaf = (Destination.Listener) Proxy.newProxyInstance(

@@ -2,6 +2,8 @@ package org.hollowmere.core.router;
 
 import org.hollowmere.core.link.Links;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
+import org.hollowmere.core.router.RouterProfile.Listed;
+import org.hollowmere.core.router.RouterProfile.Unlisted;
 import org.hollowmere.core.tunnel.path.GuardSet;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
@@ -12,23 +14,16 @@ import org.hollowmere.core.wire.Internet;
  * @param endpoint where the router listens; if that is not a public address, it learns its address from its peers
  * @param upKbit the limit on its sending rate, or {@link #NO_LIMIT}; in both cases it measures its uplink's capacity
  * @param maxTunnels the limit on its own destinations' tunnels; each destination needs four
- * @param client whether it only dials out: it issues no router info, and so is never listed, relays nothing, answers no
- *     requests, and adds no guards when its first ones refuse it
- * @param server whether a client-only router hosts a service, for which it keeps peer backups and does add guards
- * @param errand whether a client-only router is started to call a newsroom, so that its start dates that call
  * @param maxGuards how many guards its destinations may use under load; whoever floods one can bring them all into use
- * @param maxAddresses how many destinations a client-only router may publish, each with memory of its own; or {@link
+ * @param maxAddresses how many destinations an unlisted router may publish, each with memory of its own; or {@link
  *     #SHARED_MEMORY}
  */
 public record RouterConfig(
         Endpoint endpoint,
         Internet internet,
-        FloodfillPolicy floodfill,
+        RouterProfile profile,
         int upKbit,
         int maxTunnels,
-        boolean client,
-        boolean server,
-        boolean errand,
         int maxGuards,
         int maxAddresses) {
     public static final int NO_LIMIT = Links.NO_LIMIT;
@@ -40,81 +35,36 @@ public record RouterConfig(
     public static final int DEFAULT_MAX_GUARDS = GuardSet.IN_USE;
     public static final int MOST_GUARDS = GuardSet.MAX_IN_USE;
 
+    public RouterConfig(Endpoint endpoint, Internet internet, RouterProfile profile, int upKbit, int maxTunnels) {
+        this(endpoint, internet, profile, upKbit, maxTunnels, DEFAULT_MAX_GUARDS, SHARED_MEMORY);
+    }
+
     /** An ordinary router, which relays if it is reachable. */
     public RouterConfig(Endpoint endpoint, Internet internet, FloodfillPolicy floodfill, int upKbit, int maxTunnels) {
-        this(endpoint, internet, floodfill, upKbit, maxTunnels, false);
+        this(endpoint, internet, new Listed(floodfill), upKbit, maxTunnels);
     }
 
-    public RouterConfig(
-            Endpoint endpoint,
-            Internet internet,
-            FloodfillPolicy floodfill,
-            int upKbit,
-            int maxTunnels,
-            boolean client) {
-        this(
-                endpoint,
-                internet,
-                floodfill,
-                upKbit,
-                maxTunnels,
-                client,
-                false,
-                false,
-                DEFAULT_MAX_GUARDS,
-                SHARED_MEMORY);
-    }
-
-    /**
-     * A client-only router. Its driver must give it a new identity at each start, so that its runs cannot be linked.
-     */
+    /** See {@link Unlisted#PERSONAL}. */
     public static RouterConfig client(Endpoint endpoint, Internet internet, int upKbit, int maxTunnels) {
-        return new RouterConfig(endpoint, internet, FloodfillPolicy.NEVER, upKbit, maxTunnels, true);
+        return new RouterConfig(endpoint, internet, Unlisted.PERSONAL, upKbit, maxTunnels);
     }
 
-    /** The client-only router of a source or a desk. */
+    /** See {@link Unlisted#ERRAND}. */
     public static RouterConfig errand(Endpoint endpoint, Internet internet, int upKbit) {
-        return new RouterConfig(
-                endpoint,
-                internet,
-                FloodfillPolicy.NEVER,
-                upKbit,
-                DEFAULT_MAX_TUNNELS,
-                true,
-                false,
-                true,
-                DEFAULT_MAX_GUARDS,
-                SHARED_MEMORY);
+        return new RouterConfig(endpoint, internet, Unlisted.ERRAND, upKbit, DEFAULT_MAX_TUNNELS);
     }
 
-    /** A client-only router at a lasting address, as any is unless it is asked to relay. No other has a reason to dial it. */
+    /** See {@link Unlisted#SERVER}. Any router is one unless it is asked to relay. */
     public static RouterConfig hiddenServer(Endpoint endpoint, Internet internet, int upKbit, int maxTunnels) {
-        return new RouterConfig(
-                endpoint,
-                internet,
-                FloodfillPolicy.NEVER,
-                upKbit,
-                maxTunnels,
-                true,
-                true,
-                false,
-                DEFAULT_MAX_GUARDS,
-                SHARED_MEMORY);
+        return new RouterConfig(endpoint, internet, Unlisted.SERVER, upKbit, maxTunnels);
     }
 
     public RouterConfig withMaxGuards(int count) {
-        return new RouterConfig(
-                endpoint, internet, floodfill, upKbit, maxTunnels, client, server, errand, count, maxAddresses);
+        return new RouterConfig(endpoint, internet, profile, upKbit, maxTunnels, count, maxAddresses);
     }
 
     public RouterConfig withMaxAddresses(int count) {
-        assert client || count == SHARED_MEMORY : "a relay has no memory to spare";
-        return new RouterConfig(
-                endpoint, internet, floodfill, upKbit, maxTunnels, client, server, errand, maxGuards, count);
-    }
-
-    /** Whether it is a person's own, which comes and goes, and must leave no trace of that with others. */
-    boolean isVisitor() {
-        return client && !server;
+        assert profile instanceof Unlisted || count == SHARED_MEMORY : "a relay has no memory to spare";
+        return new RouterConfig(endpoint, internet, profile, upKbit, maxTunnels, maxGuards, count);
     }
 }

@@ -62,6 +62,7 @@ public record RouterSetup(
     }
 
     public MemoryPlan memory() {
-        return new MemoryPlan(heapBytes, config.isVisitor() && config.maxAddresses() == RouterConfig.SHARED_MEMORY);
+        return new MemoryPlan(
+                heapBytes, config.profile().isVisitor() && config.maxAddresses() == RouterConfig.SHARED_MEMORY);
     }
 }

@@ -46,6 +46,7 @@ class NeighboursTest {
             NetworkTime.class,
             App.class,
             HostedDestination.Host.class,
+            HostedDestinations.class,
             AssembledRouter.class);
 
     private final VirtualNetwork network = new VirtualNetwork(14, 14);

@@ -90,7 +90,8 @@ public final class SimCommand implements Callable<Integer> {
     private boolean unlisted;
 
     // Finds long waits and failures that need no fault: 33 of 96 seeds failed at first. Off because it draws larger
-    // networks, and no faults. Turn it on after a change to links or congestion control. See journal/measurements/calm-search.md.
+    // networks, and no faults. Turn it on after a change to links or congestion control. See
+    // journal/measurements/calm-search.md.
     @Option(
             names = "--calm",
             description = "With --explore: search larger networks with no faults, on any lines, for long waits and"

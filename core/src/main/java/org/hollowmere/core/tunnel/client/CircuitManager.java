@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.hollowmere.core.env.Environment;
 import org.hollowmere.core.flow.CoDel;
 import org.hollowmere.core.link.Contact;
@@ -22,13 +21,13 @@ import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.hollowmere.core.tunnel.cell.TunnelLifetime;
 import org.hollowmere.core.tunnel.path.Guard;
 import org.hollowmere.core.tunnel.path.GuardSet;
+import org.hollowmere.core.tunnel.path.PathPolicy;
 import org.hollowmere.core.tunnel.path.PathSelector;
 import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.tunnel.path.Reputation;
 import org.hollowmere.core.tunnel.path.SavedGuards;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +59,10 @@ public final class CircuitManager {
     private final Map<TunnelObserver.BuildResult, Long> results = new EnumMap<>(TunnelObserver.BuildResult.class);
 
     /** Null unless this router is a source's or a desk's. */
-    private @Nullable Supplier<List<Endpoint>> witnesses;
+    private final PathPolicy.@Nullable Errand errand;
 
-    public CircuitManager(Environment env, Internet internet, Links links, RelayList relays) {
+    public CircuitManager(Environment env, Internet internet, Links links, RelayList relays, PathPolicy policy) {
+        errand = policy.errand();
         this.env = env;
         this.internet = internet;
         this.links = links;
@@ -73,7 +73,7 @@ public final class CircuitManager {
         budget = new BuildBudget(env.timers());
         priority = new BuildPriority(env.timers());
         reputation = new Reputation(env.timers());
-        selector = new PathSelector(env.random(), internet, relays, reputation);
+        selector = new PathSelector(env.random(), internet, relays, reputation, policy);
         guards = new GuardSet(env, links, selector);
     }
 
@@ -113,12 +113,12 @@ public final class CircuitManager {
     }
 
     public SavedGuards savedGuards() {
-        return guards.saved().keepingOnly(this::mayDial);
+        return guards.saved().keepingOnly(selector::mayDial);
     }
 
     /** See {@link GuardSet#first}. */
     public List<Contact> firstGuards() {
-        return guards.first().stream().filter(this::mayDial).toList();
+        return guards.first().stream().filter(selector::mayDial).toList();
     }
 
     public boolean mayBeFarEnd(Contact relay) {
@@ -134,47 +134,6 @@ public final class CircuitManager {
     public boolean wasFarEnd(Contact relay) {
         long subnet = internet.subnet(relay.endpoint());
         return formerFarEnds.has(subnet) || all.stream().anyMatch(circuit -> farEndSubnet(circuit) == subnet);
-    }
-
-    /** See {@link GuardSet#waitOutOutages}. */
-    public void waitOutOutages() {
-        guards.waitOutOutages();
-    }
-
-    /** See {@link GuardSet#keepToFirst}. */
-    public void keepToFirstGuards() {
-        guards.keepToFirst();
-    }
-
-    /** See {@link GuardSet#allowReserves}. */
-    public void allowReserveGuards() {
-        guards.allowReserves();
-    }
-
-    /** See {@link PathSelector#avoidAsFarEnds}. */
-    public void avoidAsFarEnds(Set<Contact> cards) {
-        selector.avoidAsFarEnds(cards);
-    }
-
-    /** See {@link PathSelector#avoidHoldersAsFarEnds}. */
-    public void avoidHoldersAsFarEnds(Supplier<List<Contact>> holders) {
-        selector.avoidHoldersAsFarEnds(holders);
-    }
-
-    /** See {@link Tunnels#couldUnmask}. The witnesses are those that see this router's address, or lately did. */
-    public void hideCallsFrom(Supplier<List<Endpoint>> witnesses) {
-        this.witnesses = witnesses;
-        guards.probeOnly(this::mayDial);
-    }
-
-    /** See {@link RelayRoles#expectReturns}. */
-    public void expectReturns(Set<Contact> known) {
-        roles().expectReturns(known);
-    }
-
-    /** See {@link GuardSet#allowUnderLoad}. */
-    public void allowGuardsUnderLoad(int count) {
-        guards.allowUnderLoad(count);
     }
 
     public void restoreGuards(SavedGuards saved) {
@@ -207,9 +166,9 @@ public final class CircuitManager {
 
     /** While a witness may be a far end of the peer, and so see it answer, no call is safe through anyone. */
     boolean couldUnmask(Contact router) {
-        if (witnesses == null) return false;
+        if (errand == null) return false;
         long operator = roles().operatorOf(router);
-        return witnesses.get().stream()
+        return errand.witnesses().get().stream()
                 .anyMatch(witness ->
                         roles().operatorOf(witness) == operator || roles().mayBeFarEndEvenIfNoneIsDead(witness));
     }
@@ -280,14 +239,9 @@ public final class CircuitManager {
     void reviewRoles() {
         roles().update(relays);
         for (Circuit circuit : List.copyOf(all)) circuit.checkRoles();
-        if (witnesses != null) links.dropReflectors(roles()::mayBeFarEndEvenIfNoneIsDead);
+        if (errand != null) links.dropReflectors(roles()::mayBeFarEndEvenIfNoneIsDead);
         // With too few relays to place them, the bounds are the usual ones only for the time being.
         if (!roles().areUsual() || relays.counted().size() < Onion.HOPS) review.after(REVIEW_ROLES_MILLIS);
-    }
-
-    /** A guard that may have become a far end would prevent an errand's calls, now and at each start. */
-    private boolean mayDial(Contact guard) {
-        return witnesses == null || !roles().mayBeFarEndEvenIfNoneIsDead(guard.endpoint());
     }
 
     private long farEndSubnet(Circuit circuit) {

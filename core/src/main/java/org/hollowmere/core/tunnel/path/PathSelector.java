@@ -43,29 +43,35 @@ public final class PathSelector {
     private final RelayList relays;
     private final Reputation reputation;
     private final RelayRoles roles;
-    private Set<Contact> cards = Set.of();
-    private Supplier<List<Contact>> holders = List::of;
+    private final PathPolicy policy;
+    private final Set<Contact> cards;
+    private final Supplier<List<Contact>> holders;
 
-    public PathSelector(RandomGenerator random, Internet internet, RelayList relays, Reputation reputation) {
+    public PathSelector(
+            RandomGenerator random, Internet internet, RelayList relays, Reputation reputation, PathPolicy policy) {
         this.random = random;
         this.internet = internet;
         this.relays = relays;
         this.reputation = reputation;
-        this.roles = new RelayRoles(internet, reputation);
+        this.policy = policy;
+        PathPolicy.Exposure exposure = policy.exposure();
+        cards = exposure == null ? Set.of() : exposure.cards();
+        holders = exposure == null ? List::of : exposure.holders();
+        PathPolicy.Errand errand = policy.errand();
+        roles = new RelayRoles(internet, reputation, errand == null ? null : errand.known());
     }
 
     public RelayRoles roles() {
         return roles;
     }
 
-    /** A card sees an unlisted router's address, so like a guard it must not see where its tunnels lead. The set may grow. */
-    public void avoidAsFarEnds(Set<Contact> cards) {
-        this.cards = cards;
+    public PathPolicy policy() {
+        return policy;
     }
 
-    /** The holders of its backups see as much. They are more, so the rule gives way for them first. */
-    public void avoidHoldersAsFarEnds(Supplier<List<Contact>> holders) {
-        this.holders = holders;
+    /** A guard that may have become a far end would prevent an errand's calls, now and at each start. */
+    public boolean mayDial(Contact guard) {
+        return policy.errand() == null || !roles.mayBeFarEndEvenIfNoneIsDead(guard.endpoint());
     }
 
     /**

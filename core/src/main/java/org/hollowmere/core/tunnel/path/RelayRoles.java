@@ -65,8 +65,8 @@ public final class RelayRoles {
     /** The bound of a router to which no listed relay seems dead. */
     private long listedFarEndsFrom = USUAL_BOUND;
 
-    /** Null unless it {@linkplain #expectReturns expects relays to return}. */
-    private @Nullable KnownPositions everKnown;
+    /** Null unless it expects relays to return, as an errand does. */
+    private final @Nullable KnownPositions everKnown;
 
     /** The lower of two guesses, since some of the relays that it has ever known may be gone for good. */
     private long midpointIfAllReturn = POSITIONS;
@@ -79,9 +79,14 @@ public final class RelayRoles {
     /** Empty while the bounds are the usual ones: a network that large has guards enough without its floodfills. */
     private Set<RouterId> possibleGuards = Set.of();
 
-    RelayRoles(Internet internet, Reputation reputation) {
+    /** {@code expectedBack} is {@link PathPolicy.Errand#known}, or null in a router that is no errand. */
+    RelayRoles(Internet internet, Reputation reputation, @Nullable Collection<Contact> expectedBack) {
         this.internet = internet;
         this.reputation = reputation;
+        everKnown = expectedBack == null
+                ? null
+                : new KnownPositions(
+                        expectedBack.stream().mapToLong(this::position).toArray());
     }
 
     /**
@@ -105,11 +110,6 @@ public final class RelayRoles {
         return unlikelyFarEnds(oneOfEachSubnet, fewest, internet).stream()
                 .limit(Math.max(fewest, guards))
                 .toList();
-    }
-
-    /** From now on, it takes it that these relays, and all that it sees listed, may only be cut off when they are missing. */
-    public void expectReturns(Collection<Contact> known) {
-        everKnown = new KnownPositions(known.stream().mapToLong(this::position).toArray());
     }
 
     /** Places the bounds among the relays that are listed now. */
@@ -181,7 +181,7 @@ public final class RelayRoles {
         return mayBeAnyonesFarEnd(relay) || position(relay, internet) >= listedFarEndsFrom;
     }
 
-    /** Whether it may be anyone's far end once a partition has healed. Never, unless it {@link #expectReturns}. */
+    /** Whether it may be anyone's far end once a partition has healed. Never, except in an errand. */
     boolean mayBeFarEndIfAllReturn(Contact relay) {
         return position(relay) >= midpointIfAllReturn;
     }

@@ -21,6 +21,7 @@ import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
 import org.hollowmere.core.tunnel.path.Guard;
 import org.hollowmere.core.tunnel.path.GuardSet;
+import org.hollowmere.core.tunnel.path.PathPolicy;
 import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.tunnel.path.SavedGuards;
@@ -45,7 +46,8 @@ class DeadChoiceTest implements Tunnels.Listener {
     @Test
     void aGuardThatCannotBeDialledIsNotChosenAgain() {
         var owner = new Intruder(network);
-        var circuits = new CircuitManager(owner.env, Internet.PUBLIC, owner.links, this::honestRelays);
+        var circuits =
+                new CircuitManager(owner.env, Internet.PUBLIC, owner.links, this::honestRelays, PathPolicy.LISTED);
         Contact bad = Stream.generate(this::undialable)
                 .filter(relay -> circuits.roles().allow(relay, RelayRoles.Role.GUARD))
                 .findFirst()
@@ -64,7 +66,8 @@ class DeadChoiceTest implements Tunnels.Listener {
     @Test
     void aDestinationWhoseOwnListHasOnlyInvalidKeysFallsBackOnTheRouters() {
         var owner = new Intruder(network);
-        var circuits = new CircuitManager(owner.env, Internet.PUBLIC, owner.links, this::honestRelays);
+        var circuits =
+                new CircuitManager(owner.env, Internet.PUBLIC, owner.links, this::honestRelays, PathPolicy.LISTED);
         var paths = new ArrayList<List<Contact>>();
         var observer = new TunnelObserver() {
             @Override
@@ -85,7 +88,8 @@ class DeadChoiceTest implements Tunnels.Listener {
     @Test
     void anInvalidKeyFurtherOnDoesNotCountAgainstTheGuard() {
         var owner = new Intruder(network);
-        var circuits = new CircuitManager(owner.env, Internet.PUBLIC, owner.links, this::honestRelays);
+        var circuits =
+                new CircuitManager(owner.env, Internet.PUBLIC, owner.links, this::honestRelays, PathPolicy.LISTED);
         circuits.reviewRoles();
         Guard guard = requireNonNull(circuits.guards().choose(RateClass.CHAT, 2, _ -> 0));
         var results = new ArrayList<TunnelObserver.BuildResult>();

@@ -11,6 +11,7 @@ import org.hollowmere.core.router.Intruder;
 import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
+import org.hollowmere.core.tunnel.path.PathPolicy;
 import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.wire.Internet;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ class GuardsAreNoReflectorsTest {
         List<RelayList.Entry> relays = network.relays.stream()
                 .map(relay -> new RelayList.Entry(relay.contact(), 8_000))
                 .toList();
-        var circuits = new CircuitManager(router.env, Internet.PUBLIC, router.links, () -> relays);
+        var circuits = new CircuitManager(router.env, Internet.PUBLIC, router.links, () -> relays, PathPolicy.LISTED);
         circuits.reviewRoles();
         circuits.guards().choose(RateClass.CHAT, 4, _ -> 0); // Draws them.
         List<Link> guards = relays.stream()

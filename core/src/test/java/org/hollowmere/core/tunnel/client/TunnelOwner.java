@@ -15,6 +15,7 @@ import org.hollowmere.core.router.VirtualNetwork;
 import org.hollowmere.core.tunnel.cell.CellFormat;
 import org.hollowmere.core.tunnel.cell.Nack;
 import org.hollowmere.core.tunnel.cell.TunnelFrame;
+import org.hollowmere.core.tunnel.path.PathPolicy;
 import org.hollowmere.core.tunnel.path.RelayList;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
@@ -39,7 +40,7 @@ final class TunnelOwner extends Intruder implements Tunnels.Listener, TunnelObse
         List<RelayList.Entry> relays = network.relays.stream()
                 .map(relay -> new RelayList.Entry(relay.contact(), 8_000))
                 .toList();
-        circuits = new CircuitManager(env, Internet.PUBLIC, links, () -> relays);
+        circuits = new CircuitManager(env, Internet.PUBLIC, links, () -> relays, PathPolicy.LISTED);
         pool = new TunnelPool(circuits, () -> 100, this, this);
         network.runUntil(() -> pool.outbound().size() + pool.inbound().size() == TunnelPool.MIN_TUNNELS);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -24,14 +25,16 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GuardSetTest {
+    private static final PathPolicy VISITOR = new PathPolicy(GuardSet.IN_USE, PathPolicy.GuardRule.FIRST_ONLY, null);
+
     private final Intruder bystander = new Intruder(new VirtualNetwork(0, 0));
     private final Timers timers = new Timers(0);
     private final Environment env =
             new Environment(new SodiumCrypto(), new SplittableRandom(Seeds.of(1)), timers, bystander);
     private final List<RelayList.Entry> relays = new ArrayList<>();
-    private final PathSelector selector =
-            new PathSelector(env.random(), Internet.PUBLIC, () -> relays, new Reputation(timers));
-    private final GuardSet guards = new GuardSet(env, bystander.links, selector);
+    private PathSelector selector =
+            new PathSelector(env.random(), Internet.PUBLIC, () -> relays, new Reputation(timers), PathPolicy.LISTED);
+    private GuardSet guards = new GuardSet(env, bystander.links, selector);
 
     @BeforeEach
     void listRelays() {
@@ -44,7 +47,7 @@ class GuardSetTest {
 
     @Test
     void refusalsBringInNoGuardForAVisitor() {
-        guards.keepToFirst();
+        follow(VISITOR);
         assertThat(triedWhileAllRefuse()).isEqualTo(4);
     }
 
@@ -58,14 +61,16 @@ class GuardSetTest {
         for (RateClass rateClass : RateClass.ALL) guards.choose(rateClass, 16, _ -> 0);
         assertThat(guards.saved().sample()).hasSize(4);
 
-        guards.allowUnderLoad(9);
+        SavedGuards four = guards.saved();
+        follow(new PathPolicy(9, PathPolicy.GuardRule.RENEWABLE, null));
+        guards.restore(four);
         for (RateClass rateClass : RateClass.ALL) guards.choose(rateClass, 16, _ -> 0);
         assertThat(guards.saved().sample()).hasSize(9);
     }
 
     @Test
     void aGuardThatHasRefusedEveryBuildForADayGivesUpItsPlace() {
-        guards.keepToFirst();
+        follow(VISITOR);
         triedWhileAllRefuse();
         GuardSet restarted = restartedADayLater();
         Objects.requireNonNull(restarted.choose(RateClass.CHAT, 2, _ -> 0)).onRefused();
@@ -75,7 +80,7 @@ class GuardSetTest {
 
     @Test
     void soDoesOneWhoseTunnelsHaveCarriedNothingForADay() {
-        guards.keepToFirst();
+        follow(VISITOR);
         Objects.requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0)).onTunnelCarriedNothing();
         GuardSet restarted = restartedADayLater();
         for (int tunnel = 0; tunnel < 100; tunnel++) {
@@ -87,7 +92,7 @@ class GuardSetTest {
     /** A silent tunnel may be another hop's fault, and a desk is often closed before it has built the next. */
     @Test
     void butNotOneThatHasFailedOnlyTwiceADayApart() {
-        guards.keepToFirst();
+        follow(VISITOR);
         Guard guard = Objects.requireNonNull(guards.choose(RateClass.CHAT, 2, _ -> 0));
         guard.onTunnelCarriedNothing();
         GuardSet restarted = restartedADayLater();
@@ -98,10 +103,10 @@ class GuardSetTest {
 
     @Test
     void silenceBringsInTwoGuardsButNoneForAVisitor() {
-        guards.keepToFirst();
+        follow(VISITOR);
         assertThat(triedWhileAllAreSilent(guards)).isEqualTo(4);
-        assertThat(triedWhileAllAreSilent(new GuardSet(env, bystander.links, selector)))
-                .isEqualTo(6);
+        follow(PathPolicy.LISTED);
+        assertThat(triedWhileAllAreSilent(guards)).isEqualTo(6);
     }
 
     @Test
@@ -114,7 +119,7 @@ class GuardSetTest {
 
     @Test
     void butNotForAVisitor() {
-        guards.keepToFirst();
+        follow(VISITOR);
         guards.restore(fourNarrowGuards());
         assertThat(guards.choose(RateClass.BUSY, 16, _ -> 0)).isNull();
     }
@@ -122,7 +127,7 @@ class GuardSetTest {
     /** The rest of the sample is left from times when guards were down. */
     @Test
     void aPeerWhoRulesOutTheFirstGuardsBringsNoOtherIntoUse() {
-        guards.keepToFirst();
+        follow(VISITOR);
         guards.restore(SavedGuards.of(possibleGuards().limit(12).toList()));
         List<Contact> first = guards.saved().contacts().subList(0, 4);
         assertThat(guards.chooseAmong(first.getLast()::equals)).isNotNull();
@@ -149,7 +154,9 @@ class GuardSetTest {
             }
         };
         var young = new GuardSet(
-                env, bystander.links, new PathSelector(env.random(), Internet.PUBLIC, growing, new Reputation(timers)));
+                env,
+                bystander.links,
+                new PathSelector(env.random(), Internet.PUBLIC, growing, new Reputation(timers), PathPolicy.LISTED));
         for (int build = 0; build < 6; build++) {
             Objects.requireNonNull(young.choose(RateClass.CHAT, 2, _ -> 0)).backOff(20_000);
         }
@@ -181,7 +188,8 @@ class GuardSetTest {
         var restarted = new GuardSet(
                 env,
                 bystander.links,
-                new PathSelector(env.random(), Internet.PUBLIC, withoutThem, new Reputation(timers)));
+                new PathSelector(
+                        env.random(), Internet.PUBLIC, withoutThem, new Reputation(timers), PathPolicy.LISTED));
         restarted.restore(saved);
         restarted.dropProvisional();
         assertThat(restarted.saved()).isEqualTo(saved);
@@ -253,7 +261,7 @@ class GuardSetTest {
     void cardsOfDeadRelaysDoNotLeaveItOnlyTheLowestTwo() {
         List<Contact> lowestFirst = RelayRoles.unlikelyFarEnds(
                 relays.subList(0, 18).stream().map(RelayList.Entry::contact).toList(), 18, Internet.PUBLIC);
-        selector.roles().expectReturns(lowestFirst);
+        follow(errandKnowing(lowestFirst));
         relays.removeIf(relay -> !lowestFirst.contains(relay.contact())
                 || lowestFirst.subList(2, 9).contains(relay.contact()));
         selector.roles().update(() -> relays);
@@ -266,11 +274,22 @@ class GuardSetTest {
         relays.subList(12, relays.size()).clear();
         List<Contact> lowestFirst = RelayRoles.unlikelyFarEnds(
                 relays.stream().map(RelayList.Entry::contact).toList(), 12, Internet.PUBLIC);
-        selector.roles().expectReturns(List.of());
+        follow(errandKnowing(List.of()));
         selector.roles().update(() -> relays);
         relays.removeIf(relay -> lowestFirst.indexOf(relay.contact()) < count);
         selector.roles().update(() -> relays);
         return lowestFirst;
+    }
+
+    private void follow(PathPolicy policy) {
+        selector = new PathSelector(env.random(), Internet.PUBLIC, () -> relays, new Reputation(timers), policy);
+        guards = new GuardSet(env, bystander.links, selector);
+    }
+
+    private static PathPolicy errandKnowing(List<Contact> known) {
+        var errand = new PathPolicy.Errand(List::of, Set.copyOf(known));
+        return new PathPolicy(
+                GuardSet.IN_USE, PathPolicy.GuardRule.RENEWABLE, new PathPolicy.Exposure(Set.of(), List::of, errand));
     }
 
     private GuardSet restartedADayLater() {
@@ -284,7 +303,6 @@ class GuardSetTest {
                                 guard.failedInARow()))
                 .toList();
         var restarted = new GuardSet(env, bystander.links, selector);
-        restarted.keepToFirst();
         restarted.restore(new SavedGuards(dayOld, 0));
         return restarted;
     }

@@ -98,7 +98,7 @@ class PathAttackTest {
         var env = new Environment(crypto, random, timers, bystander);
         var reputation = new Reputation(timers);
         List<RelayList.Entry> known = relays(share, tactic);
-        var selector = new PathSelector(random, Internet.PUBLIC, () -> known, reputation);
+        var selector = new PathSelector(random, Internet.PUBLIC, () -> known, reputation, PathPolicy.LISTED);
         var guards = new GuardSet(env, bystander.links, selector);
         var serving = new ArrayDeque<Guard>();
         boolean exposed = false;

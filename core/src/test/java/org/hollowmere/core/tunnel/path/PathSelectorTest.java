@@ -25,7 +25,7 @@ class PathSelectorTest {
     private final Random random = new Random(Seeds.of(1));
     private final List<Entry> relays = new ArrayList<>();
     private final PathSelector selector =
-            new PathSelector(random, Internet.PUBLIC, () -> relays, new Reputation(new Timers(0)));
+            new PathSelector(random, Internet.PUBLIC, () -> relays, new Reputation(new Timers(0)), PathPolicy.LISTED);
 
     @Test
     void twentyRelaysInASubnetAreTogetherDrawnAsOftenAsOneAlone() {

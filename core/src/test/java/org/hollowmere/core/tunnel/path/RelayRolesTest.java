@@ -101,7 +101,7 @@ class RelayRolesTest {
         live.subList(0, 3).forEach(busy -> reputation.ban(busy.contact().id(), 20_000));
 
         for (Entry self : live) {
-            var roles = new RelayRoles(Internet.PUBLIC, reputation);
+            var roles = new RelayRoles(Internet.PUBLIC, reputation, null);
             roles.update(new RelayList() {
                 @Override
                 public List<Entry> candidates() {
@@ -195,8 +195,7 @@ class RelayRolesTest {
                 List<Entry> all = lowestFirst.stream()
                         .map(relay -> new Entry(relay, slowOnes.contains(relay) ? 300 : 10_000))
                         .toList();
-                var roles = new RelayRoles(Internet.PUBLIC, reputation);
-                roles.expectReturns(lowestFirst);
+                var roles = new RelayRoles(Internet.PUBLIC, reputation, lowestFirst);
                 roles.update(() -> all);
 
                 assertThat(having(Role.GUARD, roles, all))
@@ -206,7 +205,7 @@ class RelayRolesTest {
     }
 
     private RelayRoles rolesAmong(List<Entry> relays) {
-        var roles = new RelayRoles(Internet.PUBLIC, reputation);
+        var roles = new RelayRoles(Internet.PUBLIC, reputation, null);
         roles.update(() -> relays);
         return roles;
     }

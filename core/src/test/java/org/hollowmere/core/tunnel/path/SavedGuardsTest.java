@@ -28,8 +28,8 @@ class SavedGuardsTest {
             .limit(100)
             .map(relay -> new RelayList.Entry(contactOf(relay), 8_000))
             .toList();
-    private final PathSelector selector =
-            new PathSelector(owner.env.random(), Internet.PUBLIC, () -> relays, new Reputation(owner.env.timers()));
+    private final PathSelector selector = new PathSelector(
+            owner.env.random(), Internet.PUBLIC, () -> relays, new Reputation(owner.env.timers()), PathPolicy.LISTED);
 
     @Test
     void restartsDoNotRenewTheEarlyExchanges() {

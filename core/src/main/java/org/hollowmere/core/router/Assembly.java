@@ -1,0 +1,22 @@
+package org.hollowmere.core.router;
+
+import java.util.Set;
+import org.hollowmere.core.backup.PeerBackups;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.netdb.NetDb;
+import org.hollowmere.core.tunnel.client.CircuitManager;
+import org.jspecify.annotations.Nullable;
+
+/** The layers that differ between a relay and a client. Who may see a router's address is decided here. */
+sealed interface Assembly permits RelayAssembly, ClientAssembly {
+    NetDb netDb();
+
+    CircuitManager circuits();
+
+    /** Null in a visitor's router, so that as few relays as possible learn its address. */
+    @Nullable
+    PeerBackups backups();
+
+    /** The contact cards that have seen an unlisted router's address. The set may grow. */
+    Set<Contact> cardsToAvoid();
+}

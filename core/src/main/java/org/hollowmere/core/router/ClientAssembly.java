@@ -1,0 +1,121 @@
+package org.hollowmere.core.router;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.hollowmere.core.backup.PeerBackups;
+import org.hollowmere.core.link.Contact;
+import org.hollowmere.core.netdb.NetDb;
+import org.hollowmere.core.netdb.membership.Proxies;
+import org.hollowmere.core.netdb.record.FloodfillPolicy;
+import org.hollowmere.core.router.RouterProfile.Unlisted;
+import org.hollowmere.core.tunnel.client.CircuitManager;
+import org.hollowmere.core.tunnel.path.PathPolicy;
+import org.hollowmere.core.tunnel.path.PathPolicy.GuardRule;
+import org.hollowmere.core.wire.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** An unlisted router. It asks through proxies, and keeps whoever has seen its address from its tunnels' far ends. */
+final class ClientAssembly implements Assembly {
+    private final Unlisted profile;
+    private final Proxies proxies;
+    private final NetDb netDb;
+    private final CircuitManager circuits;
+    private final @Nullable PeerBackups backups;
+
+    ClientAssembly(LowerLayers lower, Unlisted profile, Witnesses witnesses) {
+        this.profile = profile;
+        int savedGuards = lower.saved().guards().sample().size();
+        proxies = new Proxies(
+                lower.env(),
+                lower.internet(),
+                new OwnPaths(),
+                lower.bootstrap(),
+                lower.saved().peers(),
+                savedGuards);
+        if (profile.isVisitor()) proxies.drawCardsForOneVisit();
+        netDb = lower.newNetDb(FloodfillPolicy.NEVER, proxies, this::peerLists);
+        var errand = profile == Unlisted.ERRAND
+                ? new PathPolicy.Errand(() -> withProxies(witnesses), lower.introducers())
+                : null;
+        var exposure = new PathPolicy.Exposure(proxies.exposedTo(), this::backupHolders, errand);
+        circuits = lower.newCircuits(netDb, guardRule(profile, savedGuards), exposure);
+        backups = profile.isVisitor()
+                ? null
+                : lower.newBackups(new BackupView(lower.internet(), netDb, circuits, proxies));
+        if (backups != null) lower.start(backups);
+    }
+
+    @Override
+    public NetDb netDb() {
+        return netDb;
+    }
+
+    @Override
+    public CircuitManager circuits() {
+        return circuits;
+    }
+
+    @Override
+    public @Nullable PeerBackups backups() {
+        return backups;
+    }
+
+    @Override
+    public Set<Contact> cardsToAvoid() {
+        return proxies.exposedTo();
+    }
+
+    private static GuardRule guardRule(Unlisted profile, int savedGuards) {
+        if (!profile.isVisitor()) return GuardRule.RENEWABLE;
+        // A source draws anew at each start. A desk does not, so its reserves are two more draws in all.
+        return savedGuards > 0 ? GuardRule.FIRST_AND_RESERVES : GuardRule.FIRST_ONLY;
+    }
+
+    /** A proxy that has not been dialled yet may be at any moment. */
+    private List<Endpoint> withProxies(Witnesses witnesses) {
+        return Stream.concat(witnesses.all().stream(), proxies.all().map(Contact::endpoint))
+                .toList();
+    }
+
+    private List<Contact> backupHolders() {
+        return backups == null ? List.of() : backups.holders();
+    }
+
+    private Optional<byte[]> peerLists() {
+        return backups == null ? Optional.empty() : backups.answerThroughProxy();
+    }
+
+    private final class OwnPaths implements Proxies.Paths {
+        @Override
+        public List<Contact> guardsInUse() {
+            return circuits.firstGuards();
+        }
+
+        @Override
+        public boolean mayBeFarEnd(Contact relay) {
+            return circuits.mayBeFarEnd(relay);
+        }
+
+        @Override
+        public boolean mayBeAnyonesFarEnd(Contact relay) {
+            return circuits.mayBeAnyonesFarEnd(relay);
+        }
+
+        @Override
+        public boolean isErrand() {
+            return profile == Unlisted.ERRAND;
+        }
+
+        @Override
+        public List<Contact> holders() {
+            return backupHolders();
+        }
+
+        @Override
+        public boolean wasFarEnd(Contact relay) {
+            return circuits.wasFarEnd(relay);
+        }
+    }
+}
