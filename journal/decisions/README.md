@@ -55,6 +55,7 @@ Written by `scripts/journal-index`.
 - [The first paths of a new network](provisional-paths.md)
 - [Quiet links, quick acks and a smaller heap](quiet-links-and-quick-acks.md)
 - [Rebuild storms](rebuild-storms.md)
+- [A relay and a client are assembled apart](relay-and-client.md)
 - [Roles: one rule for small networks](relay-roles.md)
 - [Promise 4 by addition](restart-budget.md)
 - [A router's CPU and memory, with the options that ship](router-cpu-and-memory.md)
