@@ -105,6 +105,15 @@ public final class Client implements Closeable {
         return request("ack", "stream", stream, "seq", seq);
     }
 
+    /**
+     * What a stream's receipts stand for: {@code acknowledged} by the application, {@code stored} on two of a mailbox's
+     * hosts, or {@code held} on its one disk. Null before its first {@link Event.Delivered} has been taken, and after its
+     * {@link Event.Closed}.
+     */
+    public @Nullable String deliveredAs(String stream) {
+        return inbox.deliveredAs(stream);
+    }
+
     public CompletableFuture<Fields> closeStream(String stream) {
         return request("close", "stream", stream);
     }
@@ -226,8 +235,9 @@ public final class Client implements Closeable {
         if ("stopped".equals(line.all().get("event"))) throw new MailboxStopped(line.text("error"), line.text("hint"));
         Event event = line.all().containsKey("event") ? Event.of(line) : null;
         long deadline = line.all().get("deadline") instanceof Long given ? given : Long.MAX_VALUE;
+        String as = line.all().get("as") instanceof String given ? given : "acknowledged";
         try {
-            if (event != null) inbox.add(event, deadline);
+            if (event != null) inbox.add(event, deadline, as);
         } catch (InterruptedException _) {
             throw new InterruptedIOException();
         }

@@ -8,7 +8,7 @@ public sealed interface Event {
     /** {@code again} warns that a mailbox may have shown it before. Its sender waits for {@link Client#ack}. */
     record Message(String stream, String from, long seq, byte[] data, boolean again) implements Event {}
 
-    /** The far application has the message, or its mailbox has it on disk. */
+    /** The far application has the message, or its mailbox has it on disk. {@link Client#deliveredAs} says which. */
     record Delivered(String stream, long seq) implements Event {}
 
     /** {@code outcome} is {@code not_delivered} only when that is certain, and otherwise {@code unknown}. */

@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class IncomingLines {
     private static final long MAX_UNREAD_BYTES = 8 << 20;
 
-    private record Unread(Event event, long deadline) {}
+    private record Unread(Event event, long deadline, String as) {}
 
     private final Map<Long, CompletableFuture<Fields>> replies = new HashMap<>();
     private final Queue<Unread> events = new ArrayDeque<>();
     /** For each open stream that has one, the number of the first message that was too late to hand over. */
     private final Map<String, Long> droppedFrom = new HashMap<>();
+    /** For each open stream that has had a receipt, what its receipts stand for. */
+    private final Map<String, String> deliveredAs = new HashMap<>();
 
     private long unreadBytes;
     private long nextId;
@@ -40,8 +42,8 @@ final class IncomingLines {
     }
 
     /** Blocks the reading thread while too many events are unread, unless an awaited reply could be behind them. */
-    synchronized void add(Event event, long deadline) throws InterruptedException {
-        events.add(new Unread(event, deadline));
+    synchronized void add(Event event, long deadline, String as) throws InterruptedException {
+        events.add(new Unread(event, deadline, as));
         unreadBytes += size(event);
         notifyAll();
         while (unreadBytes > MAX_UNREAD_BYTES && replies.isEmpty() && end == null) wait();
@@ -73,6 +75,10 @@ final class IncomingLines {
         return droppedFrom.containsKey(stream) && seq >= droppedFrom.get(stream);
     }
 
+    synchronized @Nullable String deliveredAs(String stream) {
+        return deliveredAs.get(stream);
+    }
+
     void end(IOException cause) {
         List<CompletableFuture<Fields>> unanswered;
         synchronized (this) {
@@ -89,7 +95,11 @@ final class IncomingLines {
      * so ends the stream.
      */
     private boolean admit(Unread unread) {
-        if (unread.event instanceof Event.Closed closed) droppedFrom.remove(closed.stream());
+        if (unread.event instanceof Event.Delivered delivered) deliveredAs.put(delivered.stream(), unread.as);
+        if (unread.event instanceof Event.Closed closed) {
+            droppedFrom.remove(closed.stream());
+            deliveredAs.remove(closed.stream());
+        }
         if (!(unread.event instanceof Event.Message message)) return true;
         if (System.currentTimeMillis() >= unread.deadline) droppedFrom.putIfAbsent(message.stream(), message.seq());
         return !droppedFrom.containsKey(message.stream());

@@ -13,19 +13,28 @@ import org.hollowmere.core.wire.WireWriter;
  * @param full whether a fragment was refused for lack of memory
  * @param bitmap a multiple of four bytes; bit i stands for the counter {@code top - 1 - i}
  */
-record Ack(int top, int latest, int delayMillis, long receipts, boolean full, byte[] bitmap) {
+record Ack(int top, int latest, int delayMillis, long receipts, Receipt kind, boolean full, byte[] bitmap) {
     static final int WORD = 4;
     static final int SHORTEST = 15 + WORD;
     static final int MAX_DELAY = 0xffff;
 
+    Ack(int top, int latest, int delayMillis, long receipts, boolean full, byte[] bitmap) {
+        this(top, latest, delayMillis, receipts, Receipt.ACKNOWLEDGED, full, bitmap);
+    }
+
     static Ack read(WireReader in) throws Malformed {
         long top = in.u32();
         if (top > Integer.MAX_VALUE) throw new Malformed("no such counter");
-        return new Ack((int) top, (int) top - in.u16(), in.u16(), in.u32(), in.flag(), in.bytes(WORD * in.u8()));
+        int latest = (int) top - in.u16();
+        int delay = in.u16();
+        long receipts = in.u32();
+        int flags = in.u8();
+        boolean full = Receipt.beside(flags, 2) == 1;
+        return new Ack((int) top, latest, delay, receipts, Receipt.in(flags), full, in.bytes(WORD * in.u8()));
     }
 
     void write(WireWriter out) {
-        out.u32(top).u16(top - latest).u16(delayMillis).u32(receipts).flag(full);
+        out.u32(top).u16(top - latest).u16(delayMillis).u32(receipts).u8(kind.with(full ? 1 : 0));
         out.u8(bitmap.length / WORD).bytes(bitmap);
     }
 

@@ -50,7 +50,17 @@ record Cloves(
     /**
      * Ends the stream. Its sender has given {@code handedOver} messages to its application, and will give it no more.
      */
-    record End(Reason reason, long receipts, long handedOver) {}
+    record End(Reason reason, long receipts, Receipt kind, long handedOver) {
+        End(Reason reason, long receipts, long handedOver) {
+            this(reason, receipts, Receipt.ACKNOWLEDGED, handedOver);
+        }
+
+        static End read(WireReader in) throws Malformed {
+            int first = in.u8();
+            Reason reason = Reason.values()[Receipt.beside(first, Reason.values().length)];
+            return new End(reason, in.u32(), Receipt.in(first), in.u32());
+        }
+    }
 
     Cloves(
             @Nullable Ack ack,
@@ -77,7 +87,7 @@ record Cloves(
                 case LEASES -> leases = readLeases(in);
                 case KNOWN_LEASES -> known = readKnown(in);
                 case FRAGMENT -> fragments.add(Fragment.read(in));
-                case END -> end = new End(in.oneOf(Reason.values()), in.u32(), in.u32());
+                case END -> end = End.read(in);
                 case NOTICE -> renewal = new Renewal.Notice(in.i64(), in.u8());
                 case STAMP -> renewal = new Renewal.Stamp(in.i64());
                 default -> throw new Malformed("unknown clove");
@@ -95,7 +105,11 @@ record Cloves(
         if (!known.isEmpty()) out.u8(KNOWN_LEASES).u8(known.size());
         for (int id : known) out.u32(Integer.toUnsignedLong(id));
         for (Fragment fragment : fragments) fragment.write(out.u8(FRAGMENT));
-        if (end != null) out.u8(END).u8(end.reason.ordinal()).u32(end.receipts).u32(end.handedOver);
+        if (end != null)
+            out.u8(END)
+                    .u8(end.kind.with(end.reason.ordinal()))
+                    .u32(end.receipts)
+                    .u32(end.handedOver);
         if (renewal instanceof Renewal.Notice(long nonce, int effort))
             out.u8(NOTICE).i64(nonce).u8(effort);
         if (renewal instanceof Renewal.Stamp(long stamp)) out.u8(STAMP).i64(stamp);

@@ -80,7 +80,14 @@ final class PendingAcks {
             if (received.has(top - 1 - bit)) bitmap[bit / 8] |= (byte) (1 << (bit % 8));
         }
         int delay = (int) Math.min(now - latestAt, Ack.MAX_DELAY);
-        return new Ack(top, received.has(latest) ? latest : top, delay, receiveBuffer.receipts(), full, bitmap);
+        return new Ack(
+                top,
+                received.has(latest) ? latest : top,
+                delay,
+                receiveBuffer.receipts(),
+                receiveBuffer.receiptKind(),
+                full,
+                bitmap);
     }
 
     void onSent(long now) {

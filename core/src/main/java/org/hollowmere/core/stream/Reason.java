@@ -12,7 +12,9 @@ public enum Reason {
     TIMEOUT,
     PEER_RESTARTED,
     PEER_FULL,
-    STREAM_CLOSED;
+    STREAM_CLOSED,
+    /** The peer is a mailbox whose router is up, but cannot reach the place where its mail is kept. */
+    MAILBOX_UNAVAILABLE;
 
     public String code() {
         return name().toLowerCase(Locale.ROOT);

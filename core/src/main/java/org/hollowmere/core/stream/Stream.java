@@ -33,6 +33,16 @@ public interface Stream {
     /** Reports that the application has every message up to and including {@code seq}. Only this produces a receipt. */
     void ack(long seq);
 
+    /** For a mailbox, which gives all the receipts of a stream as one kind. */
+    default void ack(long seq, Receipt kind) {
+        ack(seq);
+    }
+
+    /** What the peer's receipts stand for. It is known from the first {@link StreamListener#onDelivered}. */
+    default Receipt deliveredAs() {
+        return Receipt.ACKNOWLEDGED;
+    }
+
     /** Accepts no more messages, and ends the stream in both directions once each accepted one has an outcome. */
     void close();
 

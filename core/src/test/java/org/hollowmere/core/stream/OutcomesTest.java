@@ -7,6 +7,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.DeliveryLedger.Letter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which outcome each situation gives. The {@link DeliveryLedger} and the {@link StreamApp} check the promise all along. */
@@ -23,6 +24,22 @@ class OutcomesTest {
         Letter back = bob.app().send(bob.app().accepted.getFirst(), size);
         world.run(20_000);
         assertThat(there.delivered && back.delivered).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STORED, false", "HELD, false", "ACKNOWLEDGED, false", "STORED, true", "HELD, true"})
+    void aReceiptSaysWhatItStandsForAlsoInTheEndOfAStream(Receipt kind, boolean endsAtOnce) {
+        bob.ackMillis = -1;
+        Letter letter = sendAndRun(100, 5_000);
+        Stream accepted = bob.app().accepted.getFirst();
+
+        bob.app().acknowledge(accepted, 0, kind);
+        if (endsAtOnce) accepted.abort(Reason.MAILBOX_UNAVAILABLE);
+        world.run(5_000);
+
+        assertThat(letter.delivered).isTrue();
+        assertThat(stream.deliveredAs()).isEqualTo(kind);
+        if (endsAtOnce) assertThat(alice.app().closedFor(stream)).isEqualTo(Reason.MAILBOX_UNAVAILABLE);
     }
 
     @Test

@@ -125,9 +125,13 @@ final class StreamApp implements StreamListener {
     }
 
     void acknowledge(Stream stream, long seq) {
+        acknowledge(stream, seq, Receipt.ACKNOWLEDGED);
+    }
+
+    void acknowledge(Stream stream, long seq, Receipt kind) {
         ArrayDeque<Letter> waiting = state(stream).unacknowledged;
         while (!waiting.isEmpty() && waiting.element().seq <= seq) waiting.remove().acknowledged = true;
-        stream.ack(seq);
+        stream.ack(seq, kind);
     }
 
     @Override

@@ -47,6 +47,8 @@ public final class ErrorHints {
             case TIMEOUT -> "The peer did not answer in time. Try again, on a new stream.";
             case PEER_RESTARTED -> "The peer has restarted. Try again, on a new stream.";
             case PEER_FULL -> "The peer is overloaded, or its mailbox is full. Try again later, on a new stream.";
+            case MAILBOX_UNAVAILABLE ->
+                "The mailbox's router is up, but cannot store mail now: fewer than two of its hosts answer, or it is still starting. Try again later, on a new stream.";
             case STREAM_CLOSED -> "That stream has ended. Open another, with a new label.";
         };
     }

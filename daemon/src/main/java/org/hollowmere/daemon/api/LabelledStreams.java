@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
@@ -24,6 +25,9 @@ final class LabelledStreams {
     static final int REMEMBERED_LABELS = 32_768;
     /** How long one stalled stream may keep the connection's other requests from being read. */
     private static final long LONGEST_BLOCKAGE_MILLIS = 10_000;
+    /** The reasons for a stream's end that a send which was still waiting is given too. */
+    private static final Set<Reason> WORTH_TELLING =
+            Set.of(Reason.NO_CAPACITY, Reason.PEER_FULL, Reason.MAILBOX_UNAVAILABLE);
 
     private final Reactor loop;
     private final OutputQueue outputQueue;
@@ -102,7 +106,14 @@ final class LabelledStreams {
         LabelledStream it = of(stream);
         if (it == null) return;
         it.onOutcome(seq);
-        outputQueue.event("delivered", "stream", it.label(), "seq", seq);
+        outputQueue.event(
+                "delivered",
+                "stream",
+                it.label(),
+                "seq",
+                seq,
+                "as",
+                stream.deliveredAs().code());
     }
 
     void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
@@ -123,7 +134,7 @@ final class LabelledStreams {
         if (it == null) return;
         byLabel.remove(it.label().toString());
         retire(it.label());
-        it.refuseMore(reason == Reason.NO_CAPACITY || reason == Reason.PEER_FULL ? reason : Reason.STREAM_CLOSED);
+        it.refuseMore(WORTH_TELLING.contains(reason) ? reason : Reason.STREAM_CLOSED);
         outputQueue.event("closed", "stream", it.label(), "reason", reason.code());
     }
 

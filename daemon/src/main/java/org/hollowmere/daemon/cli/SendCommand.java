@@ -75,9 +75,28 @@ final class SendCommand extends ClientCommand {
             throw outcomeUnknown();
         }
         long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
+        String as = String.valueOf(router.deliveredAs(STREAM));
+        String where = switch (as) {
+            case "stored" -> " It waits in their mailbox, on two hosts.";
+            case "held" -> " It waits in their mailbox, on one disk.";
+            default -> "";
+        };
         output.show(
-                Json.object("ok", true, "event", "delivered", "seq", seq, "bytes", message.length, "wait_ms", millis),
-                "Delivered: they have all %d bytes. The receipt took %d ms.".formatted(message.length, millis));
+                Json.object(
+                        "ok",
+                        true,
+                        "event",
+                        "delivered",
+                        "as",
+                        as,
+                        "seq",
+                        seq,
+                        "bytes",
+                        message.length,
+                        "wait_ms",
+                        millis),
+                "Delivered: they have all %d bytes. The receipt took %d ms.%s"
+                        .formatted(message.length, millis, where));
     }
 
     private void awaitReceipt(Client router) throws IOException, Problem {

@@ -32,7 +32,7 @@ final class SamError extends Exception {
     /** Clients blame the peer for CANT_REACH_PEER and TIMEOUT, so this router's own troubles are I2P_ERROR. */
     static SamError of(Reason reason) {
         Result result = switch (reason) {
-            case NOT_FOUND, PEER_RESTARTED, PEER_FULL, STREAM_CLOSED -> Result.CANT_REACH_PEER;
+            case NOT_FOUND, PEER_RESTARTED, PEER_FULL, STREAM_CLOSED, MAILBOX_UNAVAILABLE -> Result.CANT_REACH_PEER;
             case TIMEOUT -> Result.TIMEOUT;
             case BAD_ADDRESS -> Result.INVALID_KEY;
             case NOT_READY, NO_CAPACITY, TOO_LARGE -> Result.I2P_ERROR;

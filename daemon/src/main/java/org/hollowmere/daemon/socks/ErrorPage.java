@@ -38,7 +38,7 @@ final class ErrorPage {
             case PEER_RESTARTED -> "The site has just restarted. Try again.";
             case NOT_READY ->
                 "Your router has not joined the network yet, or is stopping. <code>hollowmere status</code> says why.";
-            case STREAM_CLOSED, PEER_FULL ->
+            case STREAM_CLOSED, PEER_FULL, MAILBOX_UNAVAILABLE ->
                 "The address is online, but it is not a web site, or its web server is not answering.";
             case TIMEOUT -> "Nothing answered within a minute. Try again.";
             case NO_CAPACITY, TOO_LARGE ->

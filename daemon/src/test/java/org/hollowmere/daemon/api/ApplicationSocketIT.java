@@ -54,6 +54,7 @@ class ApplicationSocketIT {
             assertThatThrownBy(() -> Client.await(desk.ack(tip.stream(), 1))).hasMessageStartingWith("bad_request");
             Client.await(desk.ack(tip.stream(), 0));
             assertThat(source.next()).isEqualTo(new Event.Delivered("tip", 0));
+            assertThat(source.deliveredAs("tip")).isEqualTo("acknowledged");
 
             assertThat(Client.await(desk.answer(tip.stream(), new byte[0]))).isZero();
             assertThat(Events.next(source, Event.Message.class).stream()).isEqualTo("tip");

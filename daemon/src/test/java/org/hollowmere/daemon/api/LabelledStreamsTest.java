@@ -17,6 +17,7 @@ import org.hollowmere.core.router.Destination;
 import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Receipt;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
 import org.hollowmere.daemon.bytes.TestReactor;
@@ -139,6 +140,7 @@ class LabelledStreamsTest {
                 (_, method, _) -> switch (method.getName()) {
                     case "hashCode" -> (Object) 0;
                     case "send" -> (Object) sent.getAndIncrement();
+                    case "deliveredAs" -> Receipt.ACKNOWLEDGED;
                     default -> (Object) true;
                 });
     }

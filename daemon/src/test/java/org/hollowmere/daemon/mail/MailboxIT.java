@@ -42,6 +42,7 @@ class MailboxIT {
                 Client.await(source.send("s", address, Probe.make(key.charAt(0), 50), key));
             }
             for (int seq = 0; seq < 4; seq++) assertThat(source.next()).isEqualTo(new Event.Delivered("s", seq));
+            assertThat(source.deliveredAs("s")).isEqualTo("held");
 
             String stream;
             try (Client reader = NETWORK.connect(10)) {

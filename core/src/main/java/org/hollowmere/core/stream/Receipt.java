@@ -1,0 +1,37 @@
+package org.hollowmere.core.stream;
+
+import java.util.Locale;
+import org.hollowmere.core.wire.Malformed;
+
+/** What a stream's receipts stand for, by the receiver's word. The codes are part of the application interface. */
+public enum Receipt {
+    /** The application has the message. */
+    ACKNOWLEDGED,
+    /** Two of a mailbox's hosts have synced it. */
+    STORED,
+    /** A mailbox has synced it to its one disk. */
+    HELD;
+
+    /** On the wire it takes the top two bits of another field's byte. */
+    private static final int SHIFT = 6;
+
+    static Receipt in(int shared) throws Malformed {
+        if (shared >> SHIFT >= values().length) throw new Malformed("unknown kind of receipt");
+        return values()[shared >> SHIFT];
+    }
+
+    /** The other field, which must be below {@code limit}. */
+    static int beside(int shared, int limit) throws Malformed {
+        int other = shared & ((1 << SHIFT) - 1);
+        if (other >= limit) throw new Malformed("unknown value");
+        return other;
+    }
+
+    int with(int other) {
+        return ordinal() << SHIFT | other;
+    }
+
+    public String code() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}
