@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A destination that stays up without an application, and keeps messages on disk until one acknowledges them. */
 public final class Mailbox implements Destination.Listener {
     /** What must be loaded from disk before a mailbox can go online. */
-    record Contents(String name, Seed keys, MailStore store, long newestId) {}
+    record Contents(String name, Seed keys, MailStore store, long newestId, boolean isNew) {}
 
     /** A reader's requests wait for the stored labels, and each must be answered within 55 s. */
     private static final long LONGEST_RETRYING_MILLIS = 40_000;

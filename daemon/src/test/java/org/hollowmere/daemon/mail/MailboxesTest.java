@@ -86,6 +86,27 @@ class MailboxesTest {
         }
     }
 
+    /** It would take a working mailbox's place at the next start. */
+    @Test
+    void aMailboxThatIsRefusedForLackOfTunnelsLeavesNothing() throws Exception {
+        var others = new ArrayList<Wire>();
+        try (var owner = new Wire(daemon.directory().root())) {
+            for (int i = 0; i < 64; i++) {
+                others.add(new Wire(daemon.directory().root()));
+                others.getLast()
+                        .say("{'id':0,'op':'open','publish':false}", "{'id':1,'op':'status'}")
+                        .readLine();
+            }
+
+            assertThat(owner.say(OPEN).readLine()).containsEntry("error", "no_capacity");
+
+            assertThat(daemon.directory().mailboxNames()).isEmpty();
+            assertThat(daemon.directory().mailboxesWithoutTheirFile()).isEmpty();
+        } finally {
+            for (Wire other : others) other.close();
+        }
+    }
+
     @Test
     void onlyOneRequestToDeleteAMailboxWaitsForTheDisk() throws Exception {
         openNow();
