@@ -11,6 +11,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.admin.JournalistNames;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterHistory;
 import org.hollowmere.newsroom.admin.Waiver;
@@ -33,6 +34,39 @@ class AdministrationTest {
     private static final int TODAY = 20_000;
     private static final Journalist ADA = journalist("Ada");
     private static final Journalist BEN = journalist("Ben");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Zoë O'Berg ",
+                " Zoë  O'Berg",
+                "Zoe\u0308 O'Berg",
+                "Zoë\u00A0O'Berg",
+                "Zoë O\u2019Berg",
+                "zoë o'berg",
+                "\uFF3Aoë O'Berg\uFE0F"
+            })
+    void namesThatLookAlikeAreOneName(String variant, @TempDir Path root) throws Exception {
+        String plain = "Zoë O'Berg";
+        Administration admin = Administration.create(root, "The Courier", 2, 30, TODAY);
+        for (List<String> names : List.of(List.of(plain, variant), List.of(variant, plain))) {
+            admin.addJournalist(journalist(names.getFirst()));
+            assertThatThrownBy(() -> admin.addJournalist(journalist(names.getLast())))
+                    .hasMessageContaining("in the roster already");
+            admin.removeJournalist("\uFEFF" + names.getLast() + "\r\n");
+            assertThat(admin.roster().terms().journalists()).isEmpty();
+        }
+    }
+
+    @Test
+    void namesakesAreShownApartAndRemovedOneByOne(@TempDir Path root) throws Exception {
+        List<Journalist> both = List.of(ADA, journalist("Ada "));
+        Administration admin = upgraded(root, List.of(both));
+        assertThatThrownBy(() -> admin.removeJournalist("Ada")).hasMessageContaining("More than one");
+
+        admin.removeJournalist(JournalistNames.of(both.getLast(), both));
+        assertThat(admin.roster().terms().journalists()).containsExactly(ADA);
+    }
 
     @Test
     void aRosterSignedByAComputerWhoseClockIsBehindIsNotPublished(@TempDir Path root) throws Exception {

@@ -9,6 +9,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Administration;
+import org.hollowmere.newsroom.admin.JournalistNames;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterHistory;
 import org.hollowmere.newsroom.admin.Waiver;
@@ -306,7 +307,8 @@ final class NewsroomCommand {
                 terms.retentionDays());
         for (int number : admin.hosts().keySet())
             System.out.printf("  host %-7d %s%n", number, admin.describeHost(number));
-        for (Journalist journalist : terms.journalists()) System.out.println("  journalist   " + journalist.name());
+        for (Journalist journalist : terms.journalists())
+            System.out.println("  journalist   " + JournalistNames.of(journalist, terms.journalists()));
         admin.hosts().forEach((number, host) -> {
             if (!terms.doubtedHosts().contains(host)) return;
             System.out.println("\nAnother copy of the folder may have removed host " + number

@@ -24,6 +24,7 @@ import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.Names;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.platform.Platform;
@@ -97,7 +98,7 @@ public final class Administration {
                 today + DEFAULT_ROSTER_DAYS,
                 retentionDays,
                 Roster.FormerRetention.NONE,
-                name,
+                Names.tidy(name),
                 addresses,
                 List.of(),
                 Changes.noneSince(1));
@@ -260,20 +261,17 @@ public final class Administration {
 
     public void addJournalist(Journalist journalist) throws Problem {
         var journalists = new ArrayList<>(roster().terms().journalists());
-        if (journalists.stream().anyMatch(other -> other.name().equals(journalist.name()))) {
+        if (!JournalistNames.namesakes(journalists, journalist.name()).isEmpty()) {
             throw new Problem(
                     journalist.name() + " is in the roster already.", "To replace their key, remove them first.");
         }
-        journalists.add(journalist);
+        journalists.add(new Journalist(journalist.id(), Names.tidy(journalist.name())));
         save(next(roster().terms().hosts(), journalists));
     }
 
     public void removeJournalist(String name) throws Problem {
-        var journalists = new ArrayList<>(roster().terms().journalists());
-        if (!journalists.removeIf(journalist -> journalist.name().equals(name))) {
-            throw new Problem("Nobody is called " + name + ".", "`hollowmere newsroom show` lists the journalists.");
-        }
-        save(next(roster().terms().hosts(), journalists));
+        List<Journalist> journalists = roster().terms().journalists();
+        save(next(roster().terms().hosts(), without(journalists, List.of(JournalistNames.find(journalists, name)))));
     }
 
     public void renew(int days, int retentionDays) throws Problem {

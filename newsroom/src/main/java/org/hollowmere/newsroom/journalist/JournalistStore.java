@@ -13,6 +13,7 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.Names;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.platform.Platform;
@@ -63,8 +64,8 @@ public final class JournalistStore implements AutoCloseable {
             throws Problem {
         try (Closeable _ = lock(folder)) {
             checkVacant(folder);
-            var profile =
-                    new Profile(Seed.generate(Platform.current().random()), Encoding.name(name), invitation, joining);
+            var profile = new Profile(
+                    Seed.generate(Platform.current().random()), Encoding.name(Names.tidy(name)), invitation, joining);
             Path draft = folder.resolve(VAULT + ".new");
             try (Vault vault = Vault.create(draft, passphrase)) {
                 vault.put(Vault.Kind.PROFILE, null, profile::write);
@@ -147,8 +148,7 @@ public final class JournalistStore implements AutoCloseable {
     /** By its name, or by its id in hexadecimal. */
     public ThreadSummary thread(String name) throws Problem {
         return inbox.threads().stream()
-                .filter(thread ->
-                        thread.name().equals(name) || Encoding.hex(thread.id()).equals(name))
+                .filter(thread -> Names.areSame(thread.name(), name) || Names.areSame(Encoding.hex(thread.id()), name))
                 .findFirst()
                 .orElseThrow(() -> Text.problem("no_thread"));
     }
