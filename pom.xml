@@ -11,6 +11,7 @@
     <module>core</module>
     <module>client</module>
     <module>node</module>
+    <module>store</module>
     <module>newsroom</module>
     <module>daemon</module>
     <module>lab</module>
@@ -24,6 +25,8 @@
     <argLine>--enable-native-access=ALL-UNNAMED</argLine>
     <!-- Empty means the system's own. The profiles below name a bundled build where there is one. -->
     <libsodium></libsodium>
+    <!-- A module may name another's fixtures here, to compile them beside its own. -->
+    <borrowed.fixtures>src/testFixtures/java</borrowed.fixtures>
     <native>${maven.multiModuleProjectDirectory}/core/target/native</native>
   </properties>
 
@@ -190,6 +193,7 @@
                 <configuration>
                   <sources>
                     <source>src/testFixtures/java</source>
+                    <source>${borrowed.fixtures}</source>
                     <!-- Compiled into each module, so that one can be tested without building another. -->
                     <source>${maven.multiModuleProjectDirectory}/verify/fixtures/java</source>
                   </sources>

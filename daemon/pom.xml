@@ -9,6 +9,10 @@
   <artifactId>hollowmere-daemon</artifactId>
   <description>One router as one process, and the command line.</description>
 
+  <properties>
+    <borrowed.fixtures>../store/src/testFixtures/java</borrowed.fixtures>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.hollowmere</groupId>
@@ -23,6 +27,11 @@
     <dependency>
       <groupId>org.hollowmere</groupId>
       <artifactId>hollowmere-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hollowmere</groupId>
+      <artifactId>hollowmere-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

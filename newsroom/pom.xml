@@ -9,6 +9,10 @@
   <artifactId>hollowmere-newsroom</artifactId>
   <description>The newsroom: its hosts, and the programs of sources and journalists.</description>
 
+  <properties>
+    <borrowed.fixtures>../store/src/testFixtures/java</borrowed.fixtures>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.hollowmere</groupId>
@@ -18,6 +22,11 @@
     <dependency>
       <groupId>org.hollowmere</groupId>
       <artifactId>hollowmere-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hollowmere</groupId>
+      <artifactId>hollowmere-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -34,11 +43,6 @@
       <groupId>com.samskivert</groupId>
       <artifactId>jmustache</artifactId>
       <version>1.16</version>
-    </dependency>
-    <dependency>
-      <groupId>org.xerial</groupId>
-      <artifactId>sqlite-jdbc</artifactId>
-      <version>${sqlite.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -23,6 +23,7 @@ import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.rpc.HostClient;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.store.Polling;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

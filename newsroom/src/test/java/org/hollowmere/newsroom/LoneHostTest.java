@@ -15,6 +15,7 @@ import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.store.Polling;
 import org.hollowmere.testing.Disks;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

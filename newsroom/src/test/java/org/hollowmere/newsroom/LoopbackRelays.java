@@ -19,12 +19,12 @@ import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.tunnel.path.RelayRoles;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
-import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.node.Harness;
 import org.hollowmere.node.KeystreamRandom;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.UdpSocket;
+import org.hollowmere.store.platform.Futures;
 
 /** Real floodfills in this process. Each has an address of its own, since on one machine no call is refused. */
 final class LoopbackRelays implements AutoCloseable {

@@ -40,7 +40,7 @@ class PlatformRulesTest {
                 .accessTargetWhere(describe("bypasses the platform", PlatformRulesTest::bypassesThePlatform))
                 .check(new ClassFileImporter()
                         .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-                        .importPackages("org.hollowmere.newsroom"));
+                        .importPackages("org.hollowmere.store", "org.hollowmere.newsroom"));
     }
 
     private static boolean bypassesThePlatform(JavaAccess<?> access) {

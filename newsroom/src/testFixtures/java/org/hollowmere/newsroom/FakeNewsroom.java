@@ -23,7 +23,6 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.attachment.Attachment;
-import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Item;
@@ -44,6 +43,9 @@ import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.FakeTransports;
+import org.hollowmere.store.Polling;
+import org.hollowmere.store.platform.Days;
 
 /** A newsroom with real hosts and desks, on real disks and a {@link FakeTransports}. Hosts are numbered from 1. */
 final class FakeNewsroom implements AutoCloseable {

@@ -10,18 +10,18 @@ import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.admin.RosterHistory;
-import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
-import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.newsroom.rpc.Timeouts;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.rpc.Timeouts;
 
 /** A newsroom on a {@link Testnet}: hosts on its last two routers, an invitation, and one journalist's desk. */
 public record TestnetNewsroom(Testnet network) {

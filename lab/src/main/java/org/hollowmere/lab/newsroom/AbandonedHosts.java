@@ -8,10 +8,10 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.KeyDirectory;
-import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.rpc.RpcTransport;
-import org.hollowmere.newsroom.rpc.Timeouts;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.rpc.Timeouts;
 
 /**
  * Watches one run of {@code publish}, and marks the hosts whose mail its waiver gives up: with {@code --abandon}, only those

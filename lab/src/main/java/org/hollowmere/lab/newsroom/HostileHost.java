@@ -10,12 +10,12 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Receipt;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
-import org.hollowmere.newsroom.rpc.RpcTransport;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.rpc.RpcTransport;
 
 /** Stands in front of an honest host, with its key, and answers some of the requests with a lie. */
 final class HostileHost implements RpcTransport.Service {

@@ -25,8 +25,8 @@ import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.rpc.RpcTransport;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.rpc.RpcTransport;
 import org.jspecify.annotations.Nullable;
 
 /** Uses {@link Administration} as {@code hollowmere newsroom} does. They know the date, whatever their clock says. */

@@ -8,13 +8,13 @@ import java.util.List;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.format.SourceKeys;
-import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.platform.Futures;
 import org.jspecify.annotations.Nullable;
 
 /** Uses {@link SourceSession} as {@code hollowmere tip} does. */

@@ -13,8 +13,8 @@ import org.hollowmere.lab.history.Scratch;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimProcess;
 import org.hollowmere.newsroom.format.SourceKeys;
-import org.hollowmere.newsroom.platform.Futures;
-import org.hollowmere.newsroom.platform.Platform;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
 
 /** Sets a newsroom up, takes a {@link Story}'s steps, ends every fault, and checks that all is well again. */
 final class StoryRun {

@@ -10,7 +10,7 @@ import org.hollowmere.lab.newsroom.machine.Scheduler;
 import org.hollowmere.lab.newsroom.machine.SimMachine;
 import org.hollowmere.lab.newsroom.machine.SimNetwork;
 import org.hollowmere.lab.scenario.SeededRandom;
-import org.hollowmere.newsroom.format.Days;
+import org.hollowmere.store.platform.Days;
 
 /** The machines and people of one run. */
 final class World {

@@ -5,7 +5,7 @@ import java.util.Random;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.lab.hostile.Orders;
 import org.hollowmere.newsroom.format.HostKey;
-import org.hollowmere.newsroom.rpc.RpcTransport;
+import org.hollowmere.store.rpc.RpcTransport;
 
 /**
  * A real host that tells every caller the {@link HostileHost.Lie}s that its {@link Orders} name. {@code

@@ -20,19 +20,19 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Changes.Change;
 import org.hollowmere.newsroom.format.Changes.Kind;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Names;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.FileFormat;
 import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * The administrator's folder, which needs no network and should be kept away from one: the root key, the hosts' keys,

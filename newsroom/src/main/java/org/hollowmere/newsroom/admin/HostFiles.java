@@ -21,11 +21,11 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Changes.Kind;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * Every host that an administrator's folder knows, by its number. People know a machine by that number, so it must never

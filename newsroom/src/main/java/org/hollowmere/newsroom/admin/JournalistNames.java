@@ -1,10 +1,10 @@
 package org.hollowmere.newsroom.admin;
 
 import java.util.List;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Names;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.wire.Encoding;
 
 /** How the administrator is shown a journalist, and names them again. Two copies of the folder can hire namesakes. */
 public final class JournalistNames {

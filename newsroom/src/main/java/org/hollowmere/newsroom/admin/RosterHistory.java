@@ -18,12 +18,12 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Changes.Change;
 import org.hollowmere.newsroom.format.Changes.Kind;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.wire.Encoding;
 
 /** The file {@code roster}: the newest roster that a folder has signed, and then those that it replaced, and their permits. */
 public record RosterHistory(List<Roster> newestFirst, List<Permit> permits) {

@@ -7,11 +7,11 @@ import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SourceKeys;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.platform.Platform;
 
 /** A letter's files under one key, ready to be uploaded. Only their hashes are kept; each chunk is encrypted again to be sent. */
 public record EncryptedFiles(FilesLink link, Item item, JoinedFiles plaintext) {

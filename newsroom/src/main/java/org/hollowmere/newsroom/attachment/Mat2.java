@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.hollowmere.newsroom.attachment.Screening.Verdict;
-import org.hollowmere.newsroom.platform.Futures;
+import org.hollowmere.store.platform.Futures;
 
 /** Runs <a href="https://0xacab.org/jvoisin/mat2">mat2</a>, and keeps all that it writes in the file's folder. */
 final class Mat2 {

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.platform.Platform;
 
 /** Puts files in a person's own folder. What is there may be an only copy, so no byte of it is ever lost. */
 public final class SavedFiles {

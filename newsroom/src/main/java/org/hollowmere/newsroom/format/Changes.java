@@ -9,6 +9,7 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * The changes that led to a roster, and that no other roster may undo unawares. Two copies of the administrator's folder

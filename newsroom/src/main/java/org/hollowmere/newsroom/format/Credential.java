@@ -7,6 +7,7 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Suite;
 
 /** Lets a journalist list a host's letters. It is good only between the two addresses that it was made for. */
 public record Credential(JournalistId journalist, byte[] signature) {

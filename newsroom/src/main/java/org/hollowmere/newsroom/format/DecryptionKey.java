@@ -6,6 +6,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Suite;
 
 /** The secret half of an {@link EncryptionKey}. */
 public record DecryptionKey(Seed seed) {

@@ -7,6 +7,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Suite;
 
 /** An X25519 and an ML-KEM-768 public key. Whoever would read what is wrapped for it must break both. */
 public record EncryptionKey(byte[] agreement, byte[] kem) {

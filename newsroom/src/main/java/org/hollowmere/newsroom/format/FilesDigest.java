@@ -3,6 +3,7 @@ package org.hollowmere.newsroom.format;
 import java.io.IOException;
 import java.util.Arrays;
 import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.store.wire.Suite;
 
 /** A hash chain over the joined files, for as much as is read through it. They must be read in order, chunk by chunk. */
 public final class FilesDigest implements FilesKey.Plaintext {

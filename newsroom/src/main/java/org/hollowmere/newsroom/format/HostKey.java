@@ -6,6 +6,8 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
 
 /**
  * What the administrator gives a host. With it, a host whose disk is empty can find the others and catch up.
@@ -31,7 +33,7 @@ public record HostKey(Seed seed, Roster roster, byte[] sealedSignature) {
 
     public static HostKey parse(String text) throws Malformed {
         return Encoding.whole(Encoding.unarmour(PREFIX, text), in -> {
-            int version = Encoding.version(in, Encoding.VERSION, SEALED_VERSION);
+            int version = Encoding.version(in, NewsroomFormat.VERSION, SEALED_VERSION);
             var seed = new Seed(in.bytes(Seed.SIZE));
             if (version != SEALED_VERSION) return ofFirstHost(seed, Roster.read(in));
             Roster roster = unsigned(new NewsroomId(in.bytes(Id.SIZE)), Encoding.whole(in.blob(), Roster.Terms::read));
@@ -42,7 +44,7 @@ public record HostKey(Seed seed, Roster roster, byte[] sealedSignature) {
     public String revealText() {
         return Encoding.armour(PREFIX, Encoding.bytesOf(out -> {
             boolean sealed = sealedSignature.length > 0;
-            out.u8(sealed ? SEALED_VERSION : Encoding.VERSION).bytes(seed.reveal());
+            out.u8(sealed ? SEALED_VERSION : NewsroomFormat.VERSION).bytes(seed.reveal());
             if (sealed)
                 out.bytes(roster.newsroom().reveal())
                         .blob(roster.signed().toBytes())

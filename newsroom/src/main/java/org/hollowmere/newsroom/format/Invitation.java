@@ -5,6 +5,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * What a newsroom publishes. It is not signed: the root key in it is what everything else is checked against.

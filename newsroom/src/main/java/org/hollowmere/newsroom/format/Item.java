@@ -7,6 +7,8 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
 
 /** The one thing that hosts store. It is named by its hash, so nobody can alter it, and it cannot be stored twice. */
 public final class Item {
@@ -33,7 +35,7 @@ public final class Item {
         }
 
         static Header read(WireReader in) throws Malformed {
-            Encoding.version(in);
+            NewsroomFormat.version(in);
             var header = new Header(
                     in.oneOf(Kind.values()),
                     in.flag(),
@@ -58,7 +60,7 @@ public final class Item {
 
         byte[] toBytes() {
             return new WireWriter()
-                    .u8(Encoding.VERSION)
+                    .u8(NewsroomFormat.VERSION)
                     .u8(kind.ordinal())
                     .flag(provisional)
                     .bytes(box.reveal())

@@ -4,6 +4,7 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Encoding;
 
 /** A name in a roster. As text it is the card that a journalist gives to the newsroom's administrator. */
 public record Journalist(JournalistId id, String name) {
@@ -11,17 +12,17 @@ public record Journalist(JournalistId id, String name) {
 
     public static Journalist parse(String card) throws Malformed {
         return Encoding.whole(Encoding.unarmour(PREFIX, card), in -> {
-            Encoding.version(in);
+            NewsroomFormat.version(in);
             return read(in);
         });
     }
 
     public String card() {
-        return Encoding.armour(PREFIX, Encoding.bytesOf(out -> write(out.u8(Encoding.VERSION))));
+        return Encoding.armour(PREFIX, Encoding.bytesOf(out -> write(out.u8(NewsroomFormat.VERSION))));
     }
 
     static Journalist read(WireReader in) throws Malformed {
-        return new Journalist(new JournalistId(in.bytes(Id.SIZE)), Encoding.name(Encoding.text(in)));
+        return new Journalist(new JournalistId(in.bytes(Id.SIZE)), NewsroomFormat.name(Encoding.text(in)));
     }
 
     void write(WireWriter out) {

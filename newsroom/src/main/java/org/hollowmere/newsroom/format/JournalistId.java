@@ -2,6 +2,7 @@ package org.hollowmere.newsroom.format;
 
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Id;
+import org.hollowmere.store.wire.Suite;
 
 /** A journalist's public signing key. */
 public final class JournalistId extends Id {

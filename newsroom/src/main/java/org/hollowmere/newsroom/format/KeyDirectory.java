@@ -8,6 +8,8 @@ import java.util.Optional;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.wire.Encoding;
 
 /** A roster with its journalists' prekeys: all that is public about a newsroom. It can be taken from anyone. */
 public record KeyDirectory(Roster roster, List<WeeklyPrekey> prekeys) {

@@ -2,6 +2,7 @@ package org.hollowmere.newsroom.format;
 
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Id;
+import org.hollowmere.store.wire.Suite;
 
 /**
  * The label under which a source finds an {@link Item} again. It looks random to hosts. For letters and notes it is a

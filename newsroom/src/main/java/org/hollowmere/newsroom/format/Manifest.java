@@ -5,6 +5,7 @@ import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Suite;
 
 /**
  * The hashes of the encrypted chunks of a letter's files. With it anyone can check any chunk, whoever supplied it.

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Base32;
 import org.hollowmere.core.wire.Id;
+import org.hollowmere.store.wire.Suite;
 
 /** A newsroom's root public key. */
 public final class NewsroomId extends Id {

@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Argon2id;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.newsroom.platform.Platform;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.wire.Suite;
 
 /** All that a source keeps: nine words, which hold 90 random bits and a checksum of 9. */
 public final class Phrase {
@@ -85,7 +86,8 @@ public final class Phrase {
     public SourceKeys stretch(NewsroomId newsroom) {
         byte[] salt = Arrays.copyOf(Suite.hash("phrase salt", newsroom.reveal()), Argon2id.SALT);
         return new SourceKeys(
-                newsroom, new Seed(Platform.current().argon2id(Suite.STRETCH, Bytes.ascii(revealText()), salt)));
+                newsroom,
+                new Seed(Platform.current().argon2id(NewsroomFormat.STRETCH, Bytes.ascii(revealText()), salt)));
     }
 
     @Override

@@ -4,7 +4,8 @@ import java.util.Arrays;
 import org.hollowmere.core.crypto.Argon2id;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.platform.Platform;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.wire.Suite;
 
 /**
  * What space on a host costs. A proof is a nonce, and its <em>effort</em> is the number of tries that it takes on

@@ -3,6 +3,7 @@ package org.hollowmere.newsroom.format;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.store.wire.Suite;
 
 /** A host's signed word that it has all of an item on its disk, synced, and will keep it until it expires. */
 public record Receipt(byte[] signature) {

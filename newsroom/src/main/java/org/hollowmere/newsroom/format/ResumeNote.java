@@ -2,6 +2,8 @@ package org.hollowmere.newsroom.format;
 
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
 
 /**
  * Lets a source who keeps nothing but the phrase go on with an interrupted upload. It gives the files' key to whoever

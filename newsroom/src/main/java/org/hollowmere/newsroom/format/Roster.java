@@ -13,6 +13,8 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
 
 /**
  * Who a newsroom's hosts and journalists are, signed by its root key. The highest number wins.
@@ -61,7 +63,7 @@ public record Roster(NewsroomId newsroom, Terms signed, byte[] signature, List<R
                     Encoding.number(in),
                     in.u8(),
                     new FormerRetention(in.u8(), Encoding.number(in)),
-                    Encoding.name(Encoding.text(in)),
+                    NewsroomFormat.name(Encoding.text(in)),
                     readHosts(in),
                     Encoding.list(in, MAX_JOURNALISTS, Journalist::read),
                     in.remaining() == 0 ? Changes.noneSince(number) : Changes.read(in));

@@ -12,6 +12,8 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
 
 /**
  * Turns a {@link Letter} into an {@link Item} and back. The letter is signed, padded and encrypted once, under a

@@ -9,6 +9,7 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * A tip's causal history: the recent tips with files that its source knew to have arrived, the last that its program got

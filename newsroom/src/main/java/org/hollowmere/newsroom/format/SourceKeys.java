@@ -2,6 +2,7 @@ package org.hollowmere.newsroom.format;
 
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Suite;
 
 /** Everything that follows from a source's {@link Phrase} at one newsroom. */
 public record SourceKeys(NewsroomId newsroom, Seed secret) {

@@ -4,6 +4,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Id;
+import org.hollowmere.store.wire.Suite;
 
 /** The hash of a thread's {@link ThreadKeys}. Hosts never see it. */
 public final class ThreadId extends Id {

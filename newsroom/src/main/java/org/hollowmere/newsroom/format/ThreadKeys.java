@@ -7,6 +7,8 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
 
 /** What journalists need to know of a source: how to check their signature, where to reply, and under which key. */
 public record ThreadKeys(byte[] signingKey, Seed boxKey, EncryptionKey replyKey) {

@@ -5,6 +5,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Suite;
 
 /** Proof that an item's author or one of its readers has deleted it. It can be checked without the item. */
 public record Tombstone(Item.Header header, byte[] payloadDigest, Seed deleteToken) {

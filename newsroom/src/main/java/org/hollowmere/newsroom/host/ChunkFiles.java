@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Manifest;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.platform.Platform;
 
 /** The chunks of each item of files, in one file that is named by the item's id. */
 record ChunkFiles(Path folder) {

@@ -11,14 +11,14 @@ import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.Tombstone;
-import org.hollowmere.newsroom.platform.Signal;
 import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.newsroom.rpc.RpcTransport;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.platform.Signal;
+import org.hollowmere.store.rpc.RpcTransport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

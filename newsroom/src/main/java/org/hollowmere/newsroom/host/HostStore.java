@@ -20,7 +20,6 @@ import java.util.function.Supplier;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Handover;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
@@ -33,8 +32,9 @@ import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Response;
-import org.hollowmere.newsroom.sql.Database;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.wire.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.protocol.Deletion;
-import org.hollowmere.newsroom.sql.Database;
+import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * The tables of a host's database, and how their rows follow from what verifies itself: bodies and tombstones by their

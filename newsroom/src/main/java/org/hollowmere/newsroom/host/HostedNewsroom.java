@@ -7,14 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.HostKey;
-import org.hollowmere.newsroom.rpc.StreamNetwork;
-import org.hollowmere.newsroom.rpc.StreamServer;
-import org.hollowmere.newsroom.sql.Database;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
+import org.hollowmere.store.rpc.StreamNetwork;
+import org.hollowmere.store.rpc.StreamServer;
+import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.wire.Encoding;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link NewsroomHost} on a router, with its store in the router's data directory. */

@@ -11,8 +11,8 @@ import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Handover;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.protocol.Lineage;
+import org.hollowmere.store.platform.Platform;
 
 /** Extends one run's {@link Lineage} as it copies from its peers. Any thread may use it. */
 final class LineageKeeper {

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.platform.Today;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -7,11 +7,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.HostKey;
-import org.hollowmere.newsroom.format.Today;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Today;
 
 /**
  * A host that has started with no roster on its disk may have forgotten that a peer was removed, and that peer may never

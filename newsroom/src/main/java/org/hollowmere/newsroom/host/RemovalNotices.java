@@ -10,12 +10,12 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.platform.Platform;
-import org.hollowmere.newsroom.platform.Task;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.HostClient;
-import org.hollowmere.newsroom.rpc.RpcTransport;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Task;
+import org.hollowmere.store.rpc.RpcTransport;
 
 /**
  * Gives the roster to hosts that it has removed. They may know none of the hosts that remain, and would go on confirming

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.KeyDirectory;
@@ -24,8 +23,9 @@ import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Deletion;
-import org.hollowmere.newsroom.sql.Database;
 import org.hollowmere.node.sqlite.RowScanner;
+import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * Fills a new database with every body, tombstone and directory in a damaged file that still verifies. No index of that

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.ProofOfWork;
-import org.hollowmere.newsroom.platform.Platform;
-import org.hollowmere.newsroom.platform.Signal;
 import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.newsroom.protocol.Response;
-import org.hollowmere.newsroom.rpc.Timeouts;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Signal;
+import org.hollowmere.store.rpc.Timeouts;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -10,8 +10,6 @@ import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.flow.RateMeter;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.newsroom.format.Days;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
@@ -19,12 +17,14 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Receipt;
 import org.hollowmere.newsroom.format.Roster;
-import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * Decides what a host takes in, from strangers and from the other hosts, puts it in the {@link HostStore} and signs the
@@ -188,9 +188,9 @@ final class StoragePolicy {
         Tombstone tombstone = deletion.tombstone();
         ItemId id = tombstone.item(directory.roster().newsroom());
         HostStore.State held = store.state(id).orElse(null);
-        if (held == null ? today.hasExpired(tombstone.header()) : held.deleted()) return new Response.Done();
+        if (held == null ? today.hasExpired(tombstone.header().expires()) : held.deleted()) return new Response.Done();
         if (held == null) {
-            if (today.isInFuture(tombstone.header())) return new Response.Refused(Response.Refusal.WRONG_DATE);
+            if (today.isInFuture(tombstone.header().day())) return new Response.Refused(Response.Refusal.WRONG_DATE);
             int price = fromHost ? 1 : price(Item.Kind.LETTER);
             if (paid(id, deletion.proof(), ProofOfWork.EFFORT_PER_ITEM) < price) return new Response.Price(price);
         }
@@ -227,7 +227,7 @@ final class StoragePolicy {
     }
 
     private boolean hasGoodDate(Item.Header header, boolean fromHost, Today today) {
-        if (today.hasExpired(header) || today.isInFuture(header)) return false;
+        if (today.hasExpired(header.expires()) || today.isInFuture(header.day())) return false;
         // One clock that is ahead must not let in items that no reader will take for months.
         if (!fromHost && header.day() - 1 > today.earliest()) return false;
         return fromHost || header.expires() <= directory.roster().latestExpiryOfItem(header.day());

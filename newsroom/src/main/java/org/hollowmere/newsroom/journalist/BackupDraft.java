@@ -8,8 +8,8 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.hollowmere.core.wire.Bytes;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.platform.Platform;
 
 /**
  * The file in which a backup is written until it is whole. One that a kill left would keep threads that are deleted later,

@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.attachment.SavedFiles;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
@@ -24,6 +23,7 @@ import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.wire.Encoding;
 
 /** Writes a thread to a folder, in the clear: its text in one file, and its attachments beside it. */
 public final class Export {

@@ -21,7 +21,6 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
@@ -33,7 +32,8 @@ import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.Repeats.Copies;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
-import org.hollowmere.newsroom.sql.Database;
+import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.wire.Encoding;
 
 /** A journalist's threads, and which items have been dealt with. Only an index is in memory. */
 public final class Inbox {

@@ -10,22 +10,23 @@ import java.util.Set;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Names;
+import org.hollowmere.newsroom.format.NewsroomFormat;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.ThreadId;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.ClientRouter;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.WitnessStore;
-import org.hollowmere.newsroom.sql.Database;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.LockFile;
 import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.wire.Encoding;
 
 /** A journalist's folder, unlocked. It needs no network; {@link HostSync} connects it to the hosts. */
 public final class JournalistStore implements AutoCloseable {
@@ -65,7 +66,10 @@ public final class JournalistStore implements AutoCloseable {
         try (Closeable _ = lock(folder)) {
             checkVacant(folder);
             var profile = new Profile(
-                    Seed.generate(Platform.current().random()), Encoding.name(Names.tidy(name)), invitation, joining);
+                    Seed.generate(Platform.current().random()),
+                    NewsroomFormat.name(Names.tidy(name)),
+                    invitation,
+                    joining);
             Path draft = folder.resolve(VAULT + ".new");
             try (Vault vault = Vault.create(draft, passphrase)) {
                 vault.put(Vault.Kind.PROFILE, null, profile::write);
@@ -74,7 +78,7 @@ public final class JournalistStore implements AutoCloseable {
             publish(draft, folder);
             return profile.journalist();
         } catch (Malformed _) {
-            throw Text.problem("bad_name", Encoding.MAX_NAME_BYTES);
+            throw Text.problem("bad_name", NewsroomFormat.MAX_NAME_BYTES);
         } catch (IOException e) {
             throw diskProblem(folder, e);
         }

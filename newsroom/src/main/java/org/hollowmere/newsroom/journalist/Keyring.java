@@ -13,9 +13,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.format.Days;
 import org.hollowmere.newsroom.format.DecryptionKey;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.EncryptionKey;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.JournalistId;
@@ -23,9 +21,11 @@ import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
-import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
-import org.hollowmere.newsroom.platform.Platform;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * The secrets of a journalist's prekeys: made ahead, and erased by date. They come from a KDF chain with one step a week,

@@ -10,18 +10,18 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.Credential;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
-import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.rpc.LogFetcher;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.wire.Encoding;
 
 /** Takes letters from the hosts into an {@link Inbox}, for one check, and remembers how far each host's log was read. */
 final class LetterReader implements LogFetcher.Reader {
@@ -79,9 +79,9 @@ final class LetterReader implements LogFetcher.Reader {
 
     @Override
     public boolean accept(Item item) {
-        if (today.isInFuture(item.header())) return false;
+        if (today.isInFuture(item.header().day())) return false;
         // Once an item has expired we forget having seen it, so from then on it must not be taken.
-        if (today.hasExpired(item.header())) return true;
+        if (today.hasExpired(item.header().expires())) return true;
         // Both clocks have been past its expiry, and one has gone back.
         int expires = item.header().expires();
         if (expires <= today.latest() && inbox.mayHaveForgotten(expires)) return false;
@@ -150,7 +150,7 @@ final class LetterReader implements LogFetcher.Reader {
         return header.kind() == Item.Kind.LETTER
                 && !inbox.mayHaveForgotten(header.expires())
                 && header.day() >= roster.oldestStoredDay(today.network())
-                && !today.isInFuture(header);
+                && !today.isInFuture(header.day());
     }
 
     private void receive(Item item) throws IOException {

@@ -7,13 +7,13 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.Tombstone;
+import org.hollowmere.store.wire.Encoding;
 
 /** The replies and deletions that a desk goes on offering until the hosts have confirmed them. */
 final class Outbox {

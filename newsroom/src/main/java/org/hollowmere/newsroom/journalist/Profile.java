@@ -4,11 +4,11 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
+import org.hollowmere.store.wire.Encoding;
 
 /** Who a journalist is, at which newsroom, and how their router finds the network. */
 public record Profile(Seed key, String name, Invitation invitation, BootstrapOptions joining) {

@@ -7,12 +7,12 @@ import java.util.stream.Collectors;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * A letter as a journalist keeps it.

@@ -11,8 +11,6 @@ import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.attachment.JoinedFiles;
-import org.hollowmere.newsroom.format.Days;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.ThreadId;
@@ -25,6 +23,8 @@ import org.hollowmere.newsroom.web.Composer;
 import org.hollowmere.newsroom.web.FileRows;
 import org.hollowmere.newsroom.web.WebRequest;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.wire.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /** One thread: its letters and files, and the reply that is being written. */

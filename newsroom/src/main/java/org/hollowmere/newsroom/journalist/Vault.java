@@ -27,10 +27,10 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.format.Encoding;
-import org.hollowmere.newsroom.platform.Platform;
-import org.hollowmere.newsroom.sql.Database;
 import org.hollowmere.node.sqlite.RowScanner;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.wire.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /**

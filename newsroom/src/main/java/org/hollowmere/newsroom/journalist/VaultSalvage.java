@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import org.hollowmere.core.crypto.Crypto;
-import org.hollowmere.newsroom.sql.Database;
 import org.hollowmere.node.sqlite.RowScanner;
+import org.hollowmere.store.sql.Database;
 import org.sqlite.SQLiteErrorCode;
 
 /**

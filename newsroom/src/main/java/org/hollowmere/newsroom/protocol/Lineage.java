@@ -10,9 +10,9 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Handover;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * How far back a host's mail goes without a break. Hosts that have all gone back to old disks agree with each other, so

@@ -6,7 +6,6 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.Credential;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.KeyDirectory;
@@ -15,6 +14,7 @@ import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Permit;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.store.wire.Encoding;
 
 /** What a host is asked. Each is one message on a stream, and gets one {@link Response}, in order. */
 public sealed interface Request {

@@ -11,12 +11,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.format.Encoding;
-import org.hollowmere.newsroom.platform.Futures;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.store.wire.Encoding;
 
 /** Runs one task at several hosts at once, and decides how long to wait for them. */
 final class Broadcast<T> {

@@ -14,13 +14,13 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.newsroom.format.Changes;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * The hosts at one moment, from which a reader can later notice that every copy of some mail may have been lost. For each

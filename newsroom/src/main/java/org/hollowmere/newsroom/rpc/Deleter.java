@@ -13,10 +13,10 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Tombstone;
-import org.hollowmere.newsroom.platform.Futures;
 import org.hollowmere.newsroom.protocol.Deletion;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.platform.Futures;
 
 /** Gives tombstones to hosts, with a proof of work to a host that does not hold the item and so asks for one. */
 final class Deleter implements AutoCloseable {

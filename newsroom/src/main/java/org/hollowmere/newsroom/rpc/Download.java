@@ -6,8 +6,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.platform.Futures;
-import org.hollowmere.newsroom.platform.Platform;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.rpc.Timeouts;
 
 /**
  * Chooses the host that files are fetched from. One that is silent is left early, and slow ones take equal turns, so a

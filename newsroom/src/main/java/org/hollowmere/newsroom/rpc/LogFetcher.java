@@ -15,14 +15,15 @@ import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Tombstone;
-import org.hollowmere.newsroom.platform.Futures;
-import org.hollowmere.newsroom.platform.Platform;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Freshness;
 import org.hollowmere.newsroom.protocol.Lineage;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.rpc.Timeouts;
 
 /**
  * Reads every host's log from a cursor, and fetches the items that are wanted and that no host has deleted.

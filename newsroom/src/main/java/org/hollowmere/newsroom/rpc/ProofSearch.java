@@ -4,7 +4,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.ProofOfWork;
-import org.hollowmere.newsroom.platform.Platform;
+import org.hollowmere.store.platform.Platform;
 
 /** Looks for an item's proof of work on threads of its own, until it has the effort that was last asked for. */
 final class ProofSearch implements AutoCloseable {

@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom.rpc;
 
 import java.time.Duration;
+import org.hollowmere.store.rpc.Timeouts;
 
 /**
  * How long a host may acknowledge no byte of an upload before the upload moves to another host. It does not depend on

@@ -18,13 +18,14 @@ import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Receipt;
-import org.hollowmere.newsroom.platform.Futures;
-import org.hollowmere.newsroom.platform.Platform;
-import org.hollowmere.newsroom.platform.Task;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Task;
+import org.hollowmere.store.rpc.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /**

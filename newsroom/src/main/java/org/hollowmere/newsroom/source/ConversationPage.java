@@ -7,7 +7,6 @@ import java.util.Map;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.attachment.FileNames;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
@@ -15,6 +14,7 @@ import org.hollowmere.newsroom.web.Composer;
 import org.hollowmere.newsroom.web.FileRows;
 import org.hollowmere.newsroom.web.WebRequest;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.wire.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /** The source's page once there is a phrase: the replies, the message that is being written, and its receipt. */

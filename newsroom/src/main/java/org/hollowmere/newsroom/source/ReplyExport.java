@@ -7,9 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import org.hollowmere.newsroom.attachment.FileNames;
 import org.hollowmere.newsroom.attachment.SavedFiles;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.wire.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code tip replies} does: it shows every reply, saves their files in a folder if there is one, and may then delete them. */

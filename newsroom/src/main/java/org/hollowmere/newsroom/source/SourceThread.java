@@ -28,7 +28,6 @@ import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadKeys;
-import org.hollowmere.newsroom.format.Today;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.protocol.Cursor;
 import org.hollowmere.newsroom.protocol.Request;
@@ -38,6 +37,7 @@ import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.LogFetcher;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.platform.Today;
 
 /**
  * What the hosts still hold of a source's conversation.
@@ -202,8 +202,9 @@ public record SourceThread(
 
         @Override
         public boolean accept(Item item) {
-            if (fetched.add(item.id()) && !today.hasExpired(item.header()) && !today.isInFuture(item.header()))
-                read(item);
+            if (fetched.add(item.id())
+                    && !today.hasExpired(item.header().expires())
+                    && !today.isInFuture(item.header().day())) read(item);
             return true;
         }
 

@@ -1,10 +1,10 @@
 package org.hollowmere.newsroom.source;
 
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.FilesKey;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.ResumeNote;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * An upload whose note the hosts still hold. Its letter was probably never sent; but a note can also outlive a letter

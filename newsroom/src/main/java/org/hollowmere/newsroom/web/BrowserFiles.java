@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.hollowmere.newsroom.attachment.Attachment;
-import org.hollowmere.newsroom.platform.Futures;
+import org.hollowmere.store.platform.Futures;
 import org.jspecify.annotations.Nullable;
 
 /**

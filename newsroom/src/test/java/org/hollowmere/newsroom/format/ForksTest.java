@@ -6,6 +6,7 @@ import java.util.List;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.format.Changes.Change;
 import org.hollowmere.newsroom.format.Changes.Kind;
+import org.hollowmere.store.wire.Encoding;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

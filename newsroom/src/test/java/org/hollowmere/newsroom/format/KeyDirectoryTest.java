@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.wire.Encoding;
 import org.junit.jupiter.api.Test;
 
 class KeyDirectoryTest {

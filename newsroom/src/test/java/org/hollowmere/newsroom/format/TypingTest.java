@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.store.wire.Encoding;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.store.wire.Encoding;
 import org.junit.jupiter.api.Test;
 
 /** Checks the code against the published vectors. What it computed is left in target/, for a deliberate change. */

@@ -19,7 +19,6 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Id;
-import org.hollowmere.newsroom.Polling;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.journalist.DeskPages;
@@ -27,6 +26,7 @@ import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.source.SourcePages;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.UdpSocket;
+import org.hollowmere.store.Polling;
 import org.junit.jupiter.api.Test;
 
 class LocalSiteTest {

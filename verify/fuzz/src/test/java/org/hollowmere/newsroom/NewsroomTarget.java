@@ -12,12 +12,12 @@ import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.fuzz.Input;
 import org.hollowmere.fuzz.Target;
 import org.hollowmere.newsroom.attachment.FileNames;
-import org.hollowmere.newsroom.format.Encoding;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.protocol.Request;
 import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.store.wire.Encoding;
 
 /**
  * What sources, journalists and hosts say to each other, and a letter behind its encryption. Whatever parses must be

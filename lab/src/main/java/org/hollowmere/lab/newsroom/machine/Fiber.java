@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.hollowmere.newsroom.platform.Platform;
-import org.hollowmere.newsroom.platform.Task;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Task;
 import org.jspecify.annotations.Nullable;
 
 /** One task of a {@link SimProcess}: a virtual thread that runs only when the {@link Scheduler} draws it. */

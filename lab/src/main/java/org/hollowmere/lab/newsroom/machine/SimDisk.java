@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
-import org.hollowmere.newsroom.platform.Disk;
+import org.hollowmere.store.platform.Disk;
 import org.sqlite.JDBC;
 
 /**

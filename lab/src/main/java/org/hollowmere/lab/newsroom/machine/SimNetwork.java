@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.rpc.RpcTransport;
-import org.hollowmere.newsroom.rpc.Timeouts;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.rpc.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /**

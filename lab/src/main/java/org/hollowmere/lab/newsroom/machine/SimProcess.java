@@ -12,9 +12,9 @@ import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Argon2id;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.lab.sim.StandInCrypto;
-import org.hollowmere.newsroom.platform.Disk;
-import org.hollowmere.newsroom.platform.Platform;
-import org.hollowmere.newsroom.platform.Task;
+import org.hollowmere.store.platform.Disk;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Task;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a program on a {@link SimMachine}. It can be paused and killed. */

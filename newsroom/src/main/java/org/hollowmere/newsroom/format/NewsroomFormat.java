@@ -1,0 +1,34 @@
+package org.hollowmere.newsroom.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.hollowmere.core.crypto.Argon2id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.store.wire.Encoding;
+
+/** What the newsroom's formats have in common. */
+public final class NewsroomFormat {
+    public static final int VERSION = 2;
+    public static final int MAX_NAME_BYTES = 80;
+
+    /** What it costs to try one guess at a phrase. */
+    static final Argon2id STRETCH = new Argon2id(3, 256);
+
+    private NewsroomFormat() {}
+
+    public static void version(WireReader in) throws Malformed {
+        Encoding.version(in, VERSION, VERSION);
+    }
+
+    /** A name is shown to people as proof of who is speaking, so it may not hide or reorder anything. */
+    public static String name(String name) throws Malformed {
+        if (name.isBlank() || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
+            throw new Malformed("a name has 1 to " + MAX_NAME_BYTES + " bytes");
+        }
+        if (name.matches("(?s).*[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}].*")) {
+            throw new Malformed("a name has no control characters");
+        }
+        return name;
+    }
+}

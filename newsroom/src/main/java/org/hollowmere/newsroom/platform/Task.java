@@ -1,8 +1,0 @@
-package org.hollowmere.newsroom.platform;
-
-/** Work that runs on a thread of its own. */
-@FunctionalInterface
-public interface Task {
-    /** As {@link Thread#interrupt}: its present or next wait fails. */
-    void interrupt();
-}

@@ -1,0 +1,64 @@
+package org.hollowmere.store.platform;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+
+/** Waiting, with every way that it can end as an {@link IOException}. */
+public final class Futures {
+    private Futures() {}
+
+    public static <T> T await(CompletableFuture<T> future, Duration timeout) throws IOException {
+        try {
+            return Platform.current().get(future, timeout);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        } catch (TimeoutException _) {
+            throw new IOException("timeout");
+        } catch (InterruptedException _) {
+            throw interrupted();
+        }
+    }
+
+    /** Without a limit, so only for a future that is sure to complete. */
+    public static <T> T await(CompletableFuture<T> future) throws IOException {
+        while (!future.isDone()) completesWithin(future, Duration.ofMinutes(1));
+        return await(future, Duration.ZERO);
+    }
+
+    /** Waits for the future to complete, normally or not, and says whether it has. */
+    public static boolean completesWithin(CompletableFuture<?> future, Duration timeout) throws InterruptedIOException {
+        try {
+            Platform.current().get(future, timeout);
+            return true;
+        } catch (ExecutionException | TimeoutException _) {
+            return future.isDone();
+        } catch (InterruptedException _) {
+            throw interrupted();
+        }
+    }
+
+    public static void sleep(Duration duration) throws InterruptedIOException {
+        try {
+            Platform.current().sleep(duration);
+        } catch (InterruptedException _) {
+            throw interrupted();
+        }
+    }
+
+    public static Duration since(long nanoTime) {
+        return Duration.ofNanos(Platform.current().nanoTime() - nanoTime);
+    }
+
+    public static boolean hasPassed(Duration duration, long sinceNanoTime) {
+        return since(sinceNanoTime).compareTo(duration) >= 0;
+    }
+
+    private static InterruptedIOException interrupted() {
+        Thread.currentThread().interrupt();
+        return new InterruptedIOException("interrupted");
+    }
+}

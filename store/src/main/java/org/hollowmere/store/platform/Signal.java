@@ -1,0 +1,33 @@
+package org.hollowmere.store.platform;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+
+/** An auto-reset event: any task may raise it, and one task waits for it. Raising it twice is as raising it once. */
+public final class Signal {
+    private volatile CompletableFuture<Void> raised = new CompletableFuture<>();
+
+    public static Signal raised() {
+        var signal = new Signal();
+        signal.raise();
+        return signal;
+    }
+
+    public void raise() {
+        raised.complete(null);
+    }
+
+    /** Returns once it is raised, or the time is up. The caller must then look at whatever it stands for. */
+    public void await(Duration timeout) throws InterruptedException {
+        try {
+            Platform.current().get(raised, timeout);
+            raised = new CompletableFuture<>();
+        } catch (TimeoutException _) {
+            // Nothing has happened.
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("a signal cannot fail", e);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package org.hollowmere.store.rpc;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Today;
+
+/** One destination's way to other destinations, as requests and responses. Any thread may use it. */
+public interface RpcTransport {
+    Address address();
+
+    /** Unix milliseconds as the network agrees on them. Fails while the router is not sure. */
+    long now() throws IOException;
+
+    default Today today() throws IOException {
+        return new Today(Days.of(now()), Days.of(Platform.current().wallClock()));
+    }
+
+    /** Whether it makes no call, because a router that has seen this machine's address could see that too. */
+    default boolean lacksSafeRoute() {
+        return false;
+    }
+
+    /** Whether it is known that no router at all is being heard, in which case a peer's silence says nothing of that peer. */
+    default boolean isOffline() {
+        return false;
+    }
+
+    /** Whether it has a line, and {@link #lacksSafeRoute}. That takes ten minutes or more to end, so nobody waits for it. */
+    default boolean refusesToCall() {
+        return lacksSafeRoute() && !isOffline();
+    }
+
+    Channel connect(Address peer);
+
+    Timeouts timeouts();
+
+    /** Calls to one peer, answered in order. A failure fails all that wait; the next call starts afresh. */
+    interface Channel {
+        CompletableFuture<byte[]> call(byte[] request);
+
+        /** A count that changes whenever the peer acknowledges more of the requests, also in the middle of one. */
+        long bytesAcknowledged() throws IOException;
+
+        /** Fails the calls that wait, and frees what the channel holds. */
+        void reset();
+    }
+
+    /** Answers requests. It may wait for the disk, and is called from several threads. */
+    @FunctionalInterface
+    interface Service {
+        byte[] answer(Address caller, byte[] request);
+
+        /** Whether the caller is known to belong to the group. It is asked on the router's thread, and must not wait. */
+        default boolean isMember(Address caller) {
+            return false;
+        }
+
+        /** Another router has come to have this address online too, or has ceased to. On the router's thread as well. */
+        default void onDuplicated(boolean duplicated) {}
+    }
+}

@@ -1,0 +1,239 @@
+package org.hollowmere.store.rpc;
+
+import java.io.IOException;
+import java.nio.channels.Channel;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.router.Destination;
+import org.hollowmere.core.router.RouterStatus;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Outcome;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.node.RouterLoop;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link RpcTransport} on one of a router's destinations. Each channel is a stream, and each call a message on it. */
+public final class StreamNetwork implements RpcTransport {
+    /** For a client's router to join, or to learn the time again. */
+    public static final Duration JOIN_TIMEOUT = Duration.ofSeconds(45);
+
+    private final RouterLoop loop;
+    private final Destination destination;
+    private final @Nullable StreamServer server;
+    private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private final Map<Stream, StreamChannel> channels = new HashMap<>();
+    private boolean duplicated;
+
+    /** On the router's thread. With a server the destination is published, and without one it can only dial out. */
+    public StreamNetwork(RouterLoop loop, Seed keys, @Nullable StreamServer server) throws Refused {
+        this.loop = loop;
+        this.server = server;
+        destination = loop.destinations().open(keys, server != null, new Events());
+    }
+
+    /** Completes when the destination first has tunnels and, if it is published, can be found. */
+    public CompletableFuture<Void> ready() {
+        return ready;
+    }
+
+    @Override
+    public Address address() {
+        return destination.address();
+    }
+
+    /** A client waits while its router doubts the time. A host does not, since its callers can ask another. */
+    @Override
+    public long now() throws IOException {
+        for (long began = Platform.current().nanoTime();
+                ;
+                Futures.sleep(timeouts().retry())) {
+            Optional<Long> time = Futures.await(loop.submit(this::networkTime));
+            if (time.isPresent()) return time.get();
+            if (server != null || Futures.hasPassed(JOIN_TIMEOUT, began)) {
+                throw new IOException("the router does not know the time yet");
+            }
+        }
+    }
+
+    /** Routers that it has links to send keepalives several times in this long. */
+    @Override
+    public boolean isOffline() {
+        Duration silence = timeouts().straggler();
+        try {
+            return Futures.await(loop.submit(() -> loop.router().heardAt() < loop.now() - silence.toMillis()));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    @Override
+    public boolean lacksSafeRoute() {
+        try {
+            return Futures.await(loop.submit(destination::lacksSafeRoute));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    @Override
+    public Channel connect(Address peer) {
+        return new StreamChannel(peer);
+    }
+
+    @Override
+    public Timeouts timeouts() {
+        return Timeouts.DEFAULT;
+    }
+
+    public void close() {
+        loop.execute(destination::close);
+    }
+
+    private Optional<Long> networkTime() {
+        RouterStatus status = loop.router().status();
+        return status.clockSynchronised()
+                ? Optional.of(loop.wallClock() - status.wallClockErrorMillis())
+                : Optional.empty();
+    }
+
+    /** Its callers each keep only a few calls waiting. */
+    private final class StreamChannel implements Channel {
+        private final Address peer;
+        private final Deque<byte[]> unsent = new ArrayDeque<>();
+        private final Deque<CompletableFuture<byte[]>> unanswered = new ArrayDeque<>();
+        private @Nullable Stream stream;
+
+        StreamChannel(Address peer) {
+            this.peer = peer;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(byte[] request) {
+            if (loop.stopped().isDone()) return CompletableFuture.failedFuture(new IOException("the router stopped"));
+            var response = new CompletableFuture<byte[]>();
+            loop.execute(() -> {
+                unsent.add(request);
+                unanswered.add(response);
+                send();
+            });
+            return response;
+        }
+
+        @Override
+        public long bytesAcknowledged() throws IOException {
+            return Futures.await(loop.submit(() -> stream == null ? 0 : stream.bytesAcknowledged()));
+        }
+
+        @Override
+        public void reset() {
+            loop.execute(() -> fail(Reason.STREAM_CLOSED));
+        }
+
+        void send() {
+            try {
+                if (stream == null) {
+                    stream = destination.connect(peer);
+                    channels.put(stream, this);
+                }
+                while (!unsent.isEmpty() && stream.hasRoomFor(unsent.element().length)) {
+                    stream.send(new Message(unsent.remove()));
+                }
+            } catch (Refused refused) {
+                fail(refused.reason());
+            }
+        }
+
+        void onResponse(byte[] response) {
+            if (unanswered.size() > unsent.size()) unanswered.remove().complete(response);
+            else fail(Reason.STREAM_CLOSED);
+        }
+
+        void fail(Reason reason) {
+            if (stream != null) {
+                channels.remove(stream);
+                stream.abort(Reason.STREAM_CLOSED);
+                stream = null;
+            }
+            unsent.clear();
+            while (!unanswered.isEmpty()) unanswered.remove().completeExceptionally(new IOException(reason.code()));
+        }
+    }
+
+    private final class Events implements Destination.Listener {
+        @Override
+        public void onMessage(Stream stream, long seq, Message message, long deadline) {
+            StreamChannel channel = channels.get(stream);
+            if (channel != null) {
+                stream.ack(seq);
+                channel.onResponse(message.data());
+            } else if (server != null) {
+                server.onRequest(stream, seq, message.data());
+            } else {
+                stream.abort(Reason.STREAM_CLOSED);
+            }
+        }
+
+        @Override
+        public void onRoom(Stream stream) {
+            StreamChannel channel = channels.get(stream);
+            if (channel != null) channel.send();
+            else if (server != null) server.onRoom(stream);
+        }
+
+        @Override
+        public void onClosed(Stream stream, Reason reason) {
+            StreamChannel channel = channels.get(stream);
+            if (channel != null) channel.fail(reason);
+            else if (server != null) server.onClosed(stream);
+        }
+
+        @Override
+        public void onReady() {
+            ready.complete(null);
+        }
+
+        @Override
+        public void onDuplicate() {
+            followDuplicate();
+        }
+
+        /** Nothing announces that a duplicate has gone, but this comes with each renewal of the lease set. */
+        @Override
+        public void onStillReady() {
+            if (duplicated) followDuplicate();
+        }
+
+        private void followDuplicate() {
+            if (server == null || duplicated == destination.status().duplicated()) return;
+            duplicated = !duplicated;
+            server.onDuplicated(duplicated);
+        }
+
+        @Override
+        public void onDelivered(Stream stream, long seq) {
+            // For a request it means nothing: only the response says that it was carried out.
+            if (server != null) server.onDelivered(stream);
+        }
+
+        @Override
+        public void onFailed(Stream stream, long seq, Outcome outcome, Reason reason) {
+            // A failure ends the stream, so onClosed follows.
+        }
+
+        @Override
+        public void onPublished(long version) {
+            // Callers look the destination up themselves.
+        }
+    }
+}

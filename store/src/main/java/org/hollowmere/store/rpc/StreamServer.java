@@ -1,0 +1,229 @@
+package org.hollowmere.store.rpc;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.node.Deadline;
+import org.hollowmere.node.RouterLoop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands the requests of a published destination to a {@link RpcTransport.Service}, one at a time for each stream, and
+ * the streams in turn. It belongs to the router's thread.
+ *
+ * <p>A response takes the destination's memory until its caller acknowledges it, which a hostile caller never does. So
+ * each member of the group has a budget, and all strangers share one. When a budget is exceeded, the stream that has
+ * held most for longest is ended, as in longest-queue drop, and never the newcomer's short answer.
+ */
+public final class StreamServer {
+    private static final int THREADS = 4;
+
+    /** The strangers' budget and one hostile member's together leave room in the 6 MiB that streams may have in flight. */
+    private static final int STRANGERS_BYTES = 2 << 20;
+
+    private static final int MEMBER_BYTES = 3 << 20;
+
+    /** A stream's next request waits while it has this much unacknowledged. */
+    private static final int STRANGER_WINDOW_BYTES = 512 << 10;
+
+    private static final int MEMBER_WINDOW_BYTES = 2 << 20;
+
+    /** Roughly what the streaming layer keeps for a message, besides its bytes. */
+    private static final int MESSAGE_OVERHEAD = 256;
+
+    /** No receipt is expected sooner, so among streams that are not yet late the largest is ended. */
+    private static final long ROUND_TRIP_MILLIS = 1_000;
+
+    private record Call(long seq, byte[] request) {}
+
+    private static final class Budget {
+        final int limit;
+        final int window;
+        final Set<Caller> callers = new LinkedHashSet<>();
+        long used;
+
+        Budget(int limit, int window) {
+            this.limit = limit;
+            this.window = window;
+        }
+    }
+
+    private static final class Caller {
+        final Stream stream;
+        final Budget budget;
+        final Deque<Call> calls = new ArrayDeque<>();
+
+        /** The sizes of the responses that have not been acknowledged, the unsent one included. */
+        final Deque<Integer> responses = new ArrayDeque<>();
+
+        byte @Nullable [] unsent;
+        boolean scheduled;
+        long requestBytes;
+        long responseBytes;
+        long charge;
+        long waitingSince;
+
+        Caller(Stream stream, Budget budget) {
+            this.stream = stream;
+            this.budget = budget;
+        }
+
+        boolean isBlocked() {
+            return unsent != null || responseBytes >= budget.window;
+        }
+    }
+
+    private final Executor loop;
+    private final LongSupplier clock;
+    private final Executor workers;
+    private final RpcTransport.Service service;
+    private final Map<Stream, Caller> callers = new HashMap<>();
+    private final Set<Caller> ready = new LinkedHashSet<>();
+    private final Budget strangers = new Budget(STRANGERS_BYTES, STRANGER_WINDOW_BYTES);
+    private final Map<Address, Budget> members = new HashMap<>();
+    private int working;
+
+    public StreamServer(RouterLoop loop, RpcTransport.Service service) {
+        this(
+                loop,
+                Deadline::monotonicClock,
+                Executors.newFixedThreadPool(
+                        THREADS, Thread.ofPlatform().name("host").daemon().factory()),
+                service);
+    }
+
+    StreamServer(Executor loop, LongSupplier clockMillis, Executor workers, RpcTransport.Service service) {
+        this.loop = loop;
+        this.clock = clockMillis;
+        this.workers = workers;
+        this.service = service;
+    }
+
+    void onRequest(Stream stream, long seq, byte[] request) {
+        Caller caller = callers.computeIfAbsent(stream, this::admit);
+        caller.calls.add(new Call(seq, request));
+        caller.requestBytes += request.length + MESSAGE_OVERHEAD;
+        advance(caller);
+    }
+
+    void onRoom(Stream stream) {
+        Caller caller = callers.get(stream);
+        if (caller != null) advance(caller);
+    }
+
+    void onDelivered(Stream stream) {
+        Caller caller = callers.get(stream);
+        if (caller == null) return;
+        caller.responseBytes -= caller.responses.remove();
+        caller.waitingSince = clock.getAsLong();
+        advance(caller);
+    }
+
+    void onClosed(Stream stream) {
+        Caller caller = callers.remove(stream);
+        if (caller == null) return;
+        ready.remove(caller);
+        caller.budget.used -= caller.charge;
+        caller.budget.callers.remove(caller);
+        if (caller.budget.callers.isEmpty()) members.remove(stream.peer(), caller.budget);
+    }
+
+    void onDuplicated(boolean duplicated) {
+        service.onDuplicated(duplicated);
+    }
+
+    private Caller admit(Stream stream) {
+        Budget budget = service.isMember(stream.peer())
+                ? members.computeIfAbsent(stream.peer(), _ -> new Budget(MEMBER_BYTES, MEMBER_WINDOW_BYTES))
+                : strangers;
+        var caller = new Caller(stream, budget);
+        budget.callers.add(caller);
+        return caller;
+    }
+
+    private void advance(Caller caller) {
+        try {
+            if (caller.unsent != null && caller.stream.hasRoomFor(caller.unsent.length)) {
+                caller.stream.send(new Message(caller.unsent));
+                caller.unsent = null;
+            }
+            if (!caller.scheduled && !caller.calls.isEmpty() && !caller.isBlocked()) {
+                caller.scheduled = true;
+                ready.add(caller);
+            }
+            charge(caller);
+        } catch (Refused _) {
+            evict(caller);
+        }
+        dispatch();
+    }
+
+    /** Requests take memory too until they are answered, but are the caller's doing only while it blocks its stream. */
+    private void charge(Caller caller) {
+        Budget budget = caller.budget;
+        long charge = caller.responseBytes + (caller.isBlocked() ? caller.requestBytes : 0);
+        budget.used += charge - caller.charge;
+        caller.charge = charge;
+        long now = clock.getAsLong();
+        while (budget.used > budget.limit) {
+            evict(Collections.max(
+                    budget.callers,
+                    Comparator.comparingLong(each -> each.charge * (now - each.waitingSince + ROUND_TRIP_MILLIS))));
+        }
+    }
+
+    private void evict(Caller caller) {
+        onClosed(caller.stream);
+        caller.stream.abort(Reason.PEER_FULL);
+    }
+
+    private void dispatch() {
+        while (working < THREADS && !ready.isEmpty()) {
+            Caller caller = ready.iterator().next();
+            ready.remove(caller);
+            working++;
+            Address peer = caller.stream.peer();
+            byte[] request = caller.calls.element().request;
+            workers.execute(() -> work(caller, peer, request));
+        }
+    }
+
+    private void work(Caller caller, Address peer, byte[] request) {
+        try {
+            byte[] response = service.answer(peer, request);
+            loop.execute(() -> onResponse(caller, response));
+        } finally {
+            loop.execute(() -> {
+                working--;
+                dispatch();
+            });
+        }
+    }
+
+    /** A request is acknowledged only now, so the streaming layer's window bounds the queue of requests. */
+    private void onResponse(Caller caller, byte[] response) {
+        if (!callers.containsKey(caller.stream)) return;
+        Call call = caller.calls.remove();
+        caller.stream.ack(call.seq);
+        caller.requestBytes -= call.request.length + MESSAGE_OVERHEAD;
+        if (caller.responses.isEmpty()) caller.waitingSince = clock.getAsLong();
+        caller.responses.add(response.length + MESSAGE_OVERHEAD);
+        caller.responseBytes += caller.responses.getLast();
+        caller.unsent = response;
+        caller.scheduled = false;
+        advance(caller);
+    }
+}

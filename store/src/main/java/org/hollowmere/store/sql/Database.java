@@ -1,0 +1,418 @@
+package org.hollowmere.store.sql;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.node.sqlite.RollbackJournal;
+import org.hollowmere.node.sqlite.Scrubber;
+import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.store.platform.Interrupts;
+import org.hollowmere.store.platform.Platform;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.sqlite.SQLiteErrorCode;
+
+/**
+ * An SQLite file in which a commit is synced, and what is deleted is overwritten. It has a rollback journal, since a
+ * write-ahead log would keep deleted rows. The journal has copies of them too, so it keeps its blocks, and is
+ * overwritten after each commit that deletes, as are the copies in the file itself. For one thread at a time.
+ */
+public final class Database implements Closeable {
+    private static final List<String> SETTINGS = List.of(
+            "PRAGMA journal_mode = PERSIST",
+            "PRAGMA synchronous = FULL",
+            "PRAGMA fullfsync = ON",
+            "PRAGMA secure_delete = ON",
+            "PRAGMA temp_store = MEMORY");
+
+    @FunctionalInterface
+    public interface Row<T> {
+        T read(ResultSet row) throws SQLException, Malformed;
+    }
+
+    @FunctionalInterface
+    public interface Changes {
+        void make() throws IOException;
+    }
+
+    /** The file is sound, and must not be thrown away. */
+    public static final class OtherVersion extends IOException {
+        private static final long serialVersionUID = 1;
+
+        public OtherVersion() {
+            super("another version of Hollowmere made it");
+        }
+    }
+
+    /** What the file holds is wrong, so trying again will not help. */
+    public static final class Damaged extends IOException {
+        private static final long serialVersionUID = 1;
+
+        public Damaged(@Nullable String what) {
+            super(what);
+        }
+    }
+
+    @FunctionalInterface
+    public interface Contents {
+        void writeTo(Database empty) throws IOException;
+    }
+
+    /** Every command here is valid, so a plain error means that the schema or the file's header is not what it was. */
+    private static final Set<Integer> SIGNS_OF_DAMAGE = Set.of(
+            SQLiteErrorCode.SQLITE_ERROR.code,
+            SQLiteErrorCode.SQLITE_CORRUPT.code,
+            SQLiteErrorCode.SQLITE_NOTADB.code,
+            SQLiteErrorCode.SQLITE_CONSTRAINT.code,
+            SQLiteErrorCode.SQLITE_TOOBIG.code);
+
+    private static final String IS_STATISTICS = "name IN ('sqlite_stat1', 'sqlite_stat4')";
+    private static final int WRITE_VERSION_AT = 18;
+    private static final int LAST_WRITE_VERSION = 2;
+    private static final int ZEROS = 64 << 10;
+
+    private final Connection connection;
+    private final Path file;
+    private final Path journal;
+    private final Scrubber scrubber;
+    private boolean inTransaction;
+    private boolean erasureFailed;
+    private boolean refusesChanges;
+
+    /** At first the files may hold what a killed process, or an earlier version, deleted. */
+    private boolean hasDeletedRows = true;
+
+    private Database(Path file) throws IOException {
+        this.file = file;
+        journal = RollbackJournal.of(file);
+        try {
+            connection = Platform.current().disk().openSqlite(file);
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+        scrubber = new Scrubber(connection, file);
+    }
+
+    /** False too if only its {@link MendedCopy} is left, which an opening puts in its place. */
+    public static boolean isAbsent(Path file) {
+        return Files.notExists(file) && Files.notExists(MendedCopy.of(file));
+    }
+
+    /** A new file appears whole or not at all, so an empty or foreign one is damage, and is left as it is. */
+    public static Database open(Path file, int version, List<String> schema) throws IOException {
+        Path journal = RollbackJournal.of(file);
+        MendedCopy.resume(file);
+        if (Files.notExists(file)) {
+            Files.deleteIfExists(journal);
+            Platform.current().disk().publish(draft(file, version, schema, _ -> {}), file);
+        }
+        eraseDraft(file.toRealPath());
+        eraseReplaced(file.toRealPath());
+        // What a killed process committed can be read at once, and will be vouched for, so it must be durable.
+        if (Files.exists(journal)) Platform.current().disk().settle(journal);
+        var database = new Database(file);
+        try {
+            long found = database.number("PRAGMA user_version");
+            if (found == 0) throw new Damaged("it is damaged or foreign");
+            if (found != version) throw new OtherVersion();
+            for (String setting : SETTINGS) database.execute(setting);
+            database.scrub();
+            erase(MendedCopy.of(file.toRealPath())); // Only now, since beside a file that fails it may be all there is.
+            return database;
+        } catch (IOException e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Puts a new file in the place of one that is closed. Until the new one is whole and synced, the old one is left as
+     * it is. It is then overwritten, since what is deleted later must not survive in its blocks.
+     */
+    public static void replace(Path name, int version, List<String> schema, Contents contents) throws IOException {
+        MendedCopy.resume(name);
+        Path file = name.toRealPath();
+        Path journal = RollbackJournal.of(file);
+        if (RollbackJournal.isHot(journal)) throw new IOException("a change to it is half done");
+        eraseReplaced(file);
+        Path draft = draft(file, version, schema, contents);
+        try (var old = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            boolean hasOtherName = hasOtherName(file);
+            if (Files.exists(journal)) {
+                try (var copies = FileChannel.open(journal, StandardOpenOption.WRITE)) {
+                    overwrite(copies, journal);
+                }
+            }
+            erase(MendedCopy.of(file));
+            if (hasOtherName || keepUntilErased(file)) Platform.current().disk().publish(draft, file);
+            else MendedCopy.replace(draft, file);
+            // Also after a mended copy, whose own overwriting gives up at the first error.
+            if (!hasOtherName) Interrupts.deferDuring(() -> overwrite(old, file));
+            Files.deleteIfExists(replacedOf(file));
+        } finally {
+            eraseDraft(file);
+        }
+    }
+
+    /** An {@link Id} is bound as its bytes. */
+    public void update(String sql, @Nullable Object... values) throws IOException {
+        hasDeletedRows |= sql.startsWith("DELETE");
+        if (inTransaction) execute(sql, values);
+        else transaction(() -> execute(sql, values));
+    }
+
+    public <T> List<T> query(String sql, Row<T> reader, Object... values) throws IOException {
+        try (PreparedStatement statement = prepare(sql, values);
+                ResultSet row = statement.executeQuery()) {
+            var rows = new ArrayList<T>();
+            while (row.next()) rows.add(reader.read(row));
+            return rows;
+        } catch (SQLException | Malformed e) {
+            throw failure(e);
+        }
+    }
+
+    public <T> Optional<T> first(String sql, Row<T> reader, Object... values) throws IOException {
+        return query(sql, reader, values).stream().findFirst();
+    }
+
+    /** No row, or NULL, is 0. */
+    public long number(String sql, Object... values) throws IOException {
+        return first(sql, row -> row.getLong(1), values).orElse(0L);
+    }
+
+    /**
+     * Whether it has exactly this schema, and SQLite's own structures are intact. It reads the whole file. Another program's
+     * {@code VACUUM} reorders the schema, and its {@code ANALYZE} adds tables, but neither is damage.
+     */
+    public boolean isSound(List<String> schema) throws IOException {
+        try {
+            String commands =
+                    "SELECT sql FROM sqlite_schema WHERE sql IS NOT NULL AND NOT " + IS_STATISTICS + " ORDER BY sql";
+            return query(commands, row -> row.getString(1))
+                            .equals(schema.stream().sorted().toList())
+                    && query("PRAGMA integrity_check(1)", row -> row.getString(1))
+                            .equals(List.of("ok"))
+                    && !hasUnknownWriteVersion();
+        } catch (Damaged _) {
+            return false;
+        }
+    }
+
+    /** Of a file that {@link #isSound}. They hold samples of its keys, which must not outlast their rows. */
+    public void dropStatistics() {
+        try {
+            for (String table :
+                    query("SELECT name FROM sqlite_schema WHERE " + IS_STATISTICS, row -> row.getString(1))) {
+                hasDeletedRows = true;
+                update("DROP TABLE " + table);
+            }
+        } catch (IOException _) {
+            // A full disk must not keep the file from being read. The next opening tries again.
+        }
+    }
+
+    /** Whether overwriting what was deleted has failed. The next commit or opening tries again. */
+    public boolean mayHoldDeletedRows() {
+        return erasureFailed;
+    }
+
+    /** For a file that is damaged and cannot be replaced yet. A change to it could erase rows that are intact. */
+    public void refuseChanges() {
+        refusesChanges = true;
+    }
+
+    public void transaction(Changes changes) throws IOException {
+        if (refusesChanges) throw new Damaged("it is damaged, and cannot be changed until there is room to mend it");
+        inTransaction = true;
+        try {
+            execute("BEGIN IMMEDIATE");
+            changes.make();
+            checkChangedPages();
+            scrubber.beforeCommit();
+            execute("COMMIT");
+        } catch (IOException | RuntimeException e) {
+            scrubber.onRollback();
+            try {
+                execute("ROLLBACK");
+            } catch (IOException alreadyRolledBack) {
+                e.addSuppressed(alreadyRolledBack);
+            }
+            throw e;
+        } finally {
+            inTransaction = false;
+        }
+        scrub();
+    }
+
+    @Override
+    public void close() throws IOException {
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    private static Path draft(Path file, int version, List<String> schema, Contents contents) throws IOException {
+        eraseDraft(file);
+        Path draft = PrivateFiles.newDraft(file);
+        try (var database = new Database(draft)) {
+            database.execute("PRAGMA journal_mode = OFF");
+            database.execute("BEGIN");
+            database.inTransaction = true;
+            for (String command : schema) database.execute(command);
+            database.execute("PRAGMA user_version = " + version);
+            contents.writeTo(database);
+            database.execute("COMMIT");
+        } catch (IOException e) {
+            eraseDraft(file);
+            throw e;
+        }
+        return draft;
+    }
+
+    /** One that a failure or a crash left has copies of rows, which must not outlast their deletion. */
+    private static void eraseDraft(Path file) throws IOException {
+        erase(PrivateFiles.draftOf(file));
+    }
+
+    /** A second name keeps a kill from freeing the file's blocks before they have been overwritten. */
+    private static boolean keepUntilErased(Path file) {
+        try {
+            Files.createLink(replacedOf(file), file);
+            return true;
+        } catch (IOException | UnsupportedOperationException _) {
+            return false; // Some file systems have no links.
+        }
+    }
+
+    /** If the file was not replaced after all, this only takes its second name away. */
+    private static void eraseReplaced(Path file) throws IOException {
+        if (Files.notExists(replacedOf(file))) return;
+        Platform.current().disk().settle(file); // Or a power cut could bring the old one back, as zeros.
+        erase(replacedOf(file));
+    }
+
+    /** It is erased without asking, so it must be no name under which a person would set a file aside. */
+    private static Path replacedOf(Path file) {
+        return file.resolveSibling(file.getFileName() + ".scratch-for-salvage");
+    }
+
+    private static void erase(Path leftover) throws IOException {
+        if (Files.notExists(leftover)) return;
+        try {
+            Interrupts.deferDuring(() -> {
+                try (var channel = FileChannel.open(leftover, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
+                    if (!hasOtherName(leftover)) overwrite(channel, leftover);
+                }
+            });
+        } catch (IOException _) {
+            // A full disk may refuse even that. It is removed all the same.
+        }
+        Files.delete(leftover);
+    }
+
+    /** Such as a backup's. */
+    private static boolean hasOtherName(Path file) throws IOException {
+        return (int) Files.getAttribute(file, "unix:nlink") > 1;
+    }
+
+    private void checkChangedPages() throws IOException {
+        try {
+            if (scrubber.hasChangedDamagedPage())
+                throw new Damaged("the disk has damaged a page, which is mended at the next opening");
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    /** Only between transactions, when the journal is not needed. It follows each, to keep the pages' checksums. */
+    private void scrub() {
+        try {
+            try {
+                scrubber.scrub();
+            } finally {
+                if (hasDeletedRows) Interrupts.deferDuring(this::overwriteJournal);
+            }
+            hasDeletedRows = false;
+            erasureFailed = false;
+        } catch (IOException | SQLException e) {
+            // The commit stands, and the next one tries again.
+            if (erasureFailed || !hasDeletedRows) return;
+            erasureFailed = true;
+            LoggerFactory.getLogger("newsroom")
+                    .warn("Copies of deleted records may still be on the disk: {}", e.getMessage());
+        }
+    }
+
+    private void overwriteJournal() throws IOException {
+        if (Files.notExists(journal)) return;
+        execute("BEGIN IMMEDIATE"); // Without the write lock, it could be the journal of another program's transaction.
+        try (var channel = FileChannel.open(journal, StandardOpenOption.WRITE)) {
+            overwrite(channel, journal);
+            channel.truncate(0);
+        } finally {
+            execute("ROLLBACK");
+        }
+    }
+
+    static void overwrite(FileChannel channel, Path file) throws IOException {
+        long size = channel.size();
+        while (channel.position() < size)
+            channel.write(ByteBuffer.allocate((int) Math.min(ZEROS, size - channel.position())));
+        if (size > 0) Platform.current().disk().force(channel, file);
+    }
+
+    private void execute(String sql, @Nullable Object... values) throws IOException {
+        try (PreparedStatement statement = prepare(sql, values)) {
+            statement.execute();
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    private PreparedStatement prepare(String sql, @Nullable Object[] values) throws SQLException {
+        PreparedStatement statement = connection.prepareStatement(sql);
+        for (int i = 0; i < values.length; i++) {
+            statement.setObject(i + 1, values[i] instanceof Id id ? id.reveal() : values[i]);
+        }
+        return statement;
+    }
+
+    private boolean isDamage(SQLException failure) throws IOException {
+        int code = failure.getErrorCode();
+        return SIGNS_OF_DAMAGE.contains(code)
+                || (code == SQLiteErrorCode.SQLITE_READONLY.code && hasUnknownWriteVersion());
+    }
+
+    /** SQLite takes such a file for one that is read-only. */
+    private boolean hasUnknownWriteVersion() throws IOException {
+        try (var header = Files.newInputStream(file)) {
+            header.skipNBytes(WRITE_VERSION_AT);
+            return header.read() > LAST_WRITE_VERSION;
+        }
+    }
+
+    private IOException failure(Exception cause) throws IOException {
+        boolean isDamage = !(cause instanceof SQLException e) || isDamage(e);
+        IOException failure = isDamage ? new Damaged(cause.getMessage()) : new IOException(cause.getMessage());
+        failure.initCause(cause);
+        return failure;
+    }
+}

@@ -1,0 +1,138 @@
+package org.hollowmere.store.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.stream.Message;
+import org.hollowmere.core.stream.Reason;
+import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.wire.Id;
+import org.junit.jupiter.api.Test;
+
+/** A request is one byte, the number of KiB that its response is to have, less one. */
+class StreamServerTest {
+    /** The chunks that a host asks another for at once. */
+    private static final int WINDOW = 8;
+
+    private static final Address MEMBER = address(0);
+
+    private final Deque<Runnable> tasks = new ArrayDeque<>();
+    private long now;
+
+    /** As in the streaming layer, no stream has room while the destination has 6 MiB in flight. */
+    private long inFlight;
+
+    private final StreamServer server = new StreamServer(tasks::add, () -> now, tasks::add, new RpcTransport.Service() {
+        @Override
+        public byte[] answer(Address caller, byte[] request) {
+            return new byte[(Byte.toUnsignedInt(request[0]) + 1) << 10];
+        }
+
+        @Override
+        public boolean isMember(Address caller) {
+            return caller.equals(MEMBER);
+        }
+    });
+
+    @Test
+    void callersThatAcknowledgeNothingDoNotBlockOthersResponses() {
+        for (int i = 0; i < 200; i++) {
+            var source = new FakeStream(address(1));
+            source.ask(5);
+            for (int kib : List.of(256, 256, 60, 60, 60)) new FakeStream(address(2 + i)).ask(kib);
+            new FakeStream(MEMBER).ask(256);
+            now += 250;
+            assertThat(source.ended).isFalse();
+            assertThat(source.unacknowledged).hasSize(1);
+            source.acknowledge();
+        }
+    }
+
+    @Test
+    void strangersCannotEndAMembersDownload() {
+        var desk = new FakeStream(MEMBER);
+        for (int i = 0; i < WINDOW; i++) desk.ask(256);
+        now += 20_000;
+        for (int i = 1; i < 100; i++) new FakeStream(address(i)).ask(256);
+        assertThat(desk.ended).isFalse();
+        assertThat(desk.unacknowledged).hasSize(WINDOW);
+    }
+
+    @Test
+    void aStrangerWhoAcknowledgesGetsAllOfALongDownload() {
+        var source = new FakeStream(address(1));
+        for (int i = 0; i < 50; i++) source.ask(256);
+        for (int i = 0; i < 50; i++) source.acknowledge();
+        assertThat(source.ended).isFalse();
+    }
+
+    private static Address address(int number) {
+        return new Address(ByteBuffer.allocate(Id.SIZE).putInt(number).array());
+    }
+
+    private void settle() {
+        while (!tasks.isEmpty()) tasks.remove().run();
+    }
+
+    private final class FakeStream implements Stream {
+        final Deque<Integer> unacknowledged = new ArrayDeque<>();
+        final Address peer;
+        long requests;
+        boolean ended;
+
+        FakeStream(Address peer) {
+            this.peer = peer;
+        }
+
+        void ask(int kib) {
+            server.onRequest(this, requests++, new byte[] {(byte) (kib - 1)});
+            settle();
+        }
+
+        void acknowledge() {
+            inFlight -= unacknowledged.remove();
+            server.onDelivered(this);
+            settle();
+        }
+
+        @Override
+        public Address peer() {
+            return peer;
+        }
+
+        @Override
+        public boolean hasRoomFor(int dataBytes) {
+            return inFlight < 6 << 20;
+        }
+
+        @Override
+        public long send(Message message) {
+            unacknowledged.add(message.data().length);
+            inFlight += message.data().length;
+            return 0;
+        }
+
+        @Override
+        public long bytesAcknowledged() {
+            return 0;
+        }
+
+        @Override
+        public void ack(long seq) {}
+
+        @Override
+        public void close() {
+            abort(Reason.STREAM_CLOSED);
+        }
+
+        @Override
+        public void abort(Reason reason) {
+            ended = true;
+            while (!unacknowledged.isEmpty()) inFlight -= unacknowledged.remove();
+        }
+    }
+}

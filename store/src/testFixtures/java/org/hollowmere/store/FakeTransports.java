@@ -1,0 +1,159 @@
+package org.hollowmere.store;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.channels.Channel;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Id;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.rpc.Timeouts;
+
+/** Destinations in one process, with a clock that can be moved, and links that can be cut or tampered with. */
+public final class FakeTransports {
+    /** Whatever is down here fails at once, so these are waited out only when a test means them to be. */
+    private static final Timeouts TIMEOUTS =
+            new Timeouts(Duration.ofMillis(50), Duration.ofSeconds(4), Duration.ofSeconds(12), Duration.ofSeconds(12));
+
+    /** Sees every request before it arrives, and may stop it by throwing. A new one also sees those yet to be answered. */
+    @FunctionalInterface
+    public interface Tap {
+        void on(Address from, Address to, byte[] request) throws IOException;
+    }
+
+    public final Map<Address, RpcTransport.Service> services = new ConcurrentHashMap<>();
+    public volatile Tap tap = (_, _, _) -> {};
+
+    /** What a peer has acknowledged of requests that it has yet to answer. */
+    public volatile ToLongFunction<Address> acknowledged = _ -> 0;
+
+    public volatile Timeouts timeouts = TIMEOUTS;
+    public volatile int daysAhead;
+    public volatile boolean offline;
+    public volatile boolean lacksSafeRoute;
+
+    /** How far the network's clock is ahead of the machines' own. */
+    public volatile int networkErrorDays;
+
+    public long now() {
+        return System.currentTimeMillis()
+                + Duration.ofDays(daysAhead + (long) networkErrorDays).toMillis();
+    }
+
+    /** A host that was silent last time gets two retries' time to answer, which here is less than a busy machine may take. */
+    public <T> T withRealRetry(Callable<T> step) throws Exception {
+        Timeouts usual = timeouts;
+        timeouts = new Timeouts(Timeouts.DEFAULT.retry(), usual.straggler(), usual.response(), usual.outage());
+        try {
+            return step.call();
+        } finally {
+            timeouts = usual;
+        }
+    }
+
+    public RpcTransport join() {
+        return join(new Address(Bytes.random(new SecureRandom(), Id.SIZE)));
+    }
+
+    public RpcTransport join(Address self) {
+        return new RpcTransport() {
+            @Override
+            public Address address() {
+                return self;
+            }
+
+            @Override
+            public long now() {
+                return FakeTransports.this.now();
+            }
+
+            @Override
+            public Today today() {
+                return new Today(Days.of(now()), Days.of(now()) - networkErrorDays);
+            }
+
+            @Override
+            public boolean isOffline() {
+                return offline;
+            }
+
+            @Override
+            public boolean lacksSafeRoute() {
+                return lacksSafeRoute;
+            }
+
+            @Override
+            public Channel connect(Address peer) {
+                return new FakeChannel(self, peer);
+            }
+
+            @Override
+            public Timeouts timeouts() {
+                return timeouts;
+            }
+        };
+    }
+
+    private final class FakeChannel implements RpcTransport.Channel {
+        private final Address from;
+        private final Address to;
+        private CompletableFuture<byte[]> last = CompletableFuture.completedFuture(new byte[0]);
+
+        FakeChannel(Address from, Address to) {
+            this.from = from;
+            this.to = to;
+        }
+
+        @Override
+        public synchronized CompletableFuture<byte[]> call(byte[] request) {
+            if (last.isCompletedExceptionally()) reset();
+            Tap whenSent = tap;
+            // Its task was stopped first, so this request belongs to a step of the test that is over.
+            if (Thread.currentThread().isInterrupted())
+                return CompletableFuture.failedFuture(new InterruptedIOException());
+            last = last.thenComposeAsync(_ -> deliver(request, whenSent), Thread::startVirtualThread);
+            return last;
+        }
+
+        @Override
+        public long bytesAcknowledged() {
+            return acknowledged.applyAsLong(to);
+        }
+
+        @Override
+        public synchronized void reset() {
+            last = CompletableFuture.completedFuture(new byte[0]);
+        }
+
+        /** A call fails if there was a cut at any time during it, so that a late thread carries nothing across one. */
+        private CompletableFuture<byte[]> deliver(byte[] request, Tap whenSent) {
+            try {
+                whenSent.on(from, to, request);
+                Tap onArrival = showToNewTap(whenSent, request);
+                RpcTransport.Service service = services.get(to);
+                if (service == null) throw new IOException("not_found");
+                byte[] response = service.answer(from, request);
+                if (services.get(to) != service) throw new IOException("peer_restarted");
+                showToNewTap(onArrival, request);
+                return CompletableFuture.completedFuture(response);
+            } catch (IOException e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+
+        private Tap showToNewTap(Tap last, byte[] request) throws IOException {
+            Tap now = tap;
+            if (!now.equals(last)) now.on(from, to, request);
+            return now;
+        }
+    }
+}
