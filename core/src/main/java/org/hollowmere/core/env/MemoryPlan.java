@@ -5,11 +5,17 @@ package org.hollowmere.core.env;
  * refuses new work when that is spent. The shares are fixed, so no flood can take the memory of another use, and what
  * they leave is the collector's.
  *
+ * <p>Only a popular address needs more than the {@link #BASE} heap. So what the {@link #SHIPPED} one has beyond that is for
+ * crowds alone, and a flood of anything else makes a router no larger. A yet larger heap enlarges every share.
+ *
  * @param client whether the router only dials out, and so needs nothing for other routers' tunnels and records
  */
 public record MemoryPlan(long heapBytes, boolean client) {
-    /** For the heap that {@code daemon/jvm/router.options} sets. Simulated routers have this plan too. */
-    public static final MemoryPlan SHIPPED = new MemoryPlan(448L << 20, false);
+    /** For the largest heap that {@code daemon/jvm/router.options} allows. Simulated routers have this plan too. */
+    public static final MemoryPlan SHIPPED = new MemoryPlan(1L << 30, false);
+
+    /** For the smallest heap in which every use but those of a crowd has all that it has in the shipped one. */
+    public static final MemoryPlan BASE = new MemoryPlan(448L << 20, false);
 
     /** What memory is for, with its thousandths of the heap in an ordinary router and in a client-only one. */
     public enum Use {
@@ -19,7 +25,7 @@ public record MemoryPlan(long heapBytes, boolean client) {
         FRAMES(36, 80),
         /** The tunnels that it relays, and the cells that they have credit for. */
         TUNNELS(150, 0),
-        /** What a floodfill stores. Like the next, its limits are constants, which fit the shipped heap. */
+        /** What a floodfill stores. Like the next, its limits are constants, which fit the base heap. */
         RECORDS(111, 0),
         /** The router at rest, and its tables of a fixed size, such as replay filters. */
         FIXED(58, 64),
@@ -39,10 +45,20 @@ public record MemoryPlan(long heapBytes, boolean client) {
             this.share = share;
             this.clientShare = clientShare;
         }
+
+        private int shareForCrowds() {
+            return switch (this) {
+                case STREAMS -> 700;
+                case HANDSHAKES -> 100;
+                default -> 0;
+            };
+        }
     }
 
     public long bytes(Use use) {
-        return heapBytes / 1000 * (client ? use.clientShare : use.share);
+        long forCrowds = Math.clamp(heapBytes - BASE.heapBytes, 0, SHIPPED.heapBytes - BASE.heapBytes);
+        return (heapBytes - forCrowds) / 1000 * (client ? use.clientShare : use.share)
+                + forCrowds / 1000 * use.shareForCrowds();
     }
 
     /** How many things of this size the share holds. */

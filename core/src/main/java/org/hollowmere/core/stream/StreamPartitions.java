@@ -36,7 +36,7 @@ public final class StreamPartitions {
                 ? new StreamMemory(timers, plan)
                 : new StreamMemory(
                         timers,
-                        plan.bytes(Use.STREAMS) / 2,
+                        commonStreamBytes(plan),
                         plan.bytes(Use.MESSAGES),
                         plan.bytes(Use.HANDSHAKES) / 4,
                         StreamMemory.UNDER_HALF);
@@ -50,8 +50,14 @@ public final class StreamPartitions {
     private static long divided(MemoryPlan plan) {
         return plan.bytes(Use.TUNNELS)
                 + plan.bytes(Use.RECORDS)
-                + plan.bytes(Use.STREAMS) / 2
+                + plan.bytes(Use.STREAMS)
+                - commonStreamBytes(plan)
                 + plan.bytes(Use.HANDSHAKES) / 4 * 3;
+    }
+
+    /** No crowd can call an unpublished destination. */
+    private static long commonStreamBytes(MemoryPlan plan) {
+        return Math.min(plan.bytes(Use.STREAMS) / 2, plan.heapBytes() / 16);
     }
 
     public StreamMemory forUnpublished() {
@@ -62,8 +68,8 @@ public final class StreamPartitions {
     public StreamMemory forPublished(long open) throws Refused {
         if (parts == 0) return common;
         if (open >= parts) throw new Refused(Reason.NO_CAPACITY);
-        long least = 2L * MemoryBudget.HIGHEST_LIMIT + OverflowMemory.MOST_BYTES;
-        long messages = Math.min(partBytes * 3 / 4, Math.max(partBytes * 2 / 5, least));
+        long mostUsable = 2L * MemoryBudget.HIGHEST_LIMIT + OverflowMemory.MOST_BYTES;
+        long messages = Math.min(partBytes * 3 / 4, mostUsable);
         long rest = partBytes - messages;
         return new StreamMemory(timers, rest * 3 / 4, messages, rest / 4, SHARE_OF_ONE_KIND);
     }

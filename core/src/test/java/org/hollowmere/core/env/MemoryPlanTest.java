@@ -28,16 +28,23 @@ class MemoryPlanTest {
     @Test
     void theShippedPlanIsForTheShippedHeap() throws IOException {
         assertThat(Files.readAllLines(Path.of("../daemon/jvm/router.options")))
-                .contains("-Xmx" + (PLAN.heapBytes() >> 20) + "m");
+                .contains("-XX:ErgoHeapSizeLimit=" + (PLAN.heapBytes() >> 30) + "g");
+    }
+
+    @Test
+    void onlyACrowdCanUseMoreThanTheBaseHeap() {
+        assertThat(Arrays.stream(Use.values()).filter(use -> PLAN.bytes(use) != MemoryPlan.BASE.bytes(use)))
+                .containsExactly(Use.HANDSHAKES, Use.STREAMS);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void allSharesTogetherLeaveAFifthOfTheHeapFree(boolean client) {
-        var plan = new MemoryPlan(PLAN.heapBytes(), client);
-
-        assertThat(Arrays.stream(Use.values()).mapToLong(plan::bytes).sum())
-                .isLessThanOrEqualTo(plan.heapBytes() / 5 * 4);
+        for (long heap = 32 << 20; heap <= 4 * PLAN.heapBytes(); heap += 32 << 20) {
+            var plan = new MemoryPlan(heap, client);
+            assertThat(Arrays.stream(Use.values()).mapToLong(plan::bytes).sum())
+                    .isLessThanOrEqualTo(plan.heapBytes() / 5 * 4);
+        }
     }
 
     @Test

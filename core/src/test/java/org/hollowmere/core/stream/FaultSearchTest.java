@@ -85,7 +85,7 @@ class FaultSearchTest {
         world.plan = new MemoryPlan(16 << 20, false);
         FakeDestination bob = world.destination();
         bob.gatewayDatagrams = world.random.nextInt(150, 1_000);
-        world.plan = MemoryPlan.SHIPPED;
+        world.plan = MemoryPlan.BASE;
         var senders = new ArrayList<FakeDestination>();
         while (world.now() < TRAFFIC_MILLIS / 10) {
             world.run(world.random.nextInt(200));

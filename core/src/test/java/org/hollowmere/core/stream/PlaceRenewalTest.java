@@ -28,7 +28,7 @@ class PlaceRenewalTest {
     PlaceRenewalTest() {
         world.plan = new MemoryPlan(64 << 20, false);
         bob = world.destination();
-        world.plan = MemoryPlan.SHIPPED;
+        world.plan = MemoryPlan.BASE;
     }
 
     @Test

@@ -64,7 +64,7 @@ class ReceiptSizeTest {
 
     @Test
     void whileAcksQueueAResendThatCrossedItsAckIsNotAnsweredAgain() {
-        var budget = new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.SHIPPED));
+        var budget = new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.BASE));
         var acks = new PendingAcks(new ReplayWindow(64), new ReceiveBuffer(budget, bob.address, () -> {}));
         var resend = new Cloves(null, Cloves.Ask.AGAIN, List.of(), List.of(), List.of(), null);
         acks.oweBy(0);

@@ -14,7 +14,7 @@ import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Test;
 
 class ReceiveBufferTest {
-    private final ReceiveBudget receiveBudget = new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.SHIPPED));
+    private final ReceiveBudget receiveBudget = new ReceiveBudget(new StreamMemory(new Timers(0), MemoryPlan.BASE));
 
     /** Its first fragment is in the overflow memory, which others then fill. */
     @Test

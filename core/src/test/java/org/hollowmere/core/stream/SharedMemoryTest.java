@@ -36,8 +36,8 @@ class SharedMemoryTest {
 
     @Test
     void norDoesFillingTwoAddresses() throws Refused {
-        var router = new StreamPartitions(world.clock, MemoryPlan.SHIPPED, 3);
-        var another = new StreamPartitions(world.clock, MemoryPlan.SHIPPED, 3);
+        var router = new StreamPartitions(world.clock, MemoryPlan.BASE, 3);
+        var another = new StreamPartitions(world.clock, MemoryPlan.BASE, 3);
         fill(world.add(router.forPublished(0)));
         fill(world.add(router.forPublished(1)));
 
@@ -47,23 +47,27 @@ class SharedMemoryTest {
 
     @Test
     void anAddressHasAsManyStreamsInItsPartAsInTheCommonPool() throws Refused {
-        StreamMemory part = new StreamPartitions(world.clock, MemoryPlan.SHIPPED, 3).forPublished(0);
+        StreamMemory part = new StreamPartitions(world.clock, MemoryPlan.BASE, 3).forPublished(0);
 
         assertThat(part.open.groupLimit())
-                .isGreaterThanOrEqualTo(new StreamMemory(world.clock, MemoryPlan.SHIPPED).open.groupLimit());
+                .isGreaterThanOrEqualTo(new StreamMemory(world.clock, MemoryPlan.BASE).open.groupLimit());
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 4, 99})
     void thePartsFitInWhatThePlanLeavesThem(int declared) {
-        MemoryPlan plan = MemoryPlan.SHIPPED;
+        assertPartsFit(MemoryPlan.BASE, declared, 4);
+        assertPartsFit(MemoryPlan.SHIPPED, declared, 17);
+    }
+
+    private void assertPartsFit(MemoryPlan plan, int declared, int most) {
         var router = new StreamPartitions(world.clock, plan, declared);
         long total = size(router.forUnpublished());
         int open = 0;
         try {
             for (; ; open++) total += size(router.forPublished(open)) + StreamPartitions.WINDOW_BYTES;
         } catch (Refused _) {
-            assertThat(open).isEqualTo(Math.min(declared, 4));
+            assertThat(open).isEqualTo(Math.min(declared, most));
         }
         assertThat(total)
                 .isLessThanOrEqualTo(size(new StreamMemory(world.clock, plan))

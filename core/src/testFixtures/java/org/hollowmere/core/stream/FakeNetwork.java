@@ -41,7 +41,7 @@ final class FakeNetwork {
     double lookupTimeout;
     double staleLookup;
 
-    MemoryPlan plan = MemoryPlan.SHIPPED;
+    MemoryPlan plan = MemoryPlan.BASE;
     int jitterMillis = 5;
     int leastTunnelMillis = 100;
     int mostTunnelMillis = 300;

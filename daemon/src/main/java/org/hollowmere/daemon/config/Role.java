@@ -58,7 +58,7 @@ public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses
             return Math.min(settings.maxAddresses(), most);
         throw new Problem(
                 "The heap has room to keep only %d addresses apart.".formatted(most),
-                "Allow 100 MB for each, as with HOLLOWMERE_JAVA_OPTS=-Xmx1g. Or set --max-addresses 0, if a stranger may learn that they are on one router.");
+                "Allow 100 MB for each, as with HOLLOWMERE_JAVA_OPTS=-Xmx2g. Or set --max-addresses 0, if a stranger may learn that they are on one router.");
     }
 
     private static boolean isListed(Settings settings, boolean known) {

@@ -167,7 +167,7 @@ class RoleTest {
 
     @Test
     void aNumberOfAddressesThatTheHeapCannotHoldIsRefused() {
-        assertThatThrownBy(() -> Role.of(settings("--max-addresses=5"), directory, MemoryPlan.SHIPPED.heapBytes()))
+        assertThatThrownBy(() -> Role.of(settings("--max-addresses=5"), directory, MemoryPlan.BASE.heapBytes()))
                 .hasMessageContaining("only 4 addresses");
     }
 
