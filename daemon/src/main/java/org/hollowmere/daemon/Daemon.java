@@ -1,6 +1,7 @@
 package org.hollowmere.daemon;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -201,13 +202,15 @@ public final class Daemon implements AutoCloseable {
         Seed identity = role.listed() ? directory.routerIdentity() : Seed.generate(new SecureRandom());
         byte[] savedPeers = directory.savedPeers();
         Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
-        RouterConfig config = config(settings, role, internet)
-                .withMaxGuards(settings.maxGuards())
-                .withMaxAddresses(role.maxAddresses());
+        List<RouterInfo> cards = bootstrap(settings, internet, savedPeers.length > 0, crypto);
         try {
-            UdpSocket socket = UdpSocket.bind(listen);
+            UdpSocket socket = role.listed() || !listen.getAddress().equals(InetAddress.ofLiteral("0.0.0.0"))
+                    ? UdpSocket.bind(listen)
+                    : UdpSocket.bindForClient(listen.getPort(), RouterSetup.namesIpv6(cards, savedPeers));
             parts.push(socket);
-            List<RouterInfo> cards = bootstrap(settings, internet, savedPeers.length > 0, crypto);
+            RouterConfig config = config(settings, role, UdpSocket.endpointOf(socket.address()), internet)
+                    .withMaxGuards(settings.maxGuards())
+                    .withMaxAddresses(role.maxAddresses());
             return new RouterLoop(
                     socket,
                     harness,
@@ -235,8 +238,7 @@ public final class Daemon implements AutoCloseable {
         return new InetSocketAddress(asked.getAddress(), SecretPort.of(settings.data(), crypto));
     }
 
-    private RouterConfig config(Settings settings, Role role, Internet internet) {
-        Endpoint endpoint = UdpSocket.endpointOf(listen);
+    private static RouterConfig config(Settings settings, Role role, Endpoint endpoint, Internet internet) {
         int upKbit = settings.upKbit();
         // No way of opening a destination gets past a limit of no tunnels.
         int maxTunnels = role.mayHaveDestinations() ? settings.maxTunnels() : 0;

@@ -11,6 +11,7 @@ import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
 import org.hollowmere.daemon.fixture.Events;
 import org.hollowmere.daemon.fixture.Probe;
+import org.hollowmere.daemon.fixture.Run;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,8 +32,19 @@ class Ipv6IT {
                     .filteredOn(record -> record.text("kind").equals("link"))
                     .isNotEmpty()
                     .allMatch(link -> link.text("address").startsWith("["));
+            aClientWithNoOptionsSends(net, address);
         } finally {
             hollowmere("testnet", "down", "--dir", net).succeeded();
+        }
+    }
+
+    /** It once listened on IPv4 alone, heard nobody, and blamed blocked UDP. */
+    private static void aClientWithNoOptionsSends(Path net, String address) throws Exception {
+        Path data = net.resolve("client");
+        try (Run router =
+                Run.start("router", "--testnet", "--client", "--data", data, "--bootstrap", net.resolve("bootstrap"))) {
+            router.awaitLine("Joined the network");
+            hollowmere("ping", "--data", data, address).succeeded();
         }
     }
 }

@@ -12,7 +12,6 @@ import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.DatagramChannel;
 import org.hollowmere.core.link.Deferrable;
-import org.hollowmere.core.wire.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +28,6 @@ final class DeferredSocket implements Closeable {
     private static final int AND = 0x54;
     private static final int JUMP_IF_EQUAL = 0x15;
     private static final int RETURN = 0x06;
-
-    @FunctionalInterface
-    interface Sink {
-        /**
-         * {@code ageMillis} is the time since the kernel's receive timestamp. It is wrong if the wall clock was set.
-         */
-        void receive(Endpoint from, byte[] packet, int length, long ageMillis);
-    }
 
     private final DatagramChannel channel;
     private final int descriptor;
@@ -76,7 +67,7 @@ final class DeferredSocket implements Closeable {
     }
 
     /** Delivers one batch of received packets, using {@code packet} as the buffer, and returns their number. */
-    int drain(Sink router, byte[] packet) {
+    int drain(Transport.DeferredSink router, byte[] packet) {
         int count = Libc.receive(descriptor, in);
         long now = count == 0 ? 0 : System.currentTimeMillis();
         for (int i = 0; i < count; i++) {

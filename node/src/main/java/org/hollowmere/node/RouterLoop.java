@@ -52,8 +52,8 @@ public final class RouterLoop implements Executor, Reactor {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Consumer<SelectionKey> serve = this::serve;
-    private final DeferredSocket.Sink receiveDeferred = this::receiveDeferred;
-    private final UdpSocket socket;
+    private final Transport.DeferredSink receiveDeferred = this::receiveDeferred;
+    private final Transport transport;
     private final Harness harness;
     private final Router router;
     private final PacketSink incoming;
@@ -67,16 +67,18 @@ public final class RouterLoop implements Executor, Reactor {
     private boolean workedSinceFinish;
 
     /** {@code setup} is given the sink through which the router sends packets. */
-    public RouterLoop(UdpSocket socket, Harness harness, Function<PacketSink, RouterSetup> setup) throws IOException {
-        this.socket = socket;
+    public RouterLoop(Transport transport, Harness harness, Function<PacketSink, RouterSetup> setup)
+            throws IOException {
+        this.transport = transport;
         this.harness = harness;
         wallClock = harness.wallClock();
-        RouterSetup given = setup.apply(harness.outgoing(socket, this))
+        RouterSetup given = setup.apply(harness.outgoing(transport, this))
+                .withCarrier(transport)
                 .withHeap(Runtime.getRuntime().maxMemory());
         router = Router.start(given.withWorkers(new CryptoThreads(this)), timers.now(), wallClock);
         destinations = new Destinations(router::open, due -> deadline(due).hasPassed());
         incoming = harness.incoming(router::receive, this);
-        register(socket.channel(), SelectionKey.OP_READ, _ -> receive());
+        transport.attach(this, this::receive);
     }
 
     public void start() {
@@ -158,14 +160,14 @@ public final class RouterLoop implements Executor, Reactor {
         return channel.configureBlocking(false).register(selector, interest, handler);
     }
 
-    /** The event loop's and the socket's counters, to be shown beside the router's own. */
+    /** The transport's counters, to be shown beside the router's own. */
     public Map<String, Long> counters() {
-        return Map.of("packets_refused_by_kernel", socket.unsent());
+        return transport.counters();
     }
 
     private void run() {
         try (selector;
-                socket) {
+                transport) {
             try {
                 for (long due = now(); running; ) due = turn(due);
             } finally {
@@ -187,7 +189,7 @@ public final class RouterLoop implements Executor, Reactor {
         for (int i = 0; i < TASKS_PER_TURN && !tasks.isEmpty(); i++)
             tasks.remove().run();
         long next = finishTurn();
-        socket.flush();
+        transport.flush();
         return next;
     }
 
@@ -196,7 +198,7 @@ public final class RouterLoop implements Executor, Reactor {
         inTurn = true;
         turnBeganAt = Deadline.monotonicClock();
         wallClock = harness.wallClock();
-        deferredLeft = !socket.drainDeferred(receiveDeferred);
+        deferredLeft = !transport.drainDeferred(receiveDeferred);
         advanceTo(turnBeganAt);
     }
 
@@ -247,7 +249,7 @@ public final class RouterLoop implements Executor, Reactor {
     private void receive() {
         try {
             int batches = packetsLeft ? 1 : MAX_BATCHES_PER_TURN;
-            do packetsLeft = !socket.drain(incoming);
+            do packetsLeft = !transport.drain(incoming);
             while (packetsLeft && --batches > 0);
             if (packetsLeft) lag.onPacketsLeft();
         } catch (IOException e) {

@@ -1,6 +1,5 @@
 package org.hollowmere.node;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
 import java.net.Inet4Address;
@@ -10,7 +9,9 @@ import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.Map;
 import org.hollowmere.core.link.DialBack;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.wire.Endpoint;
@@ -20,22 +21,27 @@ import org.jspecify.annotations.Nullable;
  * The router's UDP port. On 64-bit Linux it uses {@link Batches} and a {@link DeferredSocket}, and elsewhere the JDK's
  * own calls.
  */
-public final class UdpSocket implements PacketSink, Closeable {
+public final class UdpSocket implements Transport {
     /** Room for a few thousand packets, to cover a garbage collection or a busy core. The kernel may grant less. */
     private static final int KERNEL_BUFFER = 4 << 20;
 
-    private static final int MAX_PACKET = 2048;
+    private static final int BUFFER_SIZE = 2048;
+
+    /** For so long, one route stands for all of its address family. */
+    private static final long ROUTE_MILLIS = 1_000;
 
     private static final boolean CAN_BATCH =
             System.getProperty("os.name").equals("Linux") && ValueLayout.ADDRESS.byteSize() == Long.BYTES;
 
     private final DatagramChannel channel;
-    private final ByteBuffer in = ByteBuffer.allocateDirect(MAX_PACKET);
-    private final ByteBuffer out = ByteBuffer.allocateDirect(MAX_PACKET);
-    private final byte[] packet = new byte[MAX_PACKET];
+    private final ByteBuffer in = ByteBuffer.allocateDirect(BUFFER_SIZE);
+    private final ByteBuffer out = ByteBuffer.allocateDirect(BUFFER_SIZE);
+    private final byte[] packet = new byte[BUFFER_SIZE];
     private @Nullable Batches batches;
     private @Nullable DeferredSocket deferred;
     private long unsent;
+    private long ipv4RoutedUntil = Long.MIN_VALUE;
+    private long ipv6RoutedUntil = Long.MIN_VALUE;
 
     private UdpSocket(DatagramChannel channel) {
         this.channel = channel;
@@ -46,6 +52,19 @@ public final class UdpSocket implements PacketSink, Closeable {
         UdpSocket socket = bindWithoutBatches(address);
         socket.startBatching();
         return socket;
+    }
+
+    /**
+     * For a router that only dials, and was given no address. It takes IPv6 too only if it knows a router there, since
+     * it then draws hops from both families.
+     */
+    public static UdpSocket bindForClient(int port, boolean knowsIpv6) throws IOException {
+        try {
+            if (knowsIpv6) return bind(new InetSocketAddress(InetAddress.ofLiteral("::"), port));
+        } catch (IOException _) {
+            // The machine has no IPv6. If the port is in use, the next try says so.
+        }
+        return bind(new InetSocketAddress(InetAddress.ofLiteral("0.0.0.0"), port));
     }
 
     static UdpSocket bindWithoutBatches(InetSocketAddress address) throws IOException {
@@ -116,8 +135,28 @@ public final class UdpSocket implements PacketSink, Closeable {
         }
     }
 
-    /** Delivers waiting packets, up to the limit for one loop iteration. True if none is left. */
-    boolean drain(PacketSink router) throws IOException {
+    /** Connecting a UDP socket only chooses a route, and sends nothing. */
+    @Override
+    public boolean hasRouteTo(Endpoint relay) {
+        long now = Deadline.monotonicClock();
+        if (now < (relay.isIpv4() ? ipv4RoutedUntil : ipv6RoutedUntil)) return true;
+        try (DatagramChannel probe = open(address())) {
+            if (!connects(probe, relay)) return false;
+        } catch (IOException _) {
+            return true; // It could not ask, as when it is out of file descriptors.
+        }
+        if (relay.isIpv4()) ipv4RoutedUntil = now + ROUTE_MILLIS;
+        else ipv6RoutedUntil = now + ROUTE_MILLIS;
+        return true;
+    }
+
+    @Override
+    public void attach(RouterLoop loop, Runnable onReadable) throws IOException {
+        loop.register(channel, SelectionKey.OP_READ, _ -> onReadable.run());
+    }
+
+    @Override
+    public boolean drain(PacketSink router) throws IOException {
         if (batches != null) return batches.drain(router, packet) < MmsghdrArray.COUNT;
         for (int i = 0; i < MmsghdrArray.COUNT; i++) {
             if (!(channel.receive(in.clear()) instanceof InetSocketAddress from)) return true;
@@ -127,8 +166,8 @@ public final class UdpSocket implements PacketSink, Closeable {
         return false;
     }
 
-    /** As {@link #drain}, for the packets that were set aside so as not to wake the router. */
-    boolean drainDeferred(DeferredSocket.Sink router) {
+    @Override
+    public boolean drainDeferred(DeferredSink router) {
         return deferred == null || deferred.drain(router, packet) < MmsghdrArray.COUNT;
     }
 
@@ -141,13 +180,18 @@ public final class UdpSocket implements PacketSink, Closeable {
         return true;
     }
 
-    /** Sends every buffered packet. Called at the end of each loop iteration. */
-    void flush() {
+    @Override
+    public void flush() {
         if (batches != null && channel.isOpen()) batches.flush();
     }
 
     DatagramChannel channel() {
         return channel;
+    }
+
+    @Override
+    public Map<String, Long> counters() {
+        return Map.of("packets_refused_by_kernel", unsent);
     }
 
     long unsent() {
@@ -161,7 +205,15 @@ public final class UdpSocket implements PacketSink, Closeable {
         }
     }
 
-    private static InetSocketAddress addressOf(Endpoint endpoint) throws IOException {
+    private static boolean connects(DatagramChannel probe, Endpoint to) {
+        try {
+            return probe.connect(addressOf(to)).isConnected();
+        } catch (IOException | UnsupportedAddressTypeException _) {
+            return false;
+        }
+    }
+
+    public static InetSocketAddress addressOf(Endpoint endpoint) throws IOException {
         return new InetSocketAddress(InetAddress.getByAddress(endpoint.revealAddress()), endpoint.port());
     }
 }

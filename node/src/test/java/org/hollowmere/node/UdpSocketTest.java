@@ -44,6 +44,14 @@ class UdpSocketTest {
     }
 
     @Test
+    void aSocketOfOneFamilyHasNoRouteToTheOther() throws Exception {
+        try (UdpSocket socket = UdpSocket.bindForClient(0, false)) {
+            assertThat(socket.hasRouteTo(Endpoint.ipv4(0x7f000001, 9))).isTrue();
+            assertThat(socket.hasRouteTo(new Endpoint(0, 1, 9))).isFalse();
+        }
+    }
+
+    @Test
     void aRefusedPacketIsCountedAndDelaysNoOther() throws IOException {
         try (UdpSocket plain = bind("127.0.0.1");
                 UdpSocket batching = bind("127.0.0.1")) {

@@ -24,6 +24,7 @@ public final class Links {
     private final RandomGenerator random;
     private final NetworkTime time;
     private final Internet internet;
+    private final Carrier carrier;
     private final RouterId id;
     private final LinkCounters counters = new LinkCounters();
     private final LinkTable table;
@@ -48,6 +49,7 @@ public final class Links {
         this(new Environment(crypto, random, timers, time), internet, identity, limitKbit, network, listener);
     }
 
+    /** For plain UDP. */
     public Links(
             Environment env,
             Internet internet,
@@ -55,6 +57,18 @@ public final class Links {
             int limitKbit,
             PacketSink network,
             LinkListener listener) {
+        this(env, internet, identity, limitKbit, network, Carrier.UDP, listener);
+    }
+
+    public Links(
+            Environment env,
+            Internet internet,
+            Seed identity,
+            int limitKbit,
+            PacketSink network,
+            Carrier carrier,
+            LinkListener listener) {
+        this.carrier = carrier;
         Crypto crypto = env.crypto();
         Timers timers = env.timers();
         random = env.random();
@@ -130,6 +144,11 @@ public final class Links {
         LinkEnd link = shared(to, true);
         if (link != null) link.handshake().addCredit(paidBytes);
         return link;
+    }
+
+    /** See {@link Carrier#hasRouteTo}. */
+    public boolean hasRouteTo(Contact relay) {
+        return carrier.hasRouteTo(relay.endpoint());
     }
 
     /** The link that {@link #dialFor} would return with no handshake, if there is one. */

@@ -31,7 +31,7 @@ final class ClientAssembly implements Assembly {
                 lower.env(),
                 lower.internet(),
                 new OwnPaths(),
-                lower.bootstrap(),
+                cardsWithRoute(lower),
                 lower.saved().peers(),
                 savedGuards);
         if (profile.isVisitor()) proxies.drawCardsForOneVisit();
@@ -65,6 +65,13 @@ final class ClientAssembly implements Assembly {
     @Override
     public Set<Contact> cardsToAvoid() {
         return proxies.exposedTo();
+    }
+
+    /** With a route to none, its line may only be late. */
+    private static List<Contact> cardsWithRoute(LowerLayers lower) {
+        List<Contact> routed =
+                lower.bootstrap().stream().filter(lower.links()::hasRouteTo).toList();
+        return routed.isEmpty() ? lower.bootstrap() : routed;
     }
 
     private static GuardRule guardRule(Unlisted profile, int savedGuards) {

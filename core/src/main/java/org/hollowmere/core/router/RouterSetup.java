@@ -2,10 +2,12 @@ package org.hollowmere.core.router;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.CryptoWorkers;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.env.MemoryPlan;
+import org.hollowmere.core.link.Carrier;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.netdb.record.RouterInfo;
 
@@ -24,6 +26,7 @@ public record RouterSetup(
         Crypto crypto,
         RandomGenerator random,
         PacketSink network,
+        Carrier carrier,
         Instruments instruments,
         CryptoWorkers workers,
         long heapBytes) {
@@ -46,6 +49,7 @@ public record RouterSetup(
                 crypto,
                 random,
                 network,
+                Carrier.UDP,
                 instruments,
                 CryptoWorkers.inPlace(crypto),
                 MemoryPlan.SHIPPED.heapBytes());
@@ -53,12 +57,43 @@ public record RouterSetup(
 
     public RouterSetup withWorkers(CryptoWorkers others) {
         return new RouterSetup(
-                config, identity, bootstrap, savedPeers, crypto, random, network, instruments, others, heapBytes);
+                config,
+                identity,
+                bootstrap,
+                savedPeers,
+                crypto,
+                random,
+                network,
+                carrier,
+                instruments,
+                others,
+                heapBytes);
     }
 
     public RouterSetup withHeap(long bytes) {
         return new RouterSetup(
-                config, identity, bootstrap, savedPeers, crypto, random, network, instruments, workers, bytes);
+                config, identity, bootstrap, savedPeers, crypto, random, network, carrier, instruments, workers, bytes);
+    }
+
+    public RouterSetup withCarrier(Carrier other) {
+        return new RouterSetup(
+                config,
+                identity,
+                bootstrap,
+                savedPeers,
+                crypto,
+                random,
+                network,
+                other,
+                instruments,
+                workers,
+                heapBytes);
+    }
+
+    /** Whether any router that it could join through has an IPv6 address. */
+    public static boolean namesIpv6(List<RouterInfo> bootstrap, byte[] savedPeers) {
+        return Stream.concat(bootstrap.stream().map(RouterInfo::contact), SavedPeers.read(savedPeers).peers().stream())
+                .anyMatch(peer -> !peer.endpoint().isIpv4());
     }
 
     public MemoryPlan memory() {

@@ -58,7 +58,7 @@ public final class ErrorHints {
     }
 
     public static String whyNotReady(RouterStatus status) {
-        Awaited awaited = status.links() == 0 ? Awaited.PEERS : status.awaited();
+        Awaited awaited = status.links() == 0 && status.awaited() != Awaited.ROUTE ? Awaited.PEERS : status.awaited();
         return switch (awaited) {
             case PEERS ->
                 "No router from the bootstrap file or the saved peers has answered yet; still trying. Check that they are"
@@ -70,6 +70,9 @@ public final class ErrorHints {
             case TIME ->
                 "The clock is not synchronised yet: routers in at least three subnets must answer within 3 s, and most must agree.";
             case RELAY_LISTS -> "The router is waiting for floodfills to send their lists of relays.";
+            case ROUTE ->
+                "This machine has no route to the relays, so nothing can be sent. It is offline, or it has only IPv6 and they"
+                        + " have only IPv4, or --listen names the wrong kind of address.";
             case null -> "The router has just become ready.";
         };
     }

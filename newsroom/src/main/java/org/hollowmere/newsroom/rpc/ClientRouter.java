@@ -1,8 +1,6 @@
 package org.hollowmere.newsroom.rpc;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,11 +78,9 @@ public final class ClientRouter implements AutoCloseable {
             }
             if (subnetsOf(cards, internet) < MIN_CARD_SUBNETS) throw Text.problem("short_bootstrap");
         }
-        boolean ipv4 = cards.stream().allMatch(card -> card.contact().endpoint().isIpv4());
         try {
-            var anywhere = new InetSocketAddress(InetAddress.ofLiteral(ipv4 ? "0.0.0.0" : "::"), 0);
-            UdpSocket socket = UdpSocket.bind(anywhere);
-            Endpoint endpoint = UdpSocket.endpointOf(anywhere);
+            UdpSocket socket = UdpSocket.bindForClient(0, RouterSetup.namesIpv6(cards, savedPeers));
+            Endpoint endpoint = UdpSocket.endpointOf(socket.address());
             RouterConfig config = joining.testnet() && areOnOneMachine(cards)
                     ? RouterConfig.client(endpoint, internet, joining.upKbit(), RouterConfig.DEFAULT_MAX_TUNNELS)
                     : RouterConfig.errand(endpoint, internet, joining.upKbit());

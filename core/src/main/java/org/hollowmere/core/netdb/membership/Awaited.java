@@ -13,5 +13,7 @@ public enum Awaited {
     /** Agreement on the time among a majority of the subnets that it has asked. */
     TIME,
     /** Lists of relays from enough floodfills to draw guards from. */
-    RELAY_LISTS
+    RELAY_LISTS,
+    /** A route from this machine to its peers, or to any relay that could be its guard. */
+    ROUTE
 }

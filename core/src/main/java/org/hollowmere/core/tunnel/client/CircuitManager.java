@@ -121,6 +121,11 @@ public final class CircuitManager {
         return guards.first().stream().filter(selector::mayDial).toList();
     }
 
+    /** See {@link GuardSet#hasRoute}. */
+    public boolean hasRouteToGuards() {
+        return guards.hasRoute(relays);
+    }
+
     public boolean mayBeFarEnd(Contact relay) {
         return roles().allow(relay, RelayRoles.Role.FAR_END);
     }
