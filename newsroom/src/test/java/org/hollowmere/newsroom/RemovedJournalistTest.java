@@ -8,12 +8,17 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.FakeNewsroom.InMemory;
 import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
+import org.hollowmere.newsroom.format.Letter;
+import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.journalist.Backup;
 import org.hollowmere.newsroom.journalist.EarlierDesk;
@@ -323,7 +328,6 @@ class RemovedJournalistTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/removed-reply-leaves-no-gap.md")
     void aRecoveredThreadShowsThatAReplyIsMissing(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -338,6 +342,35 @@ class RemovedJournalistTest {
             var _ = newsroom.connect(ben).recover(ada);
             assertThat(Export.write(ben, source.thread().id(), Files.createDirectory(root.resolve("saved"))))
                     .anyMatch(letter -> letter.replyMissing() || letter.afterGap());
+        }
+    }
+
+    @Test
+    void soDoesThatOfAColleagueWhoWasAwayButNotForAStrangersReply(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            SourceKeys answered = newsroom.newSource();
+            SourceKeys other = newsroom.newSource();
+            newsroom.send(answered, "tip");
+            newsroom.send(other, "tip");
+            newsroom.sync(ben);
+            newsroom.connect(ben).reply(answered.thread().id(), "a question");
+            var random = new SecureRandom();
+            Seed stranger = Seed.generate(random);
+            HostGroup hosts = newsroom.dial();
+            var forged = new Letter(
+                    other.thread(), JournalistId.of(stranger), 0, 1, hosts.dayForWriting(), "forged", List.of(), null);
+            Upload.store(hosts, SealedLetter.reply(forged, stranger, hosts.directory(1), random), QUIET);
+            removeBen(newsroom);
+
+            newsroom.sync(ada);
+
+            assertThat(Export.write(ada, answered.thread().id(), root.resolve("answered")))
+                    .singleElement()
+                    .matches(Export.Saved::replyMissing);
+            assertThat(Export.write(ada, other.thread().id(), root.resolve("other")))
+                    .noneMatch(Export.Saved::replyMissing);
         }
     }
 

@@ -89,6 +89,20 @@ class ReplyOrderTest {
     }
 
     @Test
+    void aReplyIsNumberedPastOneThatWasDeletedBeforeItsDeskHadIt() throws Exception {
+        reply(ada, "first");
+        SourceSession visit = newsroom.visit(source);
+        visit.delete(visit.read().replies().getFirst());
+        newsroom.send(source, "more");
+        newsroom.sync(ben);
+        reply(ben, "second");
+        reply(ada, "third");
+
+        assertThat(orderUnknownOn(ada)).containsOnly(false);
+        assertThat(FakeNewsroom.texts(ada)).containsExactly("tip", "first", "more", "second", "third");
+    }
+
+    @Test
     void aRestoredDesksReplyFollowsItsOwnEarlierOnes() throws Exception {
         Backup.write(ada, root.resolve("backup"));
         reply(ada, "first", "second");

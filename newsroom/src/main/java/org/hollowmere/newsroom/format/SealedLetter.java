@@ -154,8 +154,7 @@ public final class SealedLetter {
             BiFunction<Item.Header, byte[], Own> forAuthor,
             RandomGenerator random) {
         Roster roster = directory.roster();
-        Seed drawn = Seed.generate(random);
-        Seed deleteToken = letter.isReply() ? letter.thread().replyToken(drawn, letter.day()) : drawn;
+        Seed deleteToken = DeleteToken.of(boxKey, letter.number(), Seed.generate(random));
         byte[] contentKey = Bytes.random(random, Crypto.KEY);
         int day = letter.day();
         var header = Item.Header.of(Item.Kind.LETTER, MailboxTag.of(boxKey), day, roster.expiryOfItem(day), deleteToken)

@@ -2,6 +2,7 @@ package org.hollowmere.newsroom.format;
 
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
@@ -29,19 +30,21 @@ public record ThreadKeys(byte[] signingKey, Seed boxKey, EncryptionKey replyKey)
         return MailboxTag.of(replyBoxKey(day));
     }
 
-    /** Whether one who knows these keys made it for a reply of that day. A host knows the box, and not the keys. */
-    public boolean isReplyToken(Seed deleteToken, int day) {
-        return MessageDigest.isEqual(
-                deleteToken.reveal(), replyToken(deleteToken, day).reveal());
+    /** The number of the reply that was deleted. Empty for any other tombstone, and for a reply by an earlier version. */
+    public OptionalInt numberOfReply(Tombstone tombstone) {
+        return DeleteToken.numberIn(
+                tombstone.deleteToken(), replyBoxKey(tombstone.header().day()));
     }
 
-    /** The first half of what was drawn, and a MAC of that half. */
-    Seed replyToken(Seed drawn, int day) {
-        byte[] token = drawn.reveal();
+    /** Whether one who knows these keys made its token, for a reply. A host knows the box, and not the keys. */
+    public boolean isOfReply(Tombstone tombstone) {
+        if (numberOfReply(tombstone).isPresent()) return true;
+        // In the replies of earlier versions, the second half is a MAC of the first.
+        byte[] token = tombstone.deleteToken().reveal();
         int half = Seed.SIZE / 2;
-        byte[] mac = Suite.derive(replyBoxKey(day).reveal(), "reply delete token", Arrays.copyOf(token, half));
-        System.arraycopy(mac, 0, token, half, half);
-        return new Seed(token);
+        byte[] key = replyBoxKey(tombstone.header().day()).reveal();
+        byte[] mac = Suite.derive(key, "reply delete token", Arrays.copyOf(token, half));
+        return MessageDigest.isEqual(Arrays.copyOfRange(token, half, Seed.SIZE), Arrays.copyOf(mac, half));
     }
 
     Seed replyBoxKey(int day) {

@@ -227,6 +227,18 @@ public final class Inbox {
             mark(List.of(item), Mark.DELETED_ELSEWHERE, true);
     }
 
+    /** Takes note of a reply that this desk will never show, so that its next one is numbered past it. */
+    synchronized void onReplyMissed(ThreadId thread, int number) throws IOException {
+        if (number >= nextReplyNumber(thread))
+            vault.put(Vault.Kind.MISSED_REPLIES, thread, out -> out.u32(Letter.after(number)));
+    }
+
+    synchronized int nextReplyNumber(ThreadId thread) throws IOException {
+        int pastMissed =
+                vault.get(Vault.Kind.MISSED_REPLIES, thread, Encoding::number).orElse(0);
+        return Math.max(contents(thread).countOf(true), pastMissed);
+    }
+
     /** Whether each of the threads' letters has been read, or counted in a terminal's list. */
     synchronized boolean hasShown(Set<ThreadId> threads) {
         return index.entries()
@@ -255,6 +267,7 @@ public final class Inbox {
                 vault.delete(Vault.Kind.WORDS, entry.id());
                 outbox.onSent(entry.id());
                 vault.delete(Vault.Kind.LABELS, entry.thread());
+                vault.delete(Vault.Kind.MISSED_REPLIES, entry.thread());
             }
             if (hasDamagedLetters()) eraseDamagedLetters(threads);
         });

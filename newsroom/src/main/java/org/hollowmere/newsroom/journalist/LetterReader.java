@@ -9,10 +9,12 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Credential;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
+import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
@@ -115,6 +117,7 @@ final class LetterReader implements LogFetcher.Reader {
             // So that no thread is deleted meanwhile.
             synchronized (inbox) {
                 missingReplies.markThreadsOf(neverFetched);
+                missingReplies.markRemovedAuthors();
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -167,6 +170,9 @@ final class LetterReader implements LogFetcher.Reader {
         }
         Letter letter = opened.letter();
         Optional<String> name = letter.isReply() ? roster.authorOf(letter).map(Journalist::name) : Optional.of("");
+        JournalistId author = letter.journalist();
+        if (name.isEmpty() && author != null && roster.terms().changes().has(Changes.Kind.JOURNALIST_REMOVED, author))
+            missingReplies.onRemovedAuthor(letter);
         // Anyone can write a reply that no roster vouches for. Fetched at every check, they would crowd out tips.
         if (name.isEmpty()) inbox.defer(item, opened, roster.terms().number());
         else

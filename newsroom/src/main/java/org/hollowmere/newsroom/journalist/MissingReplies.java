@@ -7,8 +7,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.MailboxTag;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.format.ThreadKeys;
@@ -17,13 +20,16 @@ import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 
 /**
- * Marks the threads from which a reply was deleted before this desk had fetched it. No number need be missing, since a
- * source forgets the replies that they delete, but the tombstone names the thread's reply box. For one fetch.
+ * Marks the threads that have had a reply which this desk will never show: it was deleted before the desk had fetched it, or
+ * its author has been removed. No later reply need show the gap. For one fetch.
  */
 final class MissingReplies {
     private record ThreadDay(ThreadId thread, int day) {}
 
+    private record Removed(ThreadId thread, int day, int answers) {}
+
     private final Inbox inbox;
+    private final Set<Removed> byRemovedAuthors = new HashSet<>();
 
     /** Each costs a key generation, and a host can list any number of tombstones. */
     private final Map<ThreadDay, MailboxTag> replyBoxes = new HashMap<>();
@@ -51,13 +57,39 @@ final class MissingReplies {
                         thread.stream().filter(entry -> entry.day() <= day + 1).toList();
                 if (earlier.isEmpty()) continue;
                 List<Tombstone> inBox = byBox.get(replyBox(earlier.getFirst(), day));
-                if (inBox != null && isAnyGenuine(inBox, earlier, day)) mark(earlier, day);
+                if (inBox == null) continue;
+                for (Tombstone reply : genuineAmong(inBox, earlier, day)) {
+                    mark(earlier, day);
+                    OptionalInt number = keysOf(earlier.getFirst()).numberOfReply(reply);
+                    if (number.isPresent())
+                        inbox.onReplyMissed(earlier.getFirst().thread(), number.getAsInt());
+                }
             }
         }
     }
 
+    /** For a reply that a removed journalist has signed. It is not shown, since a thief may have written it. */
+    void onRemovedAuthor(Letter reply) {
+        byRemovedAuthors.add(new Removed(reply.thread().id(), reply.day(), reply.answers()));
+    }
+
+    /** Marks the last tip that each such reply had answered, once the desk has it. */
+    void markRemovedAuthors() throws IOException {
+        if (byRemovedAuthors.isEmpty()) return;
+        Map<ThreadId, List<Entry>> tips =
+                inbox.entries().stream().filter(entry -> !entry.reply()).collect(Collectors.groupingBy(Entry::thread));
+        for (Removed reply : List.copyOf(byRemovedAuthors)) {
+            Optional<Entry> place = tips.getOrDefault(reply.thread, List.of()).stream()
+                    .filter(tip -> tip.number() < reply.answers && tip.day() <= reply.day + 1)
+                    .max(Comparator.comparingInt(Entry::day).thenComparingInt(Entry::number));
+            if (place.isEmpty()) continue;
+            inbox.mark(List.of(place.get().id()), Mark.REPLY_MISSING, true);
+            byRemovedAuthors.remove(reply);
+        }
+    }
+
     /** A host can make a tombstone for any box, with a token of its own or with one that a deletion has shown it. */
-    private boolean isAnyGenuine(List<Tombstone> tombstones, List<Entry> thread, int day) throws IOException {
+    private List<Tombstone> genuineAmong(List<Tombstone> tombstones, List<Entry> thread, int day) throws IOException {
         var here = new HashSet<ByteBuffer>();
         for (Entry entry : thread) {
             if (entry.reply() && entry.day() == day)
@@ -65,8 +97,8 @@ final class MissingReplies {
         }
         ThreadKeys ofThread = keysOf(thread.getFirst());
         return tombstones.stream()
-                .anyMatch(tombstone ->
-                        ofThread.isReplyToken(tombstone.deleteToken(), day) && !here.contains(tokenOf(tombstone)));
+                .filter(tombstone -> ofThread.isOfReply(tombstone) && here.add(tokenOf(tombstone)))
+                .toList();
     }
 
     private void mark(List<Entry> earlier, int day) throws IOException {

@@ -30,7 +30,7 @@ public record StoredLetter(
         NEVER_CONFIRMED(4),
         /** Its files have been deleted, or every host has answered and none had them all. */
         FILES_LOST(8),
-        /** A reply that came after this letter, or about then, was deleted from the hosts before this desk had fetched it. */
+        /** A reply came after this letter, or about then, which this desk will never show: see {@link MissingReplies}. */
         REPLY_MISSING(16);
 
         private final int bit;

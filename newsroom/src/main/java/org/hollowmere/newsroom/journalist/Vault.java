@@ -66,7 +66,8 @@ final class Vault implements Closeable {
         CHECKPOINT,
         WARNINGS,
         DEFERRED,
-        WITNESSES
+        WITNESSES,
+        MISSED_REPLIES
     }
 
     @FunctionalInterface
