@@ -15,15 +15,20 @@ import java.security.SecureRandom;
 import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.format.DecryptionKey;
+import org.hollowmere.newsroom.format.Erasure;
+import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SealedLetter;
+import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
@@ -46,7 +51,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ways in which a confirmed tip could fail to be shown to a journalist. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -271,7 +275,6 @@ class DeskSafetyTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/newcomer-cannot-erase-earlier-letters.md")
     void nobodyFetchesAThreadThatANewcomerHasDeleted(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -284,6 +287,78 @@ class DeskSafetyTest {
 
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).isEmpty();
+        }
+    }
+
+    @Test
+    void aColleagueWhoHasItsEarlierLettersErasesThemFromTheHostsAndNothingElse(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceKeys other = newsroom.newSource();
+            SourceSession.Sent first = newsroom.visit(source)
+                    .send("I am Jane", List.of(FakeNewsroom.InMemory.random("a", 100)), Upload.ProgressListener.NONE);
+            newsroom.send(other, "another thread");
+            newsroom.sync(ada);
+            newsroom.connect(ada).reply(source.thread().id(), "hello Jane");
+            JournalistStore ben = newsroom.hire("Ben");
+            newsroom.send(source, "erase it all");
+            newsroom.sync(ben);
+            assertThat(newsroom.connect(ben).delete(List.of(source.thread().id())))
+                    .isTrue();
+            newsroom.send(source, "a later one");
+
+            assertThat(newsroom.sync(ada)).isEmpty();
+
+            assertThat(newsroom.dial().deletedAmong(first.items())).containsExactlyInAnyOrderElementsOf(first.items());
+            assertThat(newsroom.replies(source)).isEmpty();
+            assertThat(newsroom.visit(source).read().tipsStored()).isOne();
+            assertThat(newsroom.visit(other).read().tipsStored()).isOne();
+            assertThat(FakeNewsroom.texts(ada))
+                    .containsExactlyInAnyOrder("I am Jane", "hello Jane", "a later one", "another thread");
+        }
+    }
+
+    @Test
+    void aRemovedJournalistCannotHaveColleaguesEraseATip(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            newsroom.admin.removeJournalist("Ben");
+            newsroom.publish();
+            SourceKeys source = newsroom.newSource();
+            ItemId tip = newsroom.visit(source)
+                    .send("tip", List.of(), Upload.ProgressListener.NONE)
+                    .items()
+                    .getFirst();
+            HostGroup hosts = newsroom.dial();
+            var erasure = new Erasure(source.thread(), 1, 0, Set.of(SeenTips.tagOf(tip)));
+            Item item = SealedLetter.erasure(
+                    erasure, ben.profile().key(), hosts.dayForWriting(), hosts.directory(1), new SecureRandom());
+            Upload.store(hosts, item, Upload.ProgressListener.NONE);
+
+            newsroom.sync(ada);
+
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
+            assertThat(newsroom.visit(source).read().tipsStored()).isOne();
+        }
+    }
+
+    @Test
+    void deletingAThreadASecondTimeBringsNoWarning(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceSession page = newsroom.visit(source);
+            page.send("first", List.of(), Upload.ProgressListener.NONE);
+            newsroom.sync(ada);
+            assertThat(newsroom.connect(ada).delete(List.of(source.thread().id())))
+                    .isTrue();
+            page.send("second", List.of(), Upload.ProgressListener.NONE);
+            newsroom.sync(ada);
+
+            assertThat(pagesAroundDeletion(ada, "second"))
+                    .noneMatch(shown -> shown.contains(Text.of("desk_delete_incomplete", 1)));
         }
     }
 

@@ -7,6 +7,7 @@ import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Suite;
 
 /**
  * The token that deletes a letter: a random salt, and the letter's number encrypted for those who have the key of its box.

@@ -4,6 +4,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Crypto;
@@ -35,8 +36,12 @@ public final class SealedLetter {
 
     static final int MAX_PAYLOAD = 192 << 10;
 
-    /** A letter whose signature is its stated author's. Whether a journalist is in the roster is not yet checked. */
-    public record Opened(Letter letter, Tombstone tombstone, SeenTips seen) {}
+    /**
+     * A letter whose signature is its stated author's. Whether a journalist is in the roster is not yet checked.
+     *
+     * @param erasure what it asks, if it is no message for people
+     */
+    public record Opened(Letter letter, Tombstone tombstone, SeenTips seen, Optional<Erasure> erasure) {}
 
     /** What comes before the encrypted letter. */
     private record Preamble(byte[] memo, byte[] commitment, List<byte[]> slots) {
@@ -88,15 +93,20 @@ public final class SealedLetter {
 
     /** The journalists can open it too, so that each sees the whole thread. */
     public static Item reply(Letter letter, Seed journalist, KeyDirectory directory, RandomGenerator random) {
-        Seed boxKey = letter.thread().replyBoxKey(letter.day());
-        return seal(
-                letter,
-                journalist,
-                boxKey,
-                false,
-                directory,
-                (_, _) -> new Own(Bytes.random(random, MEMO), List.of()),
-                random);
+        BiFunction<Item.Header, byte[], Own> own = (_, contentKey) -> {
+            byte[] forSource = letter.thread().replyKey().wrap(contentKey, random);
+            return new Own(Bytes.random(random, MEMO), List.of(forSource));
+        };
+        return seal(letter, journalist, letter.thread().replyBoxKey(letter.day()), false, directory, own, random);
+    }
+
+    /** Its last slot is random, so that it has as many as a reply. */
+    public static Item erasure(
+            Erasure erasure, Seed journalist, int day, KeyDirectory directory, RandomGenerator random) {
+        Letter letter = erasure.toLetter(JournalistId.of(journalist), day);
+        BiFunction<Item.Header, byte[], Own> own =
+                (_, _) -> new Own(Bytes.random(random, MEMO), List.of(Bytes.random(random, EncryptionKey.SLOT)));
+        return seal(letter, journalist, erasure.thread().erasureBoxKey(day), false, directory, own, random);
     }
 
     /** Of one of this source's own tips. */
@@ -139,10 +149,19 @@ public final class SealedLetter {
         if (!Arrays.equals(body, body(signature, deleteToken, plain))) throw new Malformed("it is not canonical");
         Suite.verify(letter.authorKey(), signature, "letter", context, plain);
         boolean inReplyBox = header.box().equals(letter.thread().replyBox(letter.day()));
-        if (letter.day() != header.day() || letter.isReply() != inReplyBox || !header.unlockedBy(deleteToken)) {
+        boolean isErasure = letter.isReply()
+                && !inReplyBox
+                && header.box().equals(MailboxTag.of(letter.thread().erasureBoxKey(letter.day())));
+        if (letter.day() != header.day()
+                || letter.isReply() != (inReplyBox || isErasure)
+                || !header.unlockedBy(deleteToken)) {
             throw new Malformed("the letter does not belong to its header");
         }
-        return new Opened(letter, item.tombstone(deleteToken), seenIn(preamble.slots.getLast(), contentKey));
+        return new Opened(
+                letter,
+                item.tombstone(deleteToken),
+                seenIn(preamble.slots.getLast(), contentKey),
+                isErasure ? Optional.of(Erasure.of(letter)) : Optional.empty());
     }
 
     private static Item seal(
@@ -160,10 +179,8 @@ public final class SealedLetter {
         var header = Item.Header.of(Item.Kind.LETTER, MailboxTag.of(boxKey), day, roster.expiryOfItem(day), deleteToken)
                 .withProvisional(provisional);
 
-        var readers = new ArrayList<>(directory.recipients(day).values());
-        if (letter.isReply()) readers.add(letter.thread().replyKey());
         var slots = new ArrayList<byte[]>();
-        for (EncryptionKey reader : readers) slots.add(reader.wrap(contentKey, random));
+        for (EncryptionKey reader : directory.recipients(day).values()) slots.add(reader.wrap(contentKey, random));
         Own own = forAuthor.apply(header, contentKey);
         slots.addAll(own.slots);
         var preamble = new Preamble(own.memo, commitment(contentKey), slots);

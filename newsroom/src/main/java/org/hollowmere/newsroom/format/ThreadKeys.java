@@ -51,4 +51,8 @@ public record ThreadKeys(byte[] signingKey, Seed boxKey, EncryptionKey replyKey)
         return new Seed(Suite.derive(
                 boxKey.reveal(), "reply box", new WireWriter().u32(day).toBytes()));
     }
+
+    Seed erasureBoxKey(int day) {
+        return new Seed(Suite.derive(replyBoxKey(day).reveal(), "erasure box"));
+    }
 }

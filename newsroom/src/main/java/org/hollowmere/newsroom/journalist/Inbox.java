@@ -21,13 +21,16 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.format.Erasure;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SealedLetter;
+import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.format.ThreadId;
+import org.hollowmere.newsroom.format.ThreadKeys;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.Repeats.Copies;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
@@ -145,9 +148,13 @@ public final class Inbox {
         return new Contents(index.entriesOf(thread), this::bytesFetched);
     }
 
-    /** Whether the thread has had letters that this desk lacks, and so cannot erase from the hosts. */
+    /**
+     * Whether the hosts may have letters of the thread that this desk cannot erase. Its numbers must show a gap, and some
+     * letter must have failed to open: otherwise those in the gap have been deleted, or have expired.
+     */
     public boolean lacksLettersOf(ThreadId thread) {
-        return contents(thread).isIncomplete();
+        return (unopened().findAny().isPresent() || hasDamagedLetters())
+                && contents(thread).isIncomplete();
     }
 
     private long bytesFetched(Entry tip) {
@@ -255,17 +262,16 @@ public final class Inbox {
         var deferred = new ArrayList<Deferred>();
         vault.forEach(Vault.Kind.DEFERRED, record -> deferred.add(Deferred.read(record)));
         deferred.removeIf(reply -> !threads.contains(reply.thread));
+        List<Erasure> erasures = erasuresOf(threads);
         vault.transaction(() -> {
+            for (Erasure erasure : erasures) outbox.add(erasure);
             for (Deferred reply : deferred) {
                 for (Tombstone tombstone : reply.tombstones) outbox.add(tombstone);
                 vault.delete(Vault.Kind.DEFERRED, reply.id);
             }
             for (Entry entry : entries) {
-                outbox.add(letter(entry.id()).tombstone());
-                if (entry.files() != null) outbox.add(entry.files().tombstone());
-                vault.delete(Vault.Kind.LETTER, entry.id());
-                vault.delete(Vault.Kind.WORDS, entry.id());
-                outbox.onSent(entry.id());
+                deleteOnHosts(entry);
+                eraseHere(entry);
                 vault.delete(Vault.Kind.LABELS, entry.thread());
                 vault.delete(Vault.Kind.MISSED_REPLIES, entry.thread());
             }
@@ -274,6 +280,42 @@ public final class Inbox {
         index.remove(threads);
         eraseUnlinkedFiles(
                 entries.stream().map(Entry::files).filter(Objects::nonNull).toList());
+    }
+
+    /** Does as a colleague's {@link Erasure} asks. A letter that a person may have seen stays here, like any that others delete. */
+    synchronized void passOnDeletion(Entry entry, boolean mayHaveBeenSeen) throws IOException {
+        vault.transaction(() -> {
+            deleteOnHosts(entry);
+            if (!mayHaveBeenSeen) eraseHere(entry);
+        });
+        if (mayHaveBeenSeen) onDeletedElsewhere(entry.id());
+        else index.remove(entry.id());
+    }
+
+    private void deleteOnHosts(Entry entry) throws IOException {
+        outbox.add(letter(entry.id()).tombstone());
+        if (entry.files() != null) outbox.add(entry.files().tombstone());
+        outbox.onSent(entry.id());
+    }
+
+    private void eraseHere(Entry entry) throws IOException {
+        vault.delete(Vault.Kind.LETTER, entry.id());
+        vault.delete(Vault.Kind.WORDS, entry.id());
+    }
+
+    private List<Erasure> erasuresOf(Set<ThreadId> threads) throws IOException {
+        Set<Integer> unopened =
+                unopened().limit(Erasure.MAX_UNOPENED).map(SeenTips::tagOf).collect(Collectors.toSet());
+        if (unopened.isEmpty()) return List.of();
+        var erasures = new ArrayList<Erasure>();
+        for (ThreadId thread : threads) {
+            Contents contents = contents(thread);
+            if (!contents.isIncomplete()) continue;
+            ThreadKeys keys =
+                    letter(contents.entries().getFirst().id()).letter().thread();
+            erasures.add(new Erasure(keys, contents.countOf(false), contents.countOf(true), unopened));
+        }
+        return erasures;
     }
 
     /** While a letter is damaged, any file may be its own, so only those among {@code candidates} are erased. */
@@ -333,6 +375,21 @@ public final class Inbox {
         var mark = new Seen(item.header().expires(), Integer.MAX_VALUE, Opening.FAILED);
         save(item.id(), mark);
         seen.put(item.id(), mark);
+    }
+
+    /** Takes an item that is no letter for people, together with what it changes. */
+    synchronized void addUnshown(Item item, Database.Changes changes) throws IOException {
+        var mark = new Seen(item.header().expires(), Integer.MAX_VALUE);
+        vault.transaction(() -> {
+            save(item.id(), mark);
+            changes.make();
+        });
+        seen.put(item.id(), mark);
+    }
+
+    /** What the next letter's {@link Entry#arrival} will be. */
+    synchronized long nextArrival() {
+        return index.nextArrival();
     }
 
     /** So that they are fetched again, and tried with other keys. */

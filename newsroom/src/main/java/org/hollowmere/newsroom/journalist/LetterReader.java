@@ -45,6 +45,7 @@ final class LetterReader implements LogFetcher.Reader {
     private final Roster roster;
     private final Today today;
     private final MissingReplies missingReplies;
+    private final ColleaguesErasures erasures;
 
     LetterReader(JournalistStore desk, List<Keyring> keyrings, Address self, Roster roster, Today today) {
         this.desk = desk;
@@ -54,6 +55,7 @@ final class LetterReader implements LogFetcher.Reader {
         this.today = today;
         inbox = desk.inbox();
         missingReplies = new MissingReplies(inbox);
+        erasures = new ColleaguesErasures(desk);
     }
 
     /** How far the desk has dealt with a host's log, under whichever roster. */
@@ -149,6 +151,10 @@ final class LetterReader implements LogFetcher.Reader {
         }
     }
 
+    void afterFetch(boolean fetchedAll) throws IOException {
+        erasures.apply(fetchedAll);
+    }
+
     private boolean isOfRecentLetter(Item.Header header) {
         return header.kind() == Item.Kind.LETTER
                 && !inbox.mayHaveForgotten(header.expires())
@@ -171,10 +177,15 @@ final class LetterReader implements LogFetcher.Reader {
         Letter letter = opened.letter();
         Optional<String> name = letter.isReply() ? roster.authorOf(letter).map(Journalist::name) : Optional.of("");
         JournalistId author = letter.journalist();
-        if (name.isEmpty() && author != null && roster.terms().changes().has(Changes.Kind.JOURNALIST_REMOVED, author))
+        if (name.isEmpty()
+                && opened.erasure().isEmpty()
+                && author != null
+                && roster.terms().changes().has(Changes.Kind.JOURNALIST_REMOVED, author))
             missingReplies.onRemovedAuthor(letter);
         // Anyone can write a reply that no roster vouches for. Fetched at every check, they would crowd out tips.
         if (name.isEmpty()) inbox.defer(item, opened, roster.terms().number());
+        else if (opened.erasure().isPresent())
+            erasures.add(item, opened.erasure().get());
         else
             inbox.add(
                     item,

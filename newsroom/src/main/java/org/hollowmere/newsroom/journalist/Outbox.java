@@ -7,6 +7,7 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.format.Erasure;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.JournalistId;
@@ -51,13 +52,17 @@ final class Outbox {
         vault.put(Vault.Kind.TOMBSTONE, tombstone.item(newsroom), tombstone::write);
     }
 
+    void add(Erasure erasure) throws IOException {
+        vault.put(Vault.Kind.ERASURE_TO_SEND, erasure.thread().id(), erasure::write);
+    }
+
     /** Whether a reply of ours still lacks its second receipt. */
     boolean isUnconfirmed(ItemId reply) throws IOException {
         return vault.get(Vault.Kind.OUTBOX, reply, WireReader::rest).isPresent();
     }
 
     boolean hasDeletions() throws IOException {
-        return vault.hasAny(Vault.Kind.TOMBSTONE);
+        return vault.hasAny(Vault.Kind.TOMBSTONE) || vault.hasAny(Vault.Kind.ERASURE_TO_SEND);
     }
 
     List<Reply> replies() throws IOException {
@@ -78,5 +83,15 @@ final class Outbox {
 
     void onDeleted(Tombstone tombstone) throws IOException {
         vault.delete(Vault.Kind.TOMBSTONE, tombstone.item(newsroom));
+    }
+
+    List<Erasure> erasures() throws IOException {
+        var erasures = new ArrayList<Erasure>();
+        vault.forEach(Vault.Kind.ERASURE_TO_SEND, record -> erasures.add(Erasure.read(record)));
+        return erasures;
+    }
+
+    void onSent(Erasure erasure) throws IOException {
+        vault.delete(Vault.Kind.ERASURE_TO_SEND, erasure.thread().id());
     }
 }

@@ -67,7 +67,9 @@ final class Vault implements Closeable {
         WARNINGS,
         DEFERRED,
         WITNESSES,
-        MISSED_REPLIES
+        MISSED_REPLIES,
+        ERASURE_TO_SEND,
+        ERASURE_TO_APPLY
     }
 
     @FunctionalInterface

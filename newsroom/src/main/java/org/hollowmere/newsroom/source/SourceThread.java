@@ -238,7 +238,9 @@ public record SourceThread(
 
         private void readReply(ItemId id, SealedLetter.Opened opened) {
             Letter letter = opened.letter();
-            if (!letter.isReply() || !letter.thread().id().equals(thread.id())) return;
+            if (!letter.isReply()
+                    || opened.erasure().isPresent()
+                    || !letter.thread().id().equals(thread.id())) return;
             Optional<Journalist> journalist = roster.authorOf(letter);
             if (journalist.isEmpty()) {
                 unverified = true;
