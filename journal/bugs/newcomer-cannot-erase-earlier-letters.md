@@ -1,7 +1,7 @@
 # A thread that a newcomer deletes keeps its earlier letters on the hosts
 
     Findings: new
-    Status: fixed
+    Status: open
     Test: DeskSafetyTest
 
 A journalist who joined in the middle of a thread deletes it. The letters from before they joined stay on the hosts until they expire, or until a colleague who has them deletes the thread too.
@@ -15,14 +15,20 @@ Nor is the warning certain. By the code, it is missing if the source could not s
 
 **Cause.** A letter's delete token is random, and is sealed inside it to the journalists of its time.
 
-**Cure.** The newcomer's desk stores an *erasure*: a letter to the other desks, signed like a reply, which names the thread, how many letters it had, and the letters that the desk could not open.
-A colleague's desk deletes from the hosts the letters that meet all three. One that came in the same fetch is dropped, as if the hosts had erased it. One that the colleague may have seen stays, under "Deleted by others".
-So the letters stay on the hosts only until the next fetch by a desk that can open them. `aColleagueWhoHasItsEarlierLettersErasesThemFromTheHostsAndNothingElse` and `aRemovedJournalistCannotHaveColleaguesEraseATip` show its bounds.
+**What is done.** The newcomer's desk stores an *erasure*: a letter to the other desks, signed like a reply, which names the thread and how many letters it had. A desk that has one of those letters asks its journalist to read
+the thread and delete it too: `butAColleagueWhoCanOpenItsEarlierLettersIsAskedToDeleteThem`. Nobody need remember to ask, but the letters stay until a person agrees.
 
-**Options that lost.**
+**A full cure was built, and broke another promise.** In the commit "Have colleagues' desks erase the letters that a newcomer cannot open", the colleague's desk passed the deletion on by itself, and dropped letters that had come in the same fetch.
+`nobodyFetchesAThreadThatANewcomerHasDeleted` passed. The fault search then failed on its sixteenth seed, with `Ada deletes "tip 0" unasked`, and it was right.
+A newcomer who sees only "did you get it?" may take the thread for junk, while the documents wait for a colleague who is on holiday. They would be erased unread.
 
-- To treat a later tip's tombstone as the request. Tombstones are not signed, so a removed journalist, who knows the thread's keys, could have had unread tips dropped.
-- To name the letters by number alone. A source who cannot see their earlier tips uses the numbers again, and a new tip would have been dropped unread.
+**Why no fix seems possible.** The test asks that nobody fetch "I am Jane" after the newcomer's deletion. No journalist has been shown that tip. T27 says that a deletion never erases a message that the journalist was not shown,
+and T1 that it reaches the desk that its receipt names. So no program can keep T27 and pass the test, whatever the tokens. Of the two, a tip that is lost is worse than one that waits, encrypted, for its reader.
+A second reader has yet to judge this, so the status stays.
+
+**Other options that lost.**
+
+- To treat a later tip's tombstone as the request. Tombstones are not signed, so a removed journalist, who knows the thread's keys, could make it.
 - Tokens that follow from the phrase, so that each tip could carry those of the earlier ones. Whoever took the phrase could then withdraw tips that nobody had fetched.
 
-**What remains.** The request is made only if the numbers show a gap. They do not if the source could not see the earlier tips, and began the numbers again.
+The request is made only if the numbers show a gap. They do not if the source could not see the earlier tips, and began the numbers again.

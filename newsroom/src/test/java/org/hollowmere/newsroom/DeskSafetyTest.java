@@ -15,20 +15,17 @@ import java.security.SecureRandom;
 import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.format.DecryptionKey;
 import org.hollowmere.newsroom.format.Erasure;
 import org.hollowmere.newsroom.format.Item;
-import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SealedLetter;
-import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.format.WeeklyPrekey;
@@ -51,6 +48,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ways in which a confirmed tip could fail to be shown to a journalist. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -275,6 +273,7 @@ class DeskSafetyTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bugs/newcomer-cannot-erase-earlier-letters.md")
     void nobodyFetchesAThreadThatANewcomerHasDeleted(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
@@ -291,56 +290,43 @@ class DeskSafetyTest {
     }
 
     @Test
-    void aColleagueWhoHasItsEarlierLettersErasesThemFromTheHostsAndNothingElse(@TempDir Path root) throws Exception {
+    void butAColleagueWhoCanOpenItsEarlierLettersIsAskedToDeleteThem(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             SourceKeys source = newsroom.newSource();
-            SourceKeys other = newsroom.newSource();
-            SourceSession.Sent first = newsroom.visit(source)
-                    .send("I am Jane", List.of(FakeNewsroom.InMemory.random("a", 100)), Upload.ProgressListener.NONE);
-            newsroom.send(other, "another thread");
-            newsroom.sync(ada);
-            newsroom.connect(ada).reply(source.thread().id(), "hello Jane");
+            ThreadId thread = source.thread().id();
+            newsroom.send(source, "I am Jane");
             JournalistStore ben = newsroom.hire("Ben");
             newsroom.send(source, "erase it all");
             newsroom.sync(ben);
-            assertThat(newsroom.connect(ben).delete(List.of(source.thread().id())))
-                    .isTrue();
-            newsroom.send(source, "a later one");
+            assertThat(newsroom.connect(ben).delete(List.of(thread))).isTrue();
 
-            assertThat(newsroom.sync(ada)).isEmpty();
-
-            assertThat(newsroom.dial().deletedAmong(first.items())).containsExactlyInAnyOrderElementsOf(first.items());
+            assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_deletion_asked", 1, thread.name()));
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("I am Jane");
+            assertThat(newsroom.sync(ben)).containsExactly(Text.of("warning_unopened", 1));
             assertThat(newsroom.replies(source)).isEmpty();
-            assertThat(newsroom.visit(source).read().tipsStored()).isOne();
-            assertThat(newsroom.visit(other).read().tipsStored()).isOne();
-            assertThat(FakeNewsroom.texts(ada))
-                    .containsExactlyInAnyOrder("I am Jane", "hello Jane", "a later one", "another thread");
+
+            assertThat(newsroom.connect(ada).delete(List.of(thread))).isTrue();
+            assertThat(newsroom.visit(source).read().tipsStored()).isZero();
         }
     }
 
     @Test
-    void aRemovedJournalistCannotHaveColleaguesEraseATip(@TempDir Path root) throws Exception {
+    void aRemovedJournalistCannotAskThat(@TempDir Path root) throws Exception {
         try (var newsroom = new FakeNewsroom(root, 2)) {
             JournalistStore ada = newsroom.hire("Ada");
             JournalistStore ben = newsroom.hire("Ben");
             newsroom.admin.removeJournalist("Ben");
             newsroom.publish();
             SourceKeys source = newsroom.newSource();
-            ItemId tip = newsroom.visit(source)
-                    .send("tip", List.of(), Upload.ProgressListener.NONE)
-                    .items()
-                    .getFirst();
+            newsroom.send(source, "tip");
             HostGroup hosts = newsroom.dial();
-            var erasure = new Erasure(source.thread(), 1, 0, Set.of(SeenTips.tagOf(tip)));
+            var erasure = new Erasure(source.thread(), 1, 0);
             Item item = SealedLetter.erasure(
                     erasure, ben.profile().key(), hosts.dayForWriting(), hosts.directory(1), new SecureRandom());
             Upload.store(hosts, item, Upload.ProgressListener.NONE);
 
-            newsroom.sync(ada);
-
-            assertThat(FakeNewsroom.texts(ada)).containsExactly("tip");
-            assertThat(newsroom.visit(source).read().tipsStored()).isOne();
+            assertThat(newsroom.sync(ada)).isEmpty();
         }
     }
 

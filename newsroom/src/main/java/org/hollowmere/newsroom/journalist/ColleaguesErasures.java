@@ -1,41 +1,38 @@
 package org.hollowmere.newsroom.journalist;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.hollowmere.newsroom.format.Erasure;
 import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
-import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 
-/** Passes on to the hosts the deletions that colleagues have asked for, of letters that they cannot open. For one fetch. */
-final class ColleaguesErasures {
-    private final Vault vault;
-    private final Inbox inbox;
-    private final long firstArrival;
-
-    ColleaguesErasures(JournalistStore desk) {
-        vault = desk.vault();
-        inbox = desk.inbox();
-        firstArrival = inbox.nextArrival();
-    }
-
+/** Tells the journalist of each {@link Erasure} that this desk could carry out. It erases nothing, since nobody may have read those letters. */
+record ColleaguesErasures(JournalistStore desk) {
     /** It is stored, since its letters may come only with a later fetch. */
     void add(Item item, Erasure erasure) throws IOException {
-        inbox.addUnshown(item, () -> vault.put(Vault.Kind.ERASURE_TO_APPLY, item.id(), erasure::write));
+        desk.inbox().addUnshown(item, () -> desk.vault().put(Vault.Kind.ERASURE_RECEIVED, item.id(), erasure::write));
     }
 
-    /** A letter that has come with this fetch is dropped, as if the hosts had already erased it. */
-    void apply(boolean fetchedAll) throws IOException {
-        // So that nothing is shown or deleted meanwhile.
-        synchronized (inbox) {
-            vault.forEachTagged(Vault.Kind.ERASURE_TO_APPLY, (tag, record) -> {
-                Erasure erasure = Erasure.read(record);
-                for (Entry entry : inbox.contents(erasure.thread().id()).withRepeats()) {
-                    if (entry.has(Mark.DELETED_ELSEWHERE) || !erasure.covers(entry.id(), entry.reply(), entry.number()))
-                        continue;
-                    inbox.passOnDeletion(entry, entry.arrival() < firstArrival || !entry.has(Mark.UNREAD));
-                }
-                if (fetchedAll) vault.deleteTagged(Vault.Kind.ERASURE_TO_APPLY, tag);
-            });
+    void afterFetch(boolean fetchedAll) throws IOException {
+        // Not within the vault's lock, which the inbox takes while it holds its own.
+        var received = new LinkedHashMap<ByteBuffer, Erasure>();
+        desk.vault()
+                .forEachTagged(
+                        Vault.Kind.ERASURE_RECEIVED,
+                        (tag, record) -> received.put(ByteBuffer.wrap(tag), Erasure.read(record)));
+        for (Map.Entry<ByteBuffer, Erasure> each : received.entrySet()) {
+            Erasure erasure = each.getValue();
+            ThreadId thread = erasure.thread().id();
+            boolean concernsUs = desk.inbox().contents(thread).withRepeats().stream()
+                    .anyMatch(entry ->
+                            !entry.has(Mark.DELETED_ELSEWHERE) && erasure.covers(entry.reply(), entry.number()));
+            if (concernsUs) desk.warnings().raise(StoredWarnings.Topic.DELETION_ASKED, thread.name());
+            if (concernsUs || fetchedAll)
+                desk.vault()
+                        .deleteTagged(Vault.Kind.ERASURE_RECEIVED, each.getKey().array());
         }
     }
 }

@@ -28,7 +28,6 @@ import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SealedLetter;
-import org.hollowmere.newsroom.format.SeenTips;
 import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.format.ThreadKeys;
 import org.hollowmere.newsroom.format.Tombstone;
@@ -270,8 +269,11 @@ public final class Inbox {
                 vault.delete(Vault.Kind.DEFERRED, reply.id);
             }
             for (Entry entry : entries) {
-                deleteOnHosts(entry);
-                eraseHere(entry);
+                outbox.add(letter(entry.id()).tombstone());
+                if (entry.files() != null) outbox.add(entry.files().tombstone());
+                vault.delete(Vault.Kind.LETTER, entry.id());
+                vault.delete(Vault.Kind.WORDS, entry.id());
+                outbox.onSent(entry.id());
                 vault.delete(Vault.Kind.LABELS, entry.thread());
                 vault.delete(Vault.Kind.MISSED_REPLIES, entry.thread());
             }
@@ -282,38 +284,14 @@ public final class Inbox {
                 entries.stream().map(Entry::files).filter(Objects::nonNull).toList());
     }
 
-    /** Does as a colleague's {@link Erasure} asks. A letter that a person may have seen stays here, like any that others delete. */
-    synchronized void passOnDeletion(Entry entry, boolean mayHaveBeenSeen) throws IOException {
-        vault.transaction(() -> {
-            deleteOnHosts(entry);
-            if (!mayHaveBeenSeen) eraseHere(entry);
-        });
-        if (mayHaveBeenSeen) onDeletedElsewhere(entry.id());
-        else index.remove(entry.id());
-    }
-
-    private void deleteOnHosts(Entry entry) throws IOException {
-        outbox.add(letter(entry.id()).tombstone());
-        if (entry.files() != null) outbox.add(entry.files().tombstone());
-        outbox.onSent(entry.id());
-    }
-
-    private void eraseHere(Entry entry) throws IOException {
-        vault.delete(Vault.Kind.LETTER, entry.id());
-        vault.delete(Vault.Kind.WORDS, entry.id());
-    }
-
     private List<Erasure> erasuresOf(Set<ThreadId> threads) throws IOException {
-        Set<Integer> unopened =
-                unopened().limit(Erasure.MAX_UNOPENED).map(SeenTips::tagOf).collect(Collectors.toSet());
-        if (unopened.isEmpty()) return List.of();
         var erasures = new ArrayList<Erasure>();
         for (ThreadId thread : threads) {
+            if (!lacksLettersOf(thread)) continue;
             Contents contents = contents(thread);
-            if (!contents.isIncomplete()) continue;
             ThreadKeys keys =
                     letter(contents.entries().getFirst().id()).letter().thread();
-            erasures.add(new Erasure(keys, contents.countOf(false), contents.countOf(true), unopened));
+            erasures.add(new Erasure(keys, contents.countOf(false), contents.countOf(true)));
         }
         return erasures;
     }
@@ -385,11 +363,6 @@ public final class Inbox {
             changes.make();
         });
         seen.put(item.id(), mark);
-    }
-
-    /** What the next letter's {@link Entry#arrival} will be. */
-    synchronized long nextArrival() {
-        return index.nextArrival();
     }
 
     /** So that they are fetched again, and tried with other keys. */

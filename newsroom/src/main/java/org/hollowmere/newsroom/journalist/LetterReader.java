@@ -152,7 +152,7 @@ final class LetterReader implements LogFetcher.Reader {
     }
 
     void afterFetch(boolean fetchedAll) throws IOException {
-        erasures.apply(fetchedAll);
+        erasures.afterFetch(fetchedAll);
     }
 
     private boolean isOfRecentLetter(Item.Header header) {

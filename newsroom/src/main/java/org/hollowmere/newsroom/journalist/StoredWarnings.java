@@ -29,7 +29,8 @@ public final class StoredWarnings {
         REPLY_NOT_KEPT,
         FILES_LOST,
         FILES_DAMAGED,
-        UNFINISHED_BACKUP
+        UNFINISHED_BACKUP,
+        DELETION_ASKED
     }
 
     private record Warning(Topic topic, int times, String detail) {

@@ -140,11 +140,6 @@ final class ThreadIndex {
         changes++;
     }
 
-    void remove(ItemId letter) {
-        letters.remove(letter);
-        changes++;
-    }
-
     private ThreadSummary summarise(ThreadId id, String name, List<Entry> all) {
         List<Copies> shownOnce = Repeats.in(all);
         List<Entry> entries = shownOnce.stream().map(Copies::last).toList();

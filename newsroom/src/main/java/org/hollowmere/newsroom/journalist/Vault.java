@@ -69,7 +69,7 @@ final class Vault implements Closeable {
         WITNESSES,
         MISSED_REPLIES,
         ERASURE_TO_SEND,
-        ERASURE_TO_APPLY
+        ERASURE_RECEIVED
     }
 
     @FunctionalInterface
