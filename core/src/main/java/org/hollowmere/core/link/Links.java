@@ -242,6 +242,15 @@ public final class Links {
         return context.uplink().queueDelayMillis(priority);
     }
 
+    /**
+     * How long an expedited frame would wait for the uplink on this link, or on one to a subnet that has no queue if it
+     * is null. Unlike {@link #queueDelayMillis}, no single stranger can make it long for the others.
+     */
+    public long turnDelayMillis(@Nullable Link link) {
+        return context.uplink()
+                .turnDelayMillis(link instanceof LinkEnd end ? end.account().share() : null);
+    }
+
     /** How long frames have been waiting for the uplink without a break. */
     public long busyMillis() {
         return context.uplink().busyMillis();
@@ -260,6 +269,11 @@ public final class Links {
     /** What the uplink is estimated to carry. It changes, but never exceeds the operator's limit. */
     public int capacityKbit() {
         return context.capacity().kbit();
+    }
+
+    /** What the uplink is known to carry. {@link #capacityKbit} runs ahead of this, to attract the load that tests it. */
+    public int knownCapacityKbit() {
+        return context.capacity().knownKbit();
     }
 
     public int count() {

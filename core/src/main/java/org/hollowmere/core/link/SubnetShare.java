@@ -14,6 +14,11 @@ final class SubnetShare {
     final Group<Uplink.Sender> bestEffort = new Group<>();
     int links;
 
+    /** The expedited bytes that its links have ready, and how many of them {@link Uplink} counts against others. */
+    long backlog;
+
+    long contendingBacklog;
+
     SubnetShare(long key, FrameMemory memory) {
         this.key = key;
         frames = memory.frames.open();

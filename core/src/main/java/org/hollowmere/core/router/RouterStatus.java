@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param wallClockErrorMillis how far the machine's clock is ahead of the network's
  * @param knownRelays counting one for each subnet, as does {@code knownFloodfills}
  * @param size null until it has heard enough to tell
- * @param uplinkKbit what its line is estimated to carry, within the operator's limit
+ * @param uplinkKbit what its line has been seen to carry, or the operator's limit until it is seen to carry less
  * @param counters totals since the start, by their names in the application interface
  */
 public record RouterStatus(

@@ -44,7 +44,7 @@ final class Metrics {
                 gauge("known_relays", "Known relays that tunnels can be built through.", status.knownRelays()),
                 gauge("known_floodfills", "Known floodfills.", status.knownFloodfills()),
                 gauge("links", "Open links to other routers.", status.links()),
-                gauge("uplink_kbit", "Estimated uplink capacity, capped by --up-kbit.", status.uplinkKbit()),
+                gauge("uplink_kbit", "Uplink capacity seen so far, capped by --up-kbit.", status.uplinkKbit()),
                 gauge("relayed_tunnels", "Tunnels relayed for other routers.", status.relayedTunnels()),
                 gauge("reserved_ratio", "Fraction of relay capacity that is reserved.", status.reservedShare()),
                 gauge("stored_records", "Lease records stored as a floodfill.", status.storedRecords()),

@@ -107,7 +107,9 @@ record Page(boolean testnet, long startedAt) {
         double sending = last == 0 ? 0 : history.rate(last, List.of("bytes_sent")) * KBIT_PER_BYTE;
         return figure("tunnels relayed", grouped(status.relayedTunnels()))
                 + figure("of relay capacity reserved", Math.round(100 * status.reservedShare()) + "%")
-                + figure("kbit/s sent, of " + grouped(status.uplinkKbit()) + " available", grouped(Math.round(sending)))
+                + figure(
+                        "kbit/s sent, of at least " + grouped(status.uplinkKbit()) + " available",
+                        grouped(Math.round(sending)))
                 + figure("MB sent since it started", grouped(history.latest().count("bytes_sent") / 1_000_000));
     }
 
