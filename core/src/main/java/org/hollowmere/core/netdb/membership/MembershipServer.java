@@ -59,6 +59,10 @@ public final class MembershipServer {
         return link.isProven() && budget.takeSignature(link);
     }
 
+    public boolean admitPing(Link link) {
+        return link.hasRoomBelow(256) && budget.takePong(link);
+    }
+
     public void onSync(Link link, long callId, MembershipSync.Question question, Consumer<byte[]> answer)
             throws Malformed {
         if (!link.isProven() || !link.hasRoomBelow(MAX_QUEUED) || !budget.mayServe(link)) return;

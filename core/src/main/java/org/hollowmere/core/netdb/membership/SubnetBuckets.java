@@ -32,6 +32,12 @@ final class SubnetBuckets {
         return bucket == null || bucket.has();
     }
 
+    boolean take(Link asker) {
+        if (!has(asker)) return false;
+        spend(asker, 1);
+        return true;
+    }
+
     /** The bucket may go into debt. */
     void spend(Link asker, double amount) {
         long subnet = internet.subnet(asker.origin());

@@ -3,20 +3,25 @@ package org.hollowmere.core.netdb.floodfill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
+import java.util.List;
+import org.hollowmere.core.link.Contact;
 import org.hollowmere.core.link.RawLink;
 import org.hollowmere.core.netdb.LyingFloodfill;
 import org.hollowmere.core.netdb.record.NetDbFrame;
 import org.hollowmere.core.netdb.record.NetDbRequest;
 import org.hollowmere.core.netdb.record.Parts;
+import org.hollowmere.core.netdb.record.RequestEnvelope;
 import org.hollowmere.core.router.Machine;
 import org.hollowmere.core.router.VirtualNetwork;
+import org.hollowmere.core.tunnel.cell.DeliveryInstruction;
 import org.hollowmere.core.tunnel.relay.Stranger;
 import org.hollowmere.core.tunnel.relay.VirtualWorld;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Malformed;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that are cheap to send arrive several times as fast as a floodfill reads them. */
 @Tag("slow")
@@ -36,12 +41,40 @@ class RequestFloodTest {
         assertThat(storedDuringAFloodFrom(network.newSubnet())).isEqualTo(STORES);
     }
 
-    /** The flood has the endpoint's address, as it would through a tunnel that ends there. */
-    @Test
-    @ExpectedToFail("The tunnels that end at one relay have one share at a floodfill, and one of them can spend it.")
-    void norThoseThatComeThroughOneEndpoint() throws Malformed {
-        assertThat(storedDuringAFloodFrom(new Endpoint(endpoint.endpoint.high(), endpoint.endpoint.low(), 1)))
-                .isEqualTo(STORES);
+    /** The stores and the flood come through tunnels that end at one relay. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void norThoseThatComeThroughOneEndpoint(int floodingTunnels) throws Malformed {
+        Contact farEnd = network.relays.getFirst().contact();
+        var flooder = new Stranger(new VirtualWorld(network), network.newSubnet());
+        List<Stranger.OneHop> flood = flooder.build(flooder.connect(farEnd), farEnd, floodingTunnels, false, null);
+        var owner = new Stranger(new VirtualWorld(network), network.newSubnet());
+        List<Stranger.OneHop> honest = owner.build(owner.connect(farEnd), farEnd, 10, false, null);
+        // So that the floodfill is busy even if the endpoint holds all of the flood back.
+        RawLink direct = flooder.connect(floodfill.contact());
+        byte[] junk = post(Parts.split(1, new byte[1]).getFirst());
+        int cells = 0;
+        for (int step = -STEPS_BEFORE; step < STORES; step++) {
+            direct.send(Collections.nCopies(12 * STEP_MILLIS, JUNK));
+            for (int i = 0; i < 16; i++) {
+                Stranger.OneHop tunnel = flood.get(cells++ % flood.size());
+                if (tunnel.hasCredit()) tunnel.send(Collections.nCopies(19, junk));
+            }
+            if (step >= 0) {
+                var store = new NetDbRequest.Store(endpoint.junk(600), null);
+                for (byte[] part :
+                        new RequestEnvelope(endpoint.env, floodfill.contact().id()).seal(store.toBytes())) {
+                    honest.get(step % honest.size()).send(List.of(post(part)));
+                }
+            }
+            network.run(STEP_MILLIS);
+        }
+        network.run(3_000);
+        assertThat(floodfill.router().status().storedRecords()).isEqualTo(STORES);
+    }
+
+    private byte[] post(byte[] part) {
+        return new DeliveryInstruction(floodfill.contact(), DeliveryInstruction.TO_FLOODFILL, part).toBytes();
     }
 
     private int storedDuringAFloodFrom(Endpoint source) throws Malformed {
