@@ -12,7 +12,6 @@ Written by `scripts/journal-index`.
 - [Hosts that have all lost their disks say that they have caught up](empty-hosts-say-caught-up.md)
 - [Relays that invent queues make short messages fail](false-queues-slow-a-destination.md)
 - [In a small network ten relays can find a published address at its restart](few-see-every-restart.md)
-- [A flood through a tunnel can spend its endpoint's share at a floodfill](flood-spends-endpoints-share.md)
 - [Answers can time out while the two ends disagree about a gateway's role](ignored-lease-strands-answers.md)
 - [A host with very many letters can take more than 45 s to come back](large-host-starts-late.md)
 - [A large mailbox can take more than 45 s to come back](large-mailbox-starts-late.md)
@@ -27,15 +26,12 @@ Written by `scripts/journal-index`.
 - [A thread that a newcomer deletes keeps its earlier letters on the hosts](newcomer-cannot-erase-earlier-letters.md)
 - [In a surge, one lookup that times out can make short messages fail for a minute](one-lookup-paces-a-surge.md)
 - [A partition that hides nearly all of the lower half still stops a desk for ten minutes](partition-hides-the-lower-half.md)
-- [One address can stop a floodfill's answers with pings](pings-stop-a-floodfills-answers.md)
 - [A thread does not show where a removed journalist's reply was](removed-reply-leaves-no-gap.md)
 - [An uplink that stalls again and again still draws new guards](repeated-stalls-draw-guards.md)
 - [A restart among overloaded relays can take over 45 s](restart-among-overloaded-relays.md)
 - [On a congested line, retries for peers that are away get streams to others refused](retries-crowd-out-new-streams.md)
-- [Thousands of SAM connections can fill a router's heap](sam-connections-fill-the-heap.md)
 - [Failures that were seen once, and not explained](seen-once.md)
 - [An attacker behind a router's own NAT can slow its link to a relay](shared-address.md)
-- [Three applications that do not read keep long messages from the others](stuck-readers-block-long-messages.md)
 - [A PDF whose font is not embedded can lose letters without a word](substitute-font-loses-letters.md)
 - [A relay that has only two others cannot be reached](three-relays.md)
 - [A plain copy of a mailbox in use is often of no use as a backup](torn-mailbox-copy.md)
@@ -118,6 +114,7 @@ Written by `scripts/journal-index`.
 - [A waiting frame kept its closed tunnel and link in memory](closed-hops-in-memory.md)
 - [A closed destination could build tunnels for ever](closed-pool-builds.md)
 - [A popular destination behind narrow relays collapsed with no fault](collapse-on-narrow-gateways.md)
+- [The console showed four times the line](console-overstates-the-line.md)
 - [In a surge, the crowd's own long messages timed out and were not refused](crowd-transfers-time-out.md)
 - [Four small faults of the daemon](daemon-small-things.md)
 - [A host with one damaged bit said that it had caught up, and the good copy was then removed](damaged-host-caught-up.md)
@@ -196,6 +193,7 @@ Written by `scripts/journal-index`.
 - [`--client` turned client-only mode off](flag-given-twice.md)
 - [A flood from many addresses could end streams that pause](flood-ends-paused-streams.md)
 - [A flood of new streams failed other people's first messages](flood-of-new-streams.md)
+- [A flood through a tunnel can spend its endpoint's share at a floodfill](flood-spends-endpoints-share.md)
 - [Six subnets among fifty set every clock](floodfills-set-every-clock.md)
 - [Forcing a new host past a wrong clock could hide the loss of two disks](forced-host-hides-loss.md)
 - [A host could make a desk say that a reply was missing](forged-missing-reply.md)
@@ -325,6 +323,7 @@ Written by `scripts/journal-index`.
 - [One failed read put zeros in a backup, in place of a sound chunk](passing-read-error-zeroes-a-backup.md)
 - [A cleaned PDF could show a name that its source had covered](pdf-drawn-as-it-prints.md)
 - [A ping could take almost two minutes](ping-outlasts-a-minute.md)
+- [One address can stop a floodfill's answers with pings](pings-stop-a-floodfills-answers.md)
 - [A flood could end some streams before they could pay](places-taken-without-notice.md)
 - [One host could make a desk erase prekeys that tips still needed](prekeys-erased-on-one-hosts-word.md)
 - [Mail was erased before its printed copy was on the disk](printed-mail-not-synced.md)
@@ -372,6 +371,7 @@ Written by `scripts/journal-index`.
 - [A SAM client that wrote without a pause silenced its router](sam-client-keeps-the-thread.md)
 - [A SAM session that closed during a name lookup dropped what was written](sam-close-during-lookup.md)
 - [A SAM client that was run again was refused, since its old session still had the place](sam-closing-session-holds-place.md)
+- [Thousands of SAM connections can fill a router's heap](sam-connections-fill-the-heap.md)
 - [SAM called a name unknown when the lookup had only failed](sam-denies-on-timeout.md)
 - [A SAM datagram session with an IPv6 host stopped the router](sam-ipv6-host.md)
 - [A SAM client that was run again destroyed what its last run had written](sam-session-cuts-its-predecessor.md)
@@ -430,6 +430,7 @@ Written by `scripts/journal-index`.
 - [Floodfills told any stranger the address of each router that started](strangers-as-diallers.md)
 - [A message timed out although three later ones got through](stream-misses-last-route.md)
 - [A stuck message did not look its peer up every five seconds](stuck-message-no-lookup.md)
+- [Three applications that do not read keep long messages from the others](stuck-readers-block-long-messages.md)
 - [A stream stayed stuck for 52 s after many relays died](stuck-stream.md)
 - [The bounds added up to more than the heap](sum-of-bounds.md)
 - [The start of a surge could delay conversations](surge-onset-delays.md)

@@ -34,7 +34,7 @@ final class Apps {
             LocalMemory memory,
             Crypto crypto)
             throws Problem {
-        var ports = new LocalPorts(loop);
+        var ports = new LocalPorts(loop, memory);
         var hosts = new ByteDestinations(
                 loop.destinations(), loop, new SecureRandom(), LocalPorts.MAX_SOCKETS, memory, maxAddresses);
         var sites = new Sites(hosts, ports);

@@ -1,10 +1,16 @@
 package org.hollowmere.node;
 
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A limit on the bytes in a queue, which one item may overshoot. Queues that share a parent limit divide it by Choudhury
  * and Hahne's dynamic thresholds: each may hold twice what is still free, so that a few stuck ones leave room for others.
+ * When even that runs out, the longest queue gives up what it holds (push-out).
  */
 public final class Budget {
     /** What the objects around an item's bytes cost, so that many empty items count too. */
@@ -14,19 +20,30 @@ public final class Budget {
 
     private final long limit;
     private final @Nullable Budget whole;
+    private final @Nullable BooleanSupplier pushOut;
+
+    /** The shares that hold something and can give it up, the latest to begin holding last. */
+    private final SequencedSet<Budget> holders = new LinkedHashSet<>();
+
     private long used;
 
     public Budget(long limit) {
-        this(limit, null);
+        this(limit, null, null);
     }
 
-    private Budget(long limit, @Nullable Budget whole) {
+    private Budget(long limit, @Nullable Budget whole, @Nullable BooleanSupplier pushOut) {
         this.limit = limit;
         this.whole = whole;
+        this.pushOut = pushOut;
     }
 
     public Budget share(long shareLimit) {
-        return new Budget(shareLimit, this);
+        return new Budget(shareLimit, this, null);
+    }
+
+    /** {@code pushOut} gives back some of what the share holds, or returns false if it cannot. */
+    public Budget share(long shareLimit, BooleanSupplier pushOut) {
+        return new Budget(shareLimit, this, pushOut);
     }
 
     /** Whether there is room for a small item. An empty queue always has that, so no other can block it. */
@@ -38,6 +55,21 @@ public final class Budget {
         return hasRoom() && (bytes <= SMALL_ITEM || whole == null || bytes <= whole.free());
     }
 
+    /** As {@link #hasRoomFor}, once queues that would still be longer than this one have made way for a large item. */
+    public boolean makeRoomFor(int bytes) {
+        while (!hasRoomFor(bytes)) {
+            if (bytes <= SMALL_ITEM || whole == null || used >= limit) return false;
+            if (!whole.pushOutLongest(used + 2L * bytes)) return false;
+        }
+        return true;
+    }
+
+    /** For queues that learn an item's size only by taking it. Of equally long ones, the latest makes way. */
+    public void pushOutExcess() {
+        boolean isOver = free() < 0;
+        while (isOver) isOver = pushOutLongest(0) && free() < 0;
+    }
+
     /** Whether an item that has been taken is not small, and has passed the parent's limit. */
     public boolean isOverdrawnBy(int bytes) {
         return bytes > SMALL_ITEM && whole != null && whole.free() < 0;
@@ -45,12 +77,27 @@ public final class Budget {
 
     public void take(int bytes) {
         used += bytes + ITEM_OVERHEAD;
-        if (whole != null) whole.take(bytes);
+        if (whole == null) return;
+        whole.take(bytes);
+        if (pushOut != null) whole.holders.add(this);
     }
 
     public void giveBack(int bytes) {
         used -= bytes + ITEM_OVERHEAD;
-        if (whole != null) whole.giveBack(bytes);
+        if (whole == null) return;
+        whole.giveBack(bytes);
+        if (used == 0) whole.holders.remove(this);
+    }
+
+    private boolean pushOutLongest(long longerThan) {
+        List<Budget> longestFirst = holders.reversed().stream()
+                .filter(holder -> holder.used > longerThan)
+                .sorted(Comparator.comparingLong(holder -> -holder.used))
+                .toList();
+        for (Budget holder : longestFirst) {
+            if (holder.pushOut != null && holder.pushOut.getAsBoolean()) return true;
+        }
+        return false;
     }
 
     private long free() {

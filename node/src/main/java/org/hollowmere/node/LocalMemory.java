@@ -12,7 +12,12 @@ public record LocalMemory(long bytes) {
 
     /** For requests that are long, while they are being read. */
     public long longLines() {
-        return bytes / 32 * 4;
+        return bytes / 32 * 3;
+    }
+
+    /** For what the SAM and SOCKS ports have read and not yet understood, and for their unread replies. */
+    public long socketBuffers() {
+        return bytes / 32;
     }
 
     public long waitingSends() {

@@ -2,10 +2,8 @@ package org.hollowmere.daemon.api;
 
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Message;
@@ -34,7 +32,7 @@ final class LabelledStreams {
     private final Budget waitingSends;
     private final Map<String, LabelledStream> byLabel = new HashMap<>();
     private final Map<Stream, LabelledStream> byStream = new HashMap<>();
-    private final SequencedSet<String> ended = new LinkedHashSet<>();
+    private final EndedLabels ended = new EndedLabels(REMEMBERED_LABELS);
     private final Timer blockage;
     /** A send has come although there was no room. Until then other requests are read, such as the peer's ack. */
     private boolean overrun;
@@ -141,7 +139,6 @@ final class LabelledStreams {
     /** Keeps a new stream from taking this label. */
     void retire(Object label) {
         ended.add(label.toString());
-        if (ended.size() > REMEMBERED_LABELS) ended.removeFirst();
     }
 
     /** Reports the outcomes itself, since the destination would do so only after the binding has gone. */

@@ -31,6 +31,7 @@ public final class Splice implements ByteStream.Observer, LocalSocket.Handler {
         this.owed = owed;
         pause = reactor.timer(this::onProgress);
         socket.handOver(this);
+        socket.carryStream();
         socket.resetUnlessClosedInOrder();
         stream.observe(this);
     }

@@ -19,9 +19,6 @@ final class SamConnection implements LocalSocket.Handler {
     static final int MAX_LINE = 8 << 10;
     private static final int MAX_INPUT = MAX_LINE + DatagramSubsession.MAX_PAYLOAD;
 
-    /** A client that does not read its replies is not read from. */
-    private static final int MAX_BACKLOG = 256 << 10;
-
     /** A client that writes without a pause must not keep the router's thread. */
     static final int COMMANDS_PER_TURN = 64;
 
@@ -59,7 +56,7 @@ final class SamConnection implements LocalSocket.Handler {
         reading = true;
         byte[] input = socket.peek(MAX_INPUT);
         int left = COMMANDS_PER_TURN;
-        while (left > 0 && !over && !answering && socket.backlog() < MAX_BACKLOG && takeCommand(input)) {
+        while (left > 0 && !over && !answering && !socket.isBackedUp() && takeCommand(input)) {
             left--;
             if (!over) input = socket.peek(MAX_INPUT);
         }

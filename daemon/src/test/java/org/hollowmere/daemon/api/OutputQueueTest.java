@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.hollowmere.client.Json;
 import org.hollowmere.node.Budget;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutputQueueTest {
     private static final byte[] DATA = "forty bytes that must not arrive late...".getBytes(UTF_8);
@@ -76,6 +75,11 @@ class OutputQueueTest {
         @Override
         public void onMissed() {
             heard.add("missed");
+        }
+
+        @Override
+        public void onPushedOut() {
+            heard.add("pushed out");
         }
     }
 
@@ -174,7 +178,6 @@ class OutputQueueTest {
     }
 
     @Test
-    @ExpectedToFail("Nothing is taken back from an application that does not read, until its messages expire.")
     void threeApplicationsThatDoNotReadLeaveRoomForAnothersLongestMessage() {
         var all = new Budget(19 << 20);
         byte[] large = new byte[1 << 20];
@@ -185,6 +188,28 @@ class OutputQueueTest {
 
         assertThat(new OutputQueue(all, () -> {}).addMessage("s", "x", 0, large, new Fate()))
                 .isTrue();
+    }
+
+    @Test
+    void theLongestQueueGivesUpItsNewestMessageAndNeverOneThatIsBegun() throws IOException {
+        var all = new Budget(5 << 20);
+        byte[] large = new byte[1 << 20];
+        var stuck = new OutputQueue(all, () -> {});
+        List<Fate> fates = List.of(new Fate(), new Fate(), new Fate());
+        for (int seq = 0; seq < 3; seq++) stuck.addMessage("s", "x", seq, large, fates.get(seq));
+        var itsSocket = new SlowSocket();
+        itsSocket.room = 100;
+        stuck.flush(itsSocket, ByteBuffer.allocate(1 << 16));
+
+        long taken = IntStream.range(0, 4)
+                .filter(_ -> new OutputQueue(all, () -> {}).addMessage("s", "x", 0, large, new Fate()))
+                .count();
+        itsSocket.room = Integer.MAX_VALUE;
+        stuck.flush(itsSocket, ByteBuffer.allocate(1 << 16));
+
+        assertThat(taken).isEqualTo(2);
+        assertThat(fates).flatMap(fate -> fate.heard).containsExactly("done", "pushed out", "pushed out");
+        assertThat(itsSocket.lines()).hasSize(1);
     }
 
     @Test

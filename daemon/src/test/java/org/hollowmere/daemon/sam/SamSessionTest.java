@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SamSessionTest {
     @RegisterExtension
@@ -63,12 +62,20 @@ class SamSessionTest {
 
     /** Together these are 16 MB, and the bridge takes forty times as many connections. */
     @Test
-    @ExpectedToFail("Each connection's buffers have a limit, but their sum has none.")
     void notEveryConnectionMayHoldAnUnfinishedDatagram() throws IOException {
         String unfinished = "DATAGRAM SEND SIZE=32768 " + "x".repeat(8_000) + "\n" + "x".repeat(32_000);
         TcpApp last = sam.hello();
         for (int i = 0; i < 400; i++) last = sam.hello().write(unfinished);
         assertThat(last.ending()).isEqualTo(TcpApp.Ending.RESET);
+    }
+
+    @Test
+    void connectionsThatHoardDoNotCostAnotherItsHalfWrittenCommand() throws IOException {
+        TcpApp modest = sam.hello().write("PI");
+        String unfinished = "DATAGRAM SEND SIZE=32768\n" + "x".repeat(32_000);
+        for (int i = 0; i < 200; i++) sam.hello().write(unfinished);
+        assertThat(modest.ask("NG")).isEqualTo("PONG");
+        assertThat(sam.hello().ask("PING")).isEqualTo("PONG");
     }
 
     @Test

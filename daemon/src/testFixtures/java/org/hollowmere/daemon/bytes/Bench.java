@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.node.LocalMemory;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 public final class Bench implements AfterEachCallback {
     public final TestReactor reactor = new TestReactor();
     public final FakeRouter network = new FakeRouter(reactor);
-    public final LocalPorts ports = new LocalPorts(reactor);
+    public final LocalPorts ports = new LocalPorts(reactor, LocalMemory.SHIPPED);
     public final ByteDestinations byteDestinations =
             new ByteDestinations(network, reactor, new SplittableRandom(Seeds.of(1)));
     private final List<Channel> opened = new ArrayList<>();

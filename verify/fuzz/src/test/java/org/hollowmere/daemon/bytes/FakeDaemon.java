@@ -20,6 +20,7 @@ import org.hollowmere.core.time.Timer;
 import org.hollowmere.fuzz.ClearCrypto;
 import org.hollowmere.fuzz.Clock;
 import org.hollowmere.fuzz.Input;
+import org.hollowmere.node.LocalMemory;
 import org.hollowmere.node.Opener;
 import org.hollowmere.node.Reactor;
 import org.hollowmere.node.RouterLoop;
@@ -27,7 +28,7 @@ import org.hollowmere.node.RouterLoop;
 /** What the daemon gives its local ports, in virtual time and with a {@link FailingDestination} in place of the network. */
 public final class FakeDaemon implements Reactor, Opener, AutoCloseable {
     public final Crypto crypto = new ClearCrypto();
-    public final LocalPorts ports = new LocalPorts(this);
+    public final LocalPorts ports = new LocalPorts(this, LocalMemory.SHIPPED);
     public final ByteDestinations byteDestinations = new ByteDestinations(this, this, new SplittableRandom(1));
     public final Clock clock = new Clock();
 
