@@ -39,9 +39,10 @@ final class PostThrottle {
         var tunnels = busy.get(floodfill);
         if (tunnels == null) return true;
         Double last = tunnels.get(tunnel);
-        double due = last == null ? timers.now() : Math.max(last, timers.now());
+        double now = (double) timers.now();
+        double due = last == null ? now : Math.max(last, now);
         double interval = 1000 * (tunnels.size() + (last == null ? 1 : 0)) / POSTS_PER_SECOND;
-        boolean admitted = due - timers.now() < BURST * interval;
+        boolean admitted = due - now < BURST * interval;
         tunnels.put(tunnel, admitted ? due + interval : due);
         if (!admitted) onBusy(floodfill);
         return admitted;
