@@ -49,6 +49,15 @@ public final class Futures {
         }
     }
 
+    /** As {@link Signal#await}. */
+    public static void await(Signal signal, Duration timeout) throws InterruptedIOException {
+        try {
+            signal.await(timeout);
+        } catch (InterruptedException _) {
+            throw interrupted();
+        }
+    }
+
     public static Duration since(long nanoTime) {
         return Duration.ofNanos(Platform.current().nanoTime() - nanoTime);
     }

@@ -33,7 +33,7 @@ public interface Platform {
     /** For work that mostly waits. */
     Task start(Runnable work);
 
-    /** For work that never waits. */
+    /** For work that goes on for long without waiting. */
     Task startComputing(Runnable work);
 
     int cores();

@@ -18,6 +18,7 @@ import org.hollowmere.core.stream.Outcome;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.RouterLoop;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
@@ -112,6 +113,7 @@ public final class StreamNetwork implements RpcTransport {
         private final Address peer;
         private final Deque<byte[]> unsent = new ArrayDeque<>();
         private final Deque<CompletableFuture<byte[]>> unanswered = new ArrayDeque<>();
+        private Pieces responses = new Pieces();
         private @Nullable Stream stream;
 
         StreamChannel(Address peer) {
@@ -123,7 +125,7 @@ public final class StreamNetwork implements RpcTransport {
             if (loop.stopped().isDone()) return CompletableFuture.failedFuture(new IOException("the router stopped"));
             var response = new CompletableFuture<byte[]>();
             loop.execute(() -> {
-                unsent.add(request);
+                unsent.addAll(Pieces.of(request));
                 unanswered.add(response);
                 send();
             });
@@ -154,9 +156,14 @@ public final class StreamNetwork implements RpcTransport {
             }
         }
 
-        void onResponse(byte[] response) {
-            if (unanswered.size() > unsent.size()) unanswered.remove().complete(response);
-            else fail(Reason.STREAM_CLOSED);
+        void onResponse(byte[] piece) {
+            try {
+                if (unanswered.size() <= unsent.stream().filter(Pieces::isLast).count())
+                    throw new Malformed("nothing was asked");
+                responses.add(piece).ifPresent(response -> unanswered.remove().complete(response));
+            } catch (Malformed _) {
+                fail(Reason.STREAM_CLOSED);
+            }
         }
 
         void fail(Reason reason) {
@@ -166,6 +173,7 @@ public final class StreamNetwork implements RpcTransport {
                 stream = null;
             }
             unsent.clear();
+            responses = new Pieces();
             while (!unanswered.isEmpty()) unanswered.remove().completeExceptionally(new IOException(reason.code()));
         }
     }

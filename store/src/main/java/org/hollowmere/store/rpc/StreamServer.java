@@ -16,9 +16,9 @@ import org.hollowmere.core.stream.Message;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.stream.Refused;
 import org.hollowmere.core.stream.Stream;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.RouterLoop;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Hands the requests of a published destination to a {@link RpcTransport.Service}, one at a time for each stream, and
@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * held most for longest is ended, as in longest-queue drop, and never the newcomer's short answer.
  */
 public final class StreamServer {
-    private static final int THREADS = 4;
+    /** Most of them wait for the disk, where writes that wait together share a commit. */
+    private static final int THREADS = 16;
 
     /** The strangers' budget and one hostile member's together leave room in the 6 MiB that streams may have in flight. */
     private static final int STRANGERS_BYTES = 2 << 20;
@@ -69,7 +70,8 @@ public final class StreamServer {
         /** The sizes of the responses that have not been acknowledged, the unsent one included. */
         final Deque<Integer> responses = new ArrayDeque<>();
 
-        byte @Nullable [] unsent;
+        final Deque<byte[]> unsent = new ArrayDeque<>();
+        final Pieces requests = new Pieces();
         boolean scheduled;
         long requestBytes;
         long responseBytes;
@@ -82,7 +84,7 @@ public final class StreamServer {
         }
 
         boolean isBlocked() {
-            return unsent != null || responseBytes >= budget.window;
+            return !unsent.isEmpty() || responseBytes >= budget.window;
         }
     }
 
@@ -112,11 +114,17 @@ public final class StreamServer {
         this.service = service;
     }
 
-    void onRequest(Stream stream, long seq, byte[] request) {
+    void onRequest(Stream stream, long seq, byte[] piece) {
         Caller caller = callers.computeIfAbsent(stream, this::admit);
-        caller.calls.add(new Call(seq, request));
-        caller.requestBytes += request.length + MESSAGE_OVERHEAD;
-        advance(caller);
+        try {
+            caller.requests.add(piece).ifPresent(request -> {
+                caller.calls.add(new Call(seq, request));
+                caller.requestBytes += request.length + MESSAGE_OVERHEAD;
+                advance(caller);
+            });
+        } catch (Malformed _) {
+            evict(caller);
+        }
     }
 
     void onRoom(Stream stream) {
@@ -156,9 +164,8 @@ public final class StreamServer {
 
     private void advance(Caller caller) {
         try {
-            if (caller.unsent != null && caller.stream.hasRoomFor(caller.unsent.length)) {
-                caller.stream.send(new Message(caller.unsent));
-                caller.unsent = null;
+            while (!caller.unsent.isEmpty() && caller.stream.hasRoomFor(caller.unsent.element().length)) {
+                caller.stream.send(new Message(caller.unsent.remove()));
             }
             if (!caller.scheduled && !caller.calls.isEmpty() && !caller.isBlocked()) {
                 caller.scheduled = true;
@@ -220,9 +227,11 @@ public final class StreamServer {
         caller.stream.ack(call.seq);
         caller.requestBytes -= call.request.length + MESSAGE_OVERHEAD;
         if (caller.responses.isEmpty()) caller.waitingSince = clock.getAsLong();
-        caller.responses.add(response.length + MESSAGE_OVERHEAD);
-        caller.responseBytes += caller.responses.getLast();
-        caller.unsent = response;
+        for (byte[] piece : Pieces.of(response)) {
+            caller.responses.add(piece.length + MESSAGE_OVERHEAD);
+            caller.responseBytes += caller.responses.getLast();
+            caller.unsent.add(piece);
+        }
         caller.scheduled = false;
         advance(caller);
     }

@@ -127,9 +127,7 @@ public final class Database implements Closeable {
         if (Files.exists(journal)) Platform.current().disk().settle(journal);
         var database = new Database(file);
         try {
-            long found = database.number("PRAGMA user_version");
-            if (found == 0) throw new Damaged("it is damaged or foreign");
-            if (found != version) throw new OtherVersion();
+            database.checkVersion(version);
             for (String setting : SETTINGS) database.execute(setting);
             database.scrub();
             erase(MendedCopy.of(file.toRealPath())); // Only now, since beside a file that fails it may be all there is.
@@ -166,6 +164,15 @@ public final class Database implements Closeable {
             Files.deleteIfExists(replacedOf(file));
         } finally {
             eraseDraft(file);
+        }
+    }
+
+    /** The first row of a query, if the file exists. It is quick at any size, and changes nothing that was committed. */
+    public static <T> Optional<T> peek(Path file, int version, String sql, Row<T> reader) throws IOException {
+        if (Files.notExists(file)) return Optional.empty();
+        try (var database = new Database(file)) {
+            database.checkVersion(version);
+            return database.first(sql, reader);
         }
     }
 
@@ -235,6 +242,10 @@ public final class Database implements Closeable {
     /** For a file that is damaged and cannot be replaced yet. A change to it could erase rows that are intact. */
     public void refuseChanges() {
         refusesChanges = true;
+    }
+
+    public boolean isInTransaction() {
+        return inTransaction;
     }
 
     public void transaction(Changes changes) throws IOException {
@@ -331,6 +342,12 @@ public final class Database implements Closeable {
     /** Such as a backup's. */
     private static boolean hasOtherName(Path file) throws IOException {
         return (int) Files.getAttribute(file, "unix:nlink") > 1;
+    }
+
+    private void checkVersion(int version) throws IOException {
+        long found = number("PRAGMA user_version");
+        if (found == 0) throw new Damaged("it is damaged or foreign");
+        if (found != version) throw new OtherVersion();
     }
 
     private void checkChangedPages() throws IOException {

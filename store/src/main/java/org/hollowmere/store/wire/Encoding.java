@@ -8,8 +8,10 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Base32;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
@@ -76,6 +78,30 @@ public final class Encoding {
 
     public static void writeIds(WireWriter out, Collection<? extends Id> ids) {
         writeList(out, ids, (id, _) -> out.bytes(id.reveal()));
+    }
+
+    public static <T> Optional<T> optional(WireReader in, Reader<T> value) throws Malformed {
+        return in.flag() ? Optional.of(value.read(in)) : Optional.empty();
+    }
+
+    public static <T> void writeOptional(WireWriter out, Optional<T> value, BiConsumer<T, WireWriter> writer) {
+        out.flag(value.isPresent());
+        value.ifPresent(present -> writer.accept(present, out));
+    }
+
+    /** A u32 length, and that many bytes. */
+    public static byte[] longBlob(WireReader in, int maxBytes) throws Malformed {
+        int length = number(in);
+        if (length > maxBytes) throw new Malformed("a field is too long");
+        return in.bytes(length);
+    }
+
+    public static void writeLongBlob(WireWriter out, byte[] bytes) {
+        out.u32(bytes.length).bytes(bytes);
+    }
+
+    public static Address address(WireReader in) throws Malformed {
+        return new Address(in.bytes(Id.SIZE));
     }
 
     public static String text(WireReader in) throws Malformed {

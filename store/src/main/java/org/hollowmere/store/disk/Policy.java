@@ -1,0 +1,77 @@
+package org.hollowmere.store.disk;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Format;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Selection;
+
+/**
+ * What a group stores, for whom and for how long. Methods that are given {@link Holdings} run under the disk's lock, so they
+ * must be quick and must not wait. The others run on any thread.
+ *
+ * <p>Quotas are the policy's. The store itself refuses a client only what the disk has no room for.
+ */
+public interface Policy extends Format {
+    /** The part of a decision that depends on what is stored. It is asked in the transaction that would store the record. */
+    @FunctionalInterface
+    interface Admission {
+        Admission GRANTED = _ -> Optional.empty();
+
+        static Admission refusing(Refusal.Reason reason) {
+            return _ -> Optional.of(Refusal.of(reason));
+        }
+
+        Optional<Refusal> refusal(Holdings holdings) throws IOException;
+    }
+
+    /** For a client's record, after {@link #verify}. A record that is held already gets its receipt whatever this says. */
+    Admission admit(Entry entry, byte[] credential, Today today);
+
+    /** For a client's chunk, which matches its record. */
+    default Admission admitChunk(Entry entry, int index, byte[] credential, Today today) {
+        return Admission.refusing(Refusal.Reason.NOT_ALLOWED);
+    }
+
+    /**
+     * What the caller may list of that, or empty to refuse. A scan asks with its box and no kinds. A reader who was
+     * shown less than was asked for is later given the whole listing again.
+     */
+    Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean serving);
+
+    /**
+     * Checks that another host's record has cost what every record must, such as a least proof of work. As with {@link
+     * #verify}, the result must depend on nothing else: a host that gives a record which fails is not caught up from.
+     */
+    default void verifyCopy(Entry entry) throws Malformed {}
+
+    /** Whether a record stays although its day has come by both clocks. It is asked again every hour. */
+    default boolean keeps(Entry entry, Holdings holdings, Today today) throws IOException {
+        return false;
+    }
+
+    /** The disk has been checked, at the start or after damage. No request has used it yet. */
+    default void onOpened(Holdings holdings) throws IOException {}
+
+    /** After the commit, and before the receipt. */
+    default void onStored(Entry entry, Holdings holdings) throws IOException {}
+
+    /** Whether the caller has a budget of its own for responses. It is asked on the router's thread. */
+    default boolean isMember(Address caller) {
+        return false;
+    }
+
+    default int percentFull(Holdings holdings, long quota) throws IOException {
+        long room = Math.min(quota, holdings.bytes() + holdings.freeDisk());
+        return holdings.bytes() >= room ? 100 : (int) (100 * holdings.bytes() / room);
+    }
+
+    /** What is left free, so that records can still be erased. */
+    default long diskReserve() {
+        return 8 << 20;
+    }
+}

@@ -1,0 +1,141 @@
+package org.hollowmere.store.disk;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.protocol.Place;
+import org.hollowmere.store.protocol.Range;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.record.Tag;
+import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.wire.Suite;
+
+/** Answers the requests that change nothing. Any thread may use it. */
+public record Reads(Shelf shelf) {
+    /** A response ends with the record that passes this, since strangers share little memory for responses. */
+    private static final int RESPONSE_BYTES = 256 << 10;
+
+    public List<Holding> check(List<RecordId> ids) throws IOException {
+        return shelf.use(table -> {
+            var holdings = new ArrayList<Holding>();
+            for (RecordId id : ids) holdings.add(table.holding(id));
+            return holdings;
+        });
+    }
+
+    public Response.Records get(List<RecordId> ids) throws IOException {
+        return shelf.use(table -> {
+            var records = new ArrayList<byte[]>();
+            long bytes = 0;
+            for (RecordId id : ids) {
+                byte[] record = table.row(id).map(Row::bytes).orElse(new byte[0]);
+                if (!fits(bytes, record)) break;
+                records.add(record);
+                bytes += record.length;
+            }
+            return new Response.Records(records);
+        });
+    }
+
+    /** @param salt changes which places are honoured */
+    public Response.Listing list(Selection selection, Place after, int limit, long salt) throws IOException {
+        return shelf.use(table -> {
+            var end = new Place(table.end().log() ^ salt, table.end().position());
+            List<Listed> found = table.list(selection, after.log() == end.log() ? after.position() : 0, limit);
+            List<Listed> lines = selection.inline()
+                    ? inline(table, found.stream().map(Listed::id).toList(), 0)
+                    : found;
+            boolean more = lines.size() < found.size() || found.size() == limit;
+            return new Response.Listing(
+                    lines, more ? new Place(end.log(), lines.getLast().position()) : end, more);
+        });
+    }
+
+    /** The box's floor, if it has one, and then the records above both that and {@code after}. */
+    public Response.Listing scan(Tag box, Optional<RecordId> after) throws IOException {
+        return shelf.use(table -> {
+            var ids = new ArrayList<RecordId>();
+            byte[] from = after.map(RecordId::reveal).orElse(new byte[0]);
+            Row floor = table.floorOf(box).orElse(null);
+            if (floor != null) {
+                ids.add(floor.id());
+                if (Arrays.compareUnsigned(floor.floor(), from) > 0) from = floor.floor();
+            }
+            int floors = ids.size();
+            ids.addAll(table.idsIn(box, from, Range.Key.LAST.id(), Entry.MAX_BATCH));
+            List<Listed> lines = inline(table, ids, floors);
+            return new Response.Listing(lines, table.end(), lines.size() < ids.size() || ids.size() >= Entry.MAX_BATCH);
+        });
+    }
+
+    /** Those of the lines that this disk has in no version so high. */
+    public List<Listed> lacking(List<Listed> lines) throws IOException {
+        return shelf.use(table -> {
+            var lacking = new ArrayList<Listed>();
+            for (Listed line : lines) {
+                if (table.version(line.id()) < line.version()) lacking.add(line);
+            }
+            return lacking;
+        });
+    }
+
+    /** This disk's next range, which ends at {@link Range.Key#LAST} if it is the last. */
+    public Range rangeAfter(Range.Key after) throws IOException {
+        List<RecordTable.Keyed> rows = shelf.use(table -> table.range(after, Range.Key.LAST, Range.SIZE));
+        return new Range(
+                after,
+                rows.size() < Range.SIZE ? Range.Key.LAST : rows.getLast().key(),
+                hash(rows));
+    }
+
+    public Response.Differences compare(List<Range> ranges) throws IOException {
+        Place end = shelf.use(RecordTable::end);
+        var differences = new ArrayList<Boolean>();
+        for (Range range : ranges) {
+            List<RecordTable.Keyed> rows = shelf.use(table -> table.range(range.after(), range.upTo(), Range.SIZE + 1));
+            differences.add(!rows.isEmpty() && !Arrays.equals(hash(rows), range.hash()));
+        }
+        return new Response.Differences(differences, end);
+    }
+
+    public Response.RangeListing listRange(Range.Key after, Range.Key upTo) throws IOException {
+        List<RecordTable.Keyed> rows = shelf.use(table -> table.range(after, upTo, Response.MAX_LINES));
+        Optional<Range.Key> next = rows.size() < Response.MAX_LINES
+                ? Optional.empty()
+                : Optional.of(rows.getLast().key());
+        return new Response.RangeListing(
+                rows.stream().map(RecordTable.Keyed::line).toList(), next);
+    }
+
+    /** @param free how many of the first ids do not count toward the size */
+    private static List<Listed> inline(RecordTable table, List<RecordId> ids, int free) throws IOException {
+        var lines = new ArrayList<Listed>();
+        long bytes = 0;
+        for (RecordId id : ids) {
+            Row row = table.row(id).orElseThrow(() -> new Database.Damaged("an index names no row"));
+            if (!fits(bytes, row.bytes())) break;
+            if (lines.size() >= free) bytes += row.bytes().length;
+            lines.add(new Listed(row.position(), id, row.version(), row.bytes()));
+        }
+        return lines;
+    }
+
+    private static boolean fits(long bytes, byte[] record) {
+        return bytes == 0 || bytes + record.length <= RESPONSE_BYTES;
+    }
+
+    private static byte[] hash(List<RecordTable.Keyed> rows) {
+        var out = new WireWriter();
+        for (RecordTable.Keyed row : rows)
+            out.bytes(row.key().id()).i64(row.line().version());
+        return Suite.hash("store range", out.toBytes());
+    }
+}

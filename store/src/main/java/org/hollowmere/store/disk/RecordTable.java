@@ -1,0 +1,355 @@
+package org.hollowmere.store.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.protocol.Place;
+import org.hollowmere.store.protocol.Range;
+import org.hollowmere.store.record.Chunks;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Format;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.record.Tag;
+import org.hollowmere.store.sql.Database;
+
+/**
+ * The records of one disk, in SQLite. Nothing is erased or vouched for on the word of an index or a row that has not just
+ * been checked. Whatever is wrong is thrown as {@link Database.Damaged}. For one thread at a time.
+ */
+final class RecordTable implements Holdings, Closeable {
+    static final int VERSION = 1;
+
+    /** A file whose schema differs from this text in any way is taken for damaged. */
+    static final List<String> SCHEMA = List.of(
+            """
+            CREATE TABLE records (
+                position INTEGER PRIMARY KEY, id BLOB NOT NULL, version INTEGER NOT NULL, kind INTEGER NOT NULL,
+                box BLOB NOT NULL, expires INTEGER NOT NULL, account BLOB NOT NULL, size INTEGER NOT NULL,
+                all_chunks INTEGER NOT NULL, floor BLOB, checksum INTEGER NOT NULL, bytes BLOB NOT NULL)""",
+            "CREATE UNIQUE INDEX by_id ON records (id)",
+            "CREATE INDEX by_expiry ON records (expires, id, version)",
+            "CREATE INDEX by_kind ON records (kind)",
+            "CREATE INDEX by_box ON records (box, kind)",
+            "CREATE INDEX by_box_and_id ON records (box, id)",
+            "CREATE INDEX floors ON records (box, floor) WHERE floor IS NOT NULL",
+            "CREATE INDEX bulk ON records (id) WHERE all_chunks > 0",
+            "CREATE TABLE chunks (id BLOB PRIMARY KEY, count INTEGER NOT NULL, bytes INTEGER NOT NULL, keep_until INTEGER NOT NULL)",
+            "CREATE TABLE label (only INTEGER PRIMARY KEY, bytes BLOB NOT NULL)");
+
+    /** What a change to one row may add to the journal, besides the row: a page of each index. */
+    static final int INDEX_BYTES = 24 << 10;
+
+    private static final int PAGE_BYTES = 4096;
+    private static final int ROWS_AT_ONCE = 16;
+
+    /** How many of a record's chunks are in its file. An unfinished upload is kept until that day. */
+    record Progress(int count, long bytes, int keepUntil) {
+        static final Progress NONE = new Progress(0, 0, 0);
+    }
+
+    record Keyed(Range.Key key, Listed line) {}
+
+    private final Database database;
+    private final Format format;
+    private final ChunkFiles files;
+    private final long reserve;
+    private final long log = Platform.current().random().nextLong() | 1;
+    private final Map<Tag, Long> accounts = new HashMap<>();
+
+    /** What is to be done if the open transaction fails, and if it succeeds. */
+    private final List<Runnable> undo = new ArrayList<>();
+
+    private final List<RecordId> unwantedFiles = new ArrayList<>();
+    private long position;
+    private long records;
+    private long bytes;
+
+    /** As the open transaction began, less what it has stored. */
+    private long free;
+
+    private long journalBytes;
+
+    RecordTable(Database database, Format format, ChunkFiles files, long reserve) {
+        this.database = database;
+        this.format = format;
+        this.files = files;
+        this.reserve = reserve;
+    }
+
+    /** Reads the whole file, before anything is written to it, since that can spread damage. */
+    void load() throws IOException {
+        checkStructure();
+        for (List<Row> rows = rowsAfter(Long.MIN_VALUE); !rows.isEmpty(); rows = rowsAfter(position)) {
+            for (Row row : rows) count(row.account(), 1, row.size() + progress(row).bytes);
+            position = rows.getLast().position();
+        }
+        database.dropStatistics();
+        measureDisk();
+    }
+
+    void checkStructure() throws IOException {
+        if (!database.isSound(SCHEMA)) throw new Database.Damaged("it fails SQLite's check");
+    }
+
+    Optional<Label> label() throws IOException {
+        return database.first("SELECT bytes FROM label", row -> Label.parse(Row.blob(row, 1)));
+    }
+
+    static void save(Database database, Label label) throws IOException {
+        database.update("REPLACE INTO label VALUES (0, ?)", (Object) label.toBytes());
+    }
+
+    void save(Label label) throws IOException {
+        save(database, label);
+    }
+
+    void transaction(Database.Changes changes) throws IOException {
+        measureDisk();
+        undo.clear();
+        unwantedFiles.clear();
+        journalBytes = 0;
+        try {
+            database.transaction(changes);
+        } catch (IOException | RuntimeException e) {
+            undo.forEach(Runnable::run);
+            throw e;
+        }
+        for (RecordId id : unwantedFiles) files.delete(id);
+        measureDisk();
+    }
+
+    /** Whether the open transaction should end, so that its journal fits the disk and others get their turn. */
+    boolean isTransactionFull() {
+        return journalBytes > 0 && journalBytes >= Math.min(32 << 20, (free + reserve) / 4);
+    }
+
+    /** In a transaction. It takes the place of a lower version. */
+    void put(Entry entry) throws IOException {
+        Optional<Row> old = row(entry.id());
+        if (old.isPresent()) erase(old.get());
+        Row.of(++position, entry).insertInto(database);
+        count(entry.account(), 1, entry.size());
+        free -= entry.bytes().length;
+        journalBytes += INDEX_BYTES + entry.bytes().length;
+    }
+
+    /** In a transaction. */
+    void erase(Row row) throws IOException {
+        count(row.account(), -1, -row.size() - progress(row).bytes);
+        database.update("DELETE FROM records WHERE position = ?", row.position());
+        journalBytes += INDEX_BYTES + row.bytes().length;
+        if (row.allChunks() == 0) return;
+        database.update("DELETE FROM chunks WHERE id = ?", row.id());
+        unwantedFiles.add(row.id());
+    }
+
+    /** In a transaction. With no day to keep them until, the chunks are deleted. */
+    void setProgress(Entry entry, int count, int keepUntil) throws IOException {
+        Chunks chunks = entry.chunks();
+        long length = count == 0 ? 0 : (long) (count - 1) * chunks.length(0) + chunks.length(count - 1);
+        count(entry.account(), 0, length - progress(entry.id()).bytes);
+        database.update(
+                "REPLACE INTO chunks VALUES (?, ?, ?, ?)",
+                entry.id(),
+                count,
+                length,
+                count == chunks.count() ? Entry.NEVER : keepUntil);
+        if (keepUntil == 0) unwantedFiles.add(entry.id());
+    }
+
+    Progress progress(RecordId id) throws IOException {
+        return database.first(
+                        "SELECT count, bytes, keep_until FROM chunks WHERE id = ?",
+                        row -> new Progress(Math.max(0, row.getInt(1)), row.getLong(2), Math.max(0, row.getInt(3))),
+                        id)
+                .orElse(Progress.NONE);
+    }
+
+    Optional<Row> row(RecordId id) throws IOException {
+        // The index may name another record's row, or none.
+        Optional<Long> at = database.first("SELECT position FROM records WHERE id = ?", row -> row.getLong(1), id);
+        if (at.isEmpty()) return Optional.empty();
+        return Optional.of(rows("position = ?", at.get()).stream()
+                .filter(row -> row.id().equals(id))
+                .findFirst()
+                .orElseThrow(() -> new Database.Damaged("an index names the wrong row")));
+    }
+
+    List<Row> rowsAfter(long after) throws IOException {
+        return rows("position > ? ORDER BY position LIMIT ?", after, ROWS_AT_ONCE);
+    }
+
+    /** Unchecked. */
+    long version(RecordId id) throws IOException {
+        return database.first("SELECT version FROM records WHERE id = ?", row -> row.getLong(1), id)
+                .orElse(Holding.ABSENT);
+    }
+
+    /** The record with the box's highest floor. */
+    Optional<Row> floorOf(Tag box) throws IOException {
+        Optional<RecordId> id = database.first(
+                "SELECT id FROM records INDEXED BY floors WHERE box = ? AND floor IS NOT NULL ORDER BY floor DESC LIMIT 1",
+                row -> Row.id(row, 1),
+                box);
+        return id.isEmpty()
+                ? Optional.empty()
+                : row(id.get()).filter(row -> row.box().equals(box));
+    }
+
+    List<Tag> boxesWithFloors() throws IOException {
+        return database.query(
+                "SELECT DISTINCT box FROM records INDEXED BY floors WHERE floor IS NOT NULL", row -> Row.tag(row, 1));
+    }
+
+    /** The ids in a box, in order, without its floors. */
+    List<RecordId> idsIn(Tag box, byte[] after, byte[] upTo, int limit) throws IOException {
+        return database.query(
+                "SELECT id FROM records INDEXED BY by_box_and_id WHERE box = ? AND id > ? AND id <= ? AND floor IS NULL ORDER BY id LIMIT ?",
+                row -> Row.id(row, 1),
+                box,
+                after,
+                upTo,
+                limit);
+    }
+
+    /** The records that have chunks, or only those that lack some. */
+    List<RecordId> bulk(byte[] after, boolean unfinished, int limit) throws IOException {
+        return database.query("""
+                SELECT r.id FROM records r INDEXED BY bulk LEFT JOIN chunks c ON c.id = r.id
+                WHERE all_chunks > 0 AND r.id > ? AND (NOT ? OR coalesce(c.count, 0) < all_chunks) ORDER BY r.id LIMIT ?""", row -> Row.id(row, 1), after, unfinished, limit);
+    }
+
+    List<Keyed> range(Range.Key after, Range.Key upTo, int limit) throws IOException {
+        return database.query(
+                """
+                SELECT expires, id, version FROM records INDEXED BY by_expiry
+                WHERE (expires, id) > (?, ?) AND (expires, id) <= (?, ?) ORDER BY expires, id LIMIT ?""",
+                row -> new Keyed(
+                        new Range.Key(row.getInt(1), Row.blob(row, 2)),
+                        new Listed(0, Row.id(row, 2), row.getLong(3), new byte[0])),
+                after.expires(),
+                after.id(),
+                upTo.expires(),
+                upTo.id(),
+                limit);
+    }
+
+    Entry entry(Row row) throws IOException {
+        try {
+            return format.verify(row.bytes());
+        } catch (Malformed e) {
+            throw new IOException("an intact record does not verify: " + e.getMessage(), e);
+        }
+    }
+
+    Place end() {
+        return new Place(log, position);
+    }
+
+    long records() {
+        return records;
+    }
+
+    Map<Tag, Long> accounts() {
+        return Map.copyOf(accounts);
+    }
+
+    boolean mayHoldDeletedRows() {
+        return database.mayHoldDeletedRows();
+    }
+
+    void measureDisk() throws IOException {
+        long onDisk = files.freeSpace();
+        free = onDisk - reserve + (onDisk > reserve / 2 ? PAGE_BYTES * database.number("PRAGMA freelist_count") : 0);
+    }
+
+    @Override
+    public Optional<Entry> get(RecordId id) throws IOException {
+        Optional<Row> row = row(id);
+        return row.isEmpty() ? Optional.empty() : Optional.of(entry(row.get()));
+    }
+
+    @Override
+    public Holding holding(RecordId id) throws IOException {
+        Row row = row(id).orElse(null);
+        if (row == null) return Holding.absent(id);
+        Progress progress = progress(row);
+        return new Holding(
+                id,
+                row.version(),
+                progress.count,
+                progress.count == row.allChunks(),
+                progress.keepUntil,
+                Optional.empty());
+    }
+
+    @Override
+    public List<Listed> list(Selection selection, long afterPosition, int limit) throws IOException {
+        var values = new ArrayList<Object>(selection.boxes());
+        values.addAll(selection.kinds());
+        values.addAll(List.of(afterPosition, limit));
+        String kinds = "kind IN (" + placeholders(selection.kinds()) + ") AND";
+        String from = selection.equals(Selection.EVERYTHING)
+                ? "WHERE"
+                : selection.boxes().isEmpty()
+                        ? "INDEXED BY by_kind WHERE " + kinds
+                        : "INDEXED BY by_box WHERE box IN (" + placeholders(selection.boxes()) + ") AND " + kinds;
+        return database.query(
+                "SELECT position, id, version FROM records " + from + " position > ? ORDER BY position LIMIT ?",
+                row -> new Listed(row.getLong(1), Row.id(row, 2), row.getLong(3), new byte[0]),
+                values.toArray());
+    }
+
+    @Override
+    public long bytesOf(Tag account) {
+        return accounts.getOrDefault(account, 0L);
+    }
+
+    @Override
+    public long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public long freeDisk() {
+        return Math.max(0, free);
+    }
+
+    @Override
+    public void close() throws IOException {
+        database.close();
+    }
+
+    private Progress progress(Row row) throws IOException {
+        return row.allChunks() == 0 ? Progress.NONE : progress(row.id());
+    }
+
+    private List<Row> rows(String condition, Object... values) throws IOException {
+        return database.query("SELECT " + Row.COLUMNS + " FROM records WHERE " + condition, Row::read, values);
+    }
+
+    private void count(Tag account, int moreRecords, long moreBytes) {
+        add(account, moreRecords, moreBytes);
+        if (database.isInTransaction()) undo.add(() -> add(account, -moreRecords, -moreBytes));
+    }
+
+    private void add(Tag account, int moreRecords, long moreBytes) {
+        records += moreRecords;
+        bytes += moreBytes;
+        if (accounts.merge(account, moreBytes, Long::sum) == 0) accounts.remove(account);
+    }
+
+    private static String placeholders(List<?> values) {
+        return String.join(",", Collections.nCopies(values.size(), "?"));
+    }
+}

@@ -1,0 +1,76 @@
+package org.hollowmere.store.disk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.node.sqlite.RowScanner;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.sql.Database;
+
+/** Fills a new database with every record in a damaged file that still verifies. No index of that file is used. */
+final class Salvage {
+    // The columns of `records` and `label` in RecordTable.SCHEMA.
+
+    private static final int CHECKSUM = 10;
+    private static final int BYTES = 11;
+    private static final int LABEL = 1;
+
+    private final Policy policy;
+    private final Database fresh;
+    private Label label;
+    private boolean isOurs;
+    private boolean hasForeignRecords;
+    private long position;
+
+    private Salvage(Policy policy, Database fresh, Label label) {
+        this.policy = policy;
+        this.fresh = fresh;
+        this.label = label;
+    }
+
+    /** The file is closed. Until the new one is whole, it is left as it is. */
+    static void run(Path file, Policy policy, Label owner) throws IOException {
+        if (Platform.current().disk().freeSpace(file) < Files.size(file))
+            throw new IOException("there is no room to mend its database");
+        Database.replace(file, RecordTable.VERSION, RecordTable.SCHEMA, fresh -> {
+            var salvage = new Salvage(policy, fresh, owner);
+            RowScanner.scan(file, LABEL + 1, salvage::onLabel);
+            RowScanner.scan(file, Row.COLUMN_COUNT, salvage::onRecord);
+            if (salvage.hasForeignRecords && !salvage.isOurs) throw new Label.OtherGroup();
+            RecordTable.save(fresh, salvage.label);
+        });
+    }
+
+    /** One that its page does not list may be a part of what a stranger has stored. */
+    private void onLabel(RowScanner.Row row) throws IOException {
+        try {
+            if (!row.isListed()) return;
+            label = label.after(Label.parse(row.bytes(LABEL)));
+            isOurs = true;
+        } catch (Malformed _) {
+            // Without a label, the disk counts as one that has never caught up.
+        }
+    }
+
+    /** Not all of a record need be signed, so its checksum must agree too, but for one bit, which may be what has flipped. */
+    private void onRecord(RowScanner.Row row) throws IOException {
+        byte[] bytes = row.bytes(BYTES);
+        if (bytes.length == 0 || Integer.bitCount((int) (row.number(CHECKSUM) ^ Row.crc(bytes))) > 1) return;
+        Entry entry;
+        try {
+            entry = policy.verify(bytes);
+
+        } catch (Malformed _) {
+            hasForeignRecords = true;
+            return;
+        }
+
+        isOurs = true;
+        if (fresh.number("SELECT count(*) FROM records WHERE id = ? AND version >= ?", entry.id(), entry.version()) > 0)
+            return;
+        fresh.update("DELETE FROM records WHERE id = ?", entry.id());
+        Row.of(++position, entry).insertInto(fresh);
+    }
+}

@@ -1,0 +1,156 @@
+package org.hollowmere.store.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Tag;
+import org.hollowmere.store.sql.Database;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores records, with group commit: whoever gets the disk's lock commits all that are waiting, so those that arrive
+ * during one sync share the next. Any thread may use it, and its callers bound the queue.
+ */
+public final class Writer {
+    private static final Logger LOG = LoggerFactory.getLogger("store");
+    private static final int ERASED_AT_ONCE = 256;
+
+    public record Offer(Entry entry, Policy.Admission admission) {}
+
+    private static final class Job {
+        final Offer offer;
+
+        @Nullable
+        Holding result;
+
+        boolean stored;
+
+        Job(Offer offer) {
+            this.offer = offer;
+        }
+    }
+
+    private final Shelf shelf;
+    private final Runnable onChange;
+    private final Queue<Job> waiting = new ConcurrentLinkedQueue<>();
+    private volatile boolean failing;
+
+    public Writer(Shelf shelf, Runnable onChange) {
+        this.shelf = shelf;
+        this.onChange = onChange;
+    }
+
+    /** Returns once they are synced, and whatever they delete is overwritten. */
+    public List<Holding> store(List<Offer> offers) throws IOException {
+        List<Job> jobs = offers.stream().map(Job::new).toList();
+        waiting.addAll(jobs);
+        try {
+            return shelf.use(table -> {
+                while (jobs.stream().anyMatch(job -> job.result == null)) commit(table);
+                return jobs.stream().map(job -> requireNonNull(job.result)).toList();
+            });
+        } catch (IOException | RuntimeException e) {
+            waiting.removeAll(new HashSet<>(jobs));
+            throw e;
+        }
+    }
+
+    /** Whether the last commit failed. */
+    public boolean isFailing() {
+        return failing;
+    }
+
+    /** Finishes what a crash has interrupted. */
+    public void eraseBelowFloors() throws IOException {
+        for (Tag box : shelf.use(RecordTable::boxesWithFloors)) {
+            var _ = shelf.use(table -> eraseBelowFloor(table, box));
+        }
+    }
+
+    private void commit(RecordTable table) throws IOException {
+        var batch = new ArrayList<Job>(List.of(waiting.remove()));
+        var results = new ArrayList<Holding>();
+        try {
+            shelf.change(table, () -> {
+                results.add(apply(table, batch.getFirst()));
+                for (Job job; !table.isTransactionFull() && (job = waiting.poll()) != null; ) {
+                    batch.add(job);
+                    results.add(apply(table, job));
+                }
+            });
+        } catch (IOException | RuntimeException e) {
+            Refusal refusal = Refusal.of(table.freeDisk() == 0 ? Refusal.Reason.DISK_FULL : Refusal.Reason.FAILING);
+            for (Job job : batch)
+                job.result = Holding.absent(job.offer.entry.id()).refusing(refusal);
+            if (e instanceof Database.Damaged || e instanceof RuntimeException) throw e;
+            if (!failing) LOG.warn("Cannot store mail: {}", e.getMessage());
+            failing = true;
+            return;
+        }
+        for (int i = 0; i < batch.size(); i++) batch.get(i).result = results.get(i);
+        List<Entry> stored = batch.stream()
+                .filter(job -> job.stored)
+                .map(job -> job.offer.entry)
+                .toList();
+        if (stored.isEmpty()) return;
+        failing = false;
+        onChange.run();
+        for (Entry entry : stored) shelf.policy().onStored(entry, table);
+        for (Entry entry : stored) {
+            if (entry.floor().isPresent()) eraseBelowFloor(table, entry.box());
+        }
+    }
+
+    private static Holding apply(RecordTable table, Job job) throws IOException {
+        Entry entry = job.offer.entry;
+        Holding held = table.holding(entry.id());
+        if (held.version() >= entry.version()) return held;
+        if (entry.floor().isEmpty()
+                && table.floorOf(entry.box())
+                        .filter(it -> isBelow(entry.id(), it))
+                        .isPresent()) {
+            return new Holding(entry.id(), Entry.TOMBSTONE, 0, true, 0, Optional.empty());
+        }
+        boolean makesRoom = entry.floor().isPresent() || (entry.isTombstone() && !held.isAbsent());
+        Optional<Refusal> refusal = job.offer.admission.refusal(table);
+        if (refusal.isPresent()) return held.refusing(refusal.get());
+        if (!makesRoom && entry.bytes().length > table.freeDisk())
+            return held.refusing(Refusal.of(Refusal.Reason.DISK_FULL));
+        table.put(entry);
+        job.stored = true;
+        return new Holding(entry.id(), entry.version(), 0, entry.chunks().count() == 0, 0, Optional.empty());
+    }
+
+    private boolean eraseBelowFloor(RecordTable table, Tag box) throws IOException {
+        Row floor = table.floorOf(box).orElse(null);
+        while (floor != null) {
+            List<RecordId> ids = table.idsIn(box, new byte[0], floor.floor(), ERASED_AT_ONCE);
+            if (ids.isEmpty()) return true;
+            shelf.change(table, () -> {
+                for (int i = 0; i < ids.size() && !table.isTransactionFull(); i++) {
+                    table.erase(table.row(ids.get(i))
+                            .filter(row -> row.box().equals(box) && isBelow(row.id(), floor))
+                            .orElseThrow(() -> new Database.Damaged("an index names the wrong row")));
+                }
+            });
+        }
+        return false;
+    }
+
+    private static boolean isBelow(RecordId id, Row floor) {
+        return Arrays.compareUnsigned(id.reveal(), floor.floor()) <= 0;
+    }
+}

@@ -1,0 +1,71 @@
+package org.hollowmere.store.group;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.wire.Encoding;
+import org.hollowmere.store.wire.Suite;
+
+/**
+ * The root key's word that a host holds a seat. For each seat the highest number wins.
+ *
+ * @param formers hosts without a seat that are copied from while they answer. Never name one that may have been seized.
+ */
+public record Seating(int seat, int number, Address host, List<Address> formers, byte[] signature) {
+    public static final int SEATS = 3;
+    public static final int MAX_FORMERS = 4;
+
+    /** Two copies of the root key may have given the same number to different hosts. */
+    public static final Comparator<Seating> ORDER = Comparator.comparingInt(Seating::number)
+            .thenComparing(Seating::host)
+            .thenComparing(Seating::terms, Arrays::compare);
+
+    private static final int VERSION = 1;
+    private static final String LABEL = "store seating";
+
+    /** @param seat from 0 */
+    public static Seating sign(Seed root, int seat, int number, Address host, List<Address> formers) {
+        if (seat < 0 || seat >= SEATS || number < 0 || formers.size() > MAX_FORMERS)
+            throw new IllegalArgumentException("a seating's field is out of range");
+        byte[] terms = new Seating(seat, number, host, formers, new byte[0]).terms();
+        return new Seating(seat, number, host, List.copyOf(formers), Suite.sign(root, LABEL, terms));
+    }
+
+    public static Seating read(WireReader in, GroupId group) throws Malformed {
+        Seating seating = readUnverified(in);
+        seating.verify(group);
+        return seating;
+    }
+
+    public void write(WireWriter out) {
+        out.bytes(terms()).bytes(signature);
+    }
+
+    static Seating readUnverified(WireReader in) throws Malformed {
+        Encoding.version(in, VERSION, VERSION);
+        var seating = new Seating(
+                in.u8(),
+                Encoding.number(in),
+                Encoding.address(in),
+                Encoding.list(in, MAX_FORMERS, Encoding::address),
+                in.bytes(Crypto.SIGNATURE));
+        if (seating.seat >= SEATS) throw new Malformed("a group has three seats");
+        return seating;
+    }
+
+    void verify(GroupId group) throws Malformed {
+        Suite.verify(group.reveal(), signature, LABEL, terms());
+    }
+
+    byte[] terms() {
+        var out = new WireWriter().u8(VERSION).u8(seat).u32(number).bytes(host.reveal());
+        Encoding.writeIds(out, formers);
+        return out.toBytes();
+    }
+}

@@ -1,0 +1,164 @@
+package org.hollowmere.store.host;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.store.disk.Bulk;
+import org.hollowmere.store.disk.Policy;
+import org.hollowmere.store.disk.Reads;
+import org.hollowmere.store.disk.Shelf;
+import org.hollowmere.store.disk.Trust;
+import org.hollowmere.store.disk.Writer;
+import org.hollowmere.store.group.Warrant;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.protocol.Place;
+import org.hollowmere.store.protocol.Range;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.record.Tag;
+import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.wire.Encoding;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a running host answers, and to whom. Any thread may use it. */
+final class Answers {
+    private static final Logger LOG = LoggerFactory.getLogger("store");
+
+    private final Copier.Parts parts;
+    private final StoreHost host;
+    private final Policy policy;
+    private final Reads reads;
+
+    Answers(Copier.Parts parts, StoreHost host) {
+        this.parts = parts;
+        this.host = host;
+        policy = parts.policy();
+        reads = new Reads(parts.shelf());
+    }
+
+    /**
+     * A receipt must name a view from after its commit, and a listing one from before it was read. So the standing is taken
+     * both before and after, and the work is done again if they differ.
+     */
+    Response.Envelope to(Address caller, byte[] bytes) {
+        try {
+            Request.Envelope envelope =
+                    Request.Envelope.parse(bytes, parts.seat().view());
+            parts.seat().learn(envelope.view());
+            for (int tries = 0; tries < 2; tries++) {
+                Standing before = host.standing();
+                Response response = answer(caller, envelope.request(), before);
+                Standing after = host.standing();
+                if (before.view().equals(after.view()) && before.state() == after.state())
+                    return new Response.Envelope(after, response);
+            }
+            return declined(Refusal.Reason.CATCHING_UP);
+        } catch (Malformed e) {
+            return declined(Encoding.isOtherVersion(e) ? Refusal.Reason.OTHER_VERSION : Refusal.Reason.INVALID);
+        } catch (Shelf.Closed | Database.Damaged _) {
+            return declined(Refusal.Reason.CATCHING_UP);
+        } catch (IOException e) {
+            LOG.debug("Cannot answer a request: {}", e.getMessage());
+            return declined(Refusal.Reason.FAILING);
+        }
+    }
+
+    private Response answer(Address caller, Request request, Standing standing) throws IOException, Malformed {
+        boolean isPeer = standing.view().runOf(caller).isPresent();
+        if (request instanceof Request.Hello(boolean news)) {
+            if (news && isPeer) host.onNewsFrom(caller);
+            return new Response.Done();
+        }
+        if (request instanceof Request.GetStatus(byte[] warrant)) {
+            return isOperator(caller, warrant)
+                    ? new Response.Status(host.status())
+                    : Response.Declined.as(Refusal.Reason.NOT_ALLOWED);
+        }
+        if (standing.state() == Standing.State.STARTING) return Response.Declined.as(Refusal.Reason.CATCHING_UP);
+        if (standing.state() == Standing.State.OUSTED && !isPeer) return Response.Declined.as(Refusal.Reason.OUSTED);
+        boolean serving = standing.state() == Standing.State.SERVING;
+        Response notAllowed = Response.Declined.as(Refusal.Reason.NOT_ALLOWED);
+        return switch (request) {
+            case Request.Put(byte[] credential, List<byte[]> records) -> put(credential, records);
+            case Request.Check(List<RecordId> ids) -> new Response.Holdings(reads.check(ids));
+            case Request.Get(List<RecordId> ids) -> reads.get(ids);
+            case Request.ListLog(byte[] _, Selection selection, Place after)
+            when selection.kinds().isEmpty() ->
+                isPeer ? reads.list(Selection.EVERYTHING, after, Response.MAX_LINES, 0) : notAllowed;
+            case Request.ListLog(byte[] credential, Selection selection, Place after) -> {
+                Selection allowed = policy.mayList(caller, selection, credential, serving)
+                        .filter(it -> !it.kinds().isEmpty())
+                        .orElse(null);
+                yield allowed == null
+                        ? notAllowed
+                        : reads.list(allowed, after, Entry.MAX_BATCH, allowed.equals(selection) ? 0 : 2);
+            }
+            case Request.Scan(byte[] credential, Tag box, Optional<RecordId> after) ->
+                policy.mayList(caller, Selection.of(List.of(), List.of(box)), credential, serving)
+                                .isPresent()
+                        ? reads.scan(box, after)
+                        : notAllowed;
+            case Request.PutChunk chunk -> putChunk(chunk);
+            case Request.GetChunk(RecordId id, int index) ->
+                parts.bulk()
+                        .get(id, index)
+                        .<Response>map(Response.Chunk::new)
+                        .orElse(Response.Declined.as(Refusal.Reason.NOT_HELD));
+            case Request.Compare(List<Range> ranges) -> isPeer ? reads.compare(ranges) : notAllowed;
+            case Request.ListRange(Range.Key after, Range.Key upTo) ->
+                isPeer ? reads.listRange(after, upTo) : notAllowed;
+            case Request.Open(byte[] warrant, boolean founding) ->
+                isOperator(caller, warrant) ? open(founding) : notAllowed;
+            default -> throw new AssertionError("it is answered in any state");
+        };
+    }
+
+    private Response put(byte[] credential, List<byte[]> records) throws IOException, Malformed {
+        Today today = parts.network().today();
+        var offers = new ArrayList<Writer.Offer>();
+        for (byte[] bytes : records) {
+            Entry entry = policy.verify(bytes);
+            offers.add(new Writer.Offer(entry, policy.admit(entry, credential, today)));
+        }
+        return new Response.Holdings(parts.writer().store(offers));
+    }
+
+    private Response putChunk(Request.PutChunk put) throws IOException {
+        Entry entry = parts.bulk().entry(put.id()).orElse(null);
+        if (entry == null) return new Response.Holdings(reads.check(List.of(put.id())));
+        if (!entry.chunks().matches(put.index(), put.chunk())) return Response.Declined.as(Refusal.Reason.INVALID);
+        Today today = parts.network().today();
+        Policy.Admission admission = policy.admitChunk(entry, put.index(), put.credential(), today);
+        return new Response.Holdings(List.of(parts.bulk()
+                .put(put.id(), put.index(), put.chunk(), admission, today.latest() + Bulk.ABANDONED_AFTER_DAYS)));
+    }
+
+    private Response open(boolean founding) throws IOException {
+        return parts.shelf().read(_ -> {
+            if (parts.shelf().trust() == Trust.EMPTY) parts.shelf().setTrust(founding ? Trust.FOUNDING : Trust.USED);
+            parts.seat().setTrust(parts.shelf().trust());
+            return new Response.Done();
+        });
+    }
+
+    private boolean isOperator(Address caller, byte[] warrant) throws IOException {
+        return Warrant.isShownBy(
+                warrant,
+                caller,
+                parts.seat().view().group(),
+                parts.network().today().network());
+    }
+
+    private Response.Envelope declined(Refusal.Reason reason) {
+        return new Response.Envelope(host.standing(), Response.Declined.as(reason));
+    }
+}

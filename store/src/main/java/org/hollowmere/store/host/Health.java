@@ -1,0 +1,54 @@
+package org.hollowmere.store.host;
+
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.rpc.Timeouts;
+
+/** What a host's operator should know of its place in the group. */
+final class Health {
+    private Health() {}
+
+    static Set<HostStatus.Warning> of(Address self, Standing own, Collection<Copier> copiers, Timeouts timeouts) {
+        var warnings = EnumSet.noneOf(HostStatus.Warning.class);
+        List<Peer> seated = copiers.stream()
+                .map(Copier::peer)
+                .filter(peer -> own.view().runOf(peer.address()).isPresent())
+                .toList();
+        List<Standing> others =
+                seated.stream().flatMap(peer -> peer.standing().stream()).toList();
+        switch (own.state()) {
+            case STARTING -> warnings.add(HostStatus.Warning.CHECKING);
+            case EMPTY, CATCHING_UP -> {
+                long empty = Stream.concat(Stream.of(own), others.stream())
+                        .filter(it -> it.state() == Standing.State.EMPTY)
+                        .count();
+                warnings.add(empty > 1 ? HostStatus.Warning.CLOSED : HostStatus.Warning.CATCHING_UP);
+            }
+            case SERVING -> {
+                if (!own.hasAllChunks() && others.size() == seated.size())
+                    warnings.add(HostStatus.Warning.COPYING_FILES);
+                if (own.view().runs().size() < Seating.SEATS) warnings.add(HostStatus.Warning.VACANT_SEAT);
+            }
+            case OUSTED -> {
+                boolean drained = others.size() == own.view().runs().size()
+                        && others.stream().allMatch(it -> it.state() == Standing.State.SERVING && it.hasAllChunks());
+                return EnumSet.of(
+                        own.view().runOf(self).isPresent()
+                                ? HostStatus.Warning.TWIN
+                                : drained ? HostStatus.Warning.DRAINED : HostStatus.Warning.REPLACED);
+            }
+        }
+        if (seated.stream()
+                .anyMatch(peer -> peer.silence().compareTo(timeouts.response().multipliedBy(2)) > 0))
+            warnings.add(HostStatus.Warning.SILENT_PEER);
+        if (copiers.stream().anyMatch(Copier::lacksRoom)) warnings.add(HostStatus.Warning.NO_ROOM_TO_COPY);
+        return warnings;
+    }
+}

@@ -1,0 +1,71 @@
+package org.hollowmere.store.host;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.hollowmere.core.stream.Refused;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.node.RouterLoop;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.disk.Policy;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.rpc.StreamNetwork;
+import org.hollowmere.store.rpc.StreamServer;
+import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.wire.Encoding;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link StoreHost} on a router. */
+public final class HostedStore {
+    private HostedStore() {}
+
+    /** @param purpose what the key must be for */
+    public static SeatKey readKey(Path file, String purpose) throws Problem {
+        String hint = "Copy it again from the group's folder, and let only the router's user read it.";
+        try {
+            SeatKey key = SeatKey.parse(Files.readString(file, java.nio.charset.StandardCharsets.ISO_8859_1));
+            if (key.purpose().equals(purpose)) return key;
+            throw new Problem(
+                    file + " is the key of a " + key.purpose() + " host, not of a " + purpose + " host.",
+                    "Give it to the option for that kind of host.");
+        } catch (IOException e) {
+            throw Problem.cannot("read the host key " + file, e, hint);
+        } catch (Malformed e) {
+            throw new Problem(file + " is not a host key: " + e.getMessage() + ".", Encoding.advice(e, hint));
+        }
+    }
+
+    /**
+     * Before the router's thread starts. It is quick at any size.
+     *
+     * @param onOnline is given the host's transport on the router's thread, once the host can be called
+     */
+    public static StoreHost open(
+            Path folder, SeatKey key, Policy policy, long quotaBytes, RouterLoop loop, Consumer<RpcTransport> onOnline)
+            throws Problem {
+        try {
+            var host = new StoreHost(folder, key, policy, quotaBytes);
+            var network = new StreamNetwork(loop, key.seed(), new StreamServer(loop, host));
+            var _ = network.ready().thenRun(() -> {
+                LoggerFactory.getLogger("store").info("The {} host is online", key.purpose());
+                host.start(network);
+                onOnline.accept(network);
+            });
+            return host;
+        } catch (Database.OtherVersion e) {
+            throw Problem.cannot(
+                    "use the mail in " + folder, e, "It is not damaged, and has been left as it is. Run that version.");
+        } catch (IOException e) {
+            throw Problem.cannot(
+                    "use the mail in " + folder,
+                    e,
+                    "It has been left as it is. Check that the host key is the right one. If it is, move the folder away: the host then copies from the others.");
+        } catch (Refused _) {
+            throw new Problem(
+                    "The router's limits leave no room for the " + key.purpose() + " host.",
+                    "Raise --max-addresses or --max-tunnels.");
+        }
+    }
+}

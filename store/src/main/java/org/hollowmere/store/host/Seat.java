@@ -1,0 +1,158 @@
+package org.hollowmere.store.host;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.store.disk.Trust;
+import org.hollowmere.store.group.Run;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.Seating;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.protocol.Standing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a host serves, as verify/models/seats.pml does. Every run begins by distrusting its disk. It serves once it
+ * has copied from each other seat twice over, all in one view. Any thread may use it. It never takes the disk's lock.
+ */
+final class Seat {
+    /** One asking of all the other seats. A change of view begins the first again. */
+    static final class Round {
+        final View view;
+        private final boolean isLast;
+        private final Map<Address, Standing> heard = new HashMap<>();
+
+        private Round(View view, boolean isLast) {
+            this.view = view;
+            this.isLast = isLast;
+        }
+    }
+
+    private final SeatKey key;
+    private final Address address;
+    private final ViewFile views;
+    private final Runnable onChange;
+    private @Nullable Run own;
+    private Round round;
+    private Trust trust = Trust.EMPTY;
+    private boolean caughtUp;
+    private boolean serving;
+    private long unbrokenSince;
+
+    /** The view in which it caught up from hosts that were all founding. */
+    private @Nullable View foundedIn;
+
+    Seat(SeatKey key, ViewFile views, Runnable onChange) {
+        this.key = key;
+        this.views = views;
+        this.onChange = onChange;
+        address = key.address();
+        round = new Round(views.view(), false);
+    }
+
+    synchronized View view() {
+        return views.view();
+    }
+
+    synchronized void learn(View other) throws IOException {
+        if (!views.learn(other)) return;
+        round = new Round(view(), false);
+        onChange.run();
+    }
+
+    /** The run in which it holds its seat, if it does. */
+    synchronized Optional<Run> run() {
+        return view().runOf(address).filter(run -> run.equals(own));
+    }
+
+    /** Whether a higher run of its own key and seating has the seat: a twin's, or an earlier one by a clock that was ahead. */
+    synchronized boolean isOustedByOwnKey() {
+        return own != null
+                && view().runOf(address)
+                        .filter(run -> run.compareTo(requireNonNull(own)) > 0
+                                && Seating.ORDER.compare(
+                                                run.seating(),
+                                                requireNonNull(own).seating())
+                                        == 0)
+                        .isPresent();
+    }
+
+    /** Begins a run, above all that are known of its key. Without a seat, it only gives to those who have one. */
+    synchronized void start(long now, Trust ofDisk) throws IOException {
+        stop();
+        trust = ofDisk;
+        Run run = view().runOf(address).map(last -> last.next(key.seed(), now)).orElse(null);
+        if (run != null) learn(view().with(List.of(run)));
+        own = run;
+    }
+
+    synchronized void stop() {
+        own = null;
+        caughtUp = serving = false;
+        unbrokenSince = 0;
+        foundedIn = null;
+        round = new Round(view(), false);
+    }
+
+    synchronized void setTrust(Trust ofDisk) {
+        trust = ofDisk;
+        onChange.run();
+    }
+
+    synchronized Round round() {
+        return round;
+    }
+
+    /** Whether a copying from that host which begins now would help it to catch up. */
+    synchronized boolean awaits(Address donor) {
+        return !caughtUp && run().isPresent() && view().runOf(donor).isPresent() && !round.heard.containsKey(donor);
+    }
+
+    /** All that the donor had when it gave that standing has been copied, by a copying which began in that run and round. */
+    synchronized void onCopied(Run during, Round began, Address donor, Standing standing, long now) {
+        if (!during.equals(own) || began != round || !awaits(donor)) return;
+        if (!standing.state().isDonor() || !standing.view().equals(round.view)) return;
+        round.heard.put(donor, standing);
+        if (round.heard.size() < view().runs().size() - 1) return;
+        Collection<Standing> donors = round.heard.values();
+        if (round.isLast) {
+            // A donor that is not serving may lack what only it and this host's disk had.
+            boolean founding = donors.stream().allMatch(Standing::founding);
+            boolean unsure = !founding && donors.stream().anyMatch(it -> it.state() != Standing.State.SERVING);
+            long latest =
+                    donors.stream().mapToLong(Standing::unbrokenSince).max().orElse(0);
+            unbrokenSince = Math.clamp(unsure ? now : latest, 0, now);
+            foundedIn = founding ? round.view : null;
+            caughtUp = true;
+        } else {
+            round = new Round(round.view, true);
+        }
+        onChange.run();
+    }
+
+    /** The run that has caught up, and waits only for its disk to be marked as used. */
+    synchronized Optional<Run> readyToServe() {
+        return run().filter(_ -> caughtUp && !serving);
+    }
+
+    synchronized void serve(Run run) {
+        trust = Trust.USED;
+        serving = run.equals(own);
+    }
+
+    synchronized Standing standing(boolean hasAllChunks, int percentFull) {
+        Standing.State state;
+        if (view().runOf(address).isEmpty() || (own != null && run().isEmpty())) state = Standing.State.OUSTED;
+        else if (own == null) state = Standing.State.STARTING;
+        else if (serving) state = Standing.State.SERVING;
+        else state = trust == Trust.EMPTY ? Standing.State.EMPTY : Standing.State.CATCHING_UP;
+        boolean founding = serving ? view().equals(foundedIn) : trust == Trust.FOUNDING;
+        return new Standing(view(), state, unbrokenSince, founding, hasAllChunks, percentFull);
+    }
+}

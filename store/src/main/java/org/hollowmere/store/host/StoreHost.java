@@ -1,0 +1,294 @@
+package org.hollowmere.store.host;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.hollowmere.core.crypto.Address;
+import org.hollowmere.store.disk.Bulk;
+import org.hollowmere.store.disk.Policy;
+import org.hollowmere.store.disk.Shelf;
+import org.hollowmere.store.disk.Trust;
+import org.hollowmere.store.disk.Upkeep;
+import org.hollowmere.store.disk.Writer;
+import org.hollowmere.store.group.Run;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Signal;
+import org.hollowmere.store.protocol.HostStatus;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.store.rpc.RpcTransport;
+import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.store.sql.Database;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One host of a group: it keeps its disk open, its run going, and a {@link Copier} for each other host. Any thread may use it. */
+public final class StoreHost implements RpcTransport.Service, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger("store");
+    private static final Duration EXPIRY_PERIOD = Duration.ofHours(1);
+    private static final Duration CHECK_PERIOD = Duration.ofDays(1);
+
+    /** A copier is replaced when either host begins a new run, so that it never waits on a stream to a dead process. */
+    private record Pairing(Address peer, Optional<Run> ours, Optional<Run> theirs) {}
+
+    private final SeatKey key;
+    private final Address address;
+    private final Policy policy;
+    private final long quota;
+    private final Shelf shelf;
+    private final Seat seat;
+    private final Writer writer;
+    private final Bulk bulk;
+    private final Signal seatChanged = Signal.raised();
+    private final Signal upkeepDue = Signal.raised();
+    private final Map<Address, AtomicLong> excess = new HashMap<>();
+    private volatile Map<Pairing, Copier> copiers = Map.of();
+    private volatile @Nullable RpcTransport network;
+    private volatile @Nullable Answers answers;
+    private volatile View view;
+    private volatile boolean duplicated;
+    private volatile boolean failing;
+    private volatile boolean clocksDiffer;
+    private volatile boolean closed;
+    private boolean mayRetakeAtOnce = true;
+    private long heldSeatAt;
+
+    /** Quick at any size: the disk is checked in the background. It fails if the folder is another group's or version's. */
+    public StoreHost(Path folder, SeatKey key, Policy policy, long quota) throws IOException {
+        this.key = key;
+        this.policy = policy;
+        this.quota = quota;
+        address = key.address();
+        shelf = new Shelf(folder, key.view().group(), address, policy, quota, this::onDamage);
+        seat = new Seat(key, new ViewFile(folder.resolve("view"), key.view()), seatChanged::raise);
+        view = seat.view();
+        writer = new Writer(shelf, this::onOwnChange);
+        bulk = new Bulk(shelf, this::onOwnChange);
+        Platform.current().startComputing(this::keepDisk);
+    }
+
+    /** Once the transport, which has this host's address, is ready. */
+    public void start(RpcTransport transport) {
+        network = transport;
+        var parts = new Copier.Parts(transport, seat, shelf, writer, bulk, policy, quota);
+        answers = new Answers(parts, this);
+        Platform.current().start(() -> keepSeat(parts));
+    }
+
+    public Address address() {
+        return address;
+    }
+
+    public Standing standing() {
+        return seat.standing(
+                copiers.entrySet().stream()
+                        .allMatch(each -> each.getValue().hasAllChunks()
+                                || (each.getKey().theirs.isEmpty()
+                                        && each.getValue().peer().standing().isEmpty())),
+                shelf.percentFull());
+    }
+
+    /** Reads this host's own disk, under its lock. It fails while the disk is being checked. */
+    public <T> T read(Shelf.Reader<T> reader) throws IOException {
+        return shelf.read(reader);
+    }
+
+    /** It waits for the disk. */
+    public HostStatus status() {
+        Standing standing = standing();
+        Set<HostStatus.Warning> warnings = Health.of(
+                address,
+                standing,
+                copiers.values(),
+                Optional.ofNullable(network).map(RpcTransport::timeouts).orElse(Timeouts.DEFAULT));
+        if (duplicated) warnings.add(HostStatus.Warning.TWIN);
+        if (failing || writer.isFailing()) warnings.add(HostStatus.Warning.FAILING);
+        if (clocksDiffer) warnings.add(HostStatus.Warning.CLOCKS_DIFFER);
+        return shelf.status(standing, warnings);
+    }
+
+    /** Erases what has expired now, and not within the hour. */
+    public void expire() throws IOException {
+        if (standing().state() == Standing.State.SERVING || standing().state() == Standing.State.OUSTED) {
+            new Upkeep(shelf, bulk).expire(requireNonNull(network).today());
+        }
+    }
+
+    /** Reads back all that is stored now, and not within the day. Damage to the database is thrown, and mended. */
+    public void check() throws IOException {
+        var upkeep = new Upkeep(shelf, bulk);
+        upkeep.checkRecords();
+        upkeep.checkChunks();
+    }
+
+    @Override
+    public byte[] answer(Address caller, byte[] request) {
+        Answers ready = answers;
+        Response.Envelope envelope = ready == null
+                ? new Response.Envelope(standing(), Response.Declined.as(Refusal.Reason.CATCHING_UP))
+                : ready.to(caller, request);
+        return envelope.toBytes(key.seed());
+    }
+
+    @Override
+    public boolean isMember(Address caller) {
+        return view.runOf(caller).isPresent() || policy.isMember(caller);
+    }
+
+    @Override
+    public void onDuplicated(boolean isDuplicated) {
+        duplicated = isDuplicated;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closed = true;
+        seat.stop();
+        seatChanged.raise();
+        upkeepDue.raise();
+        copiers.values().forEach(Copier::close);
+        shelf.close();
+    }
+
+    void onNewsFrom(Address peer) {
+        copiers.forEach((pairing, copier) -> {
+            if (pairing.peer.equals(peer)) copier.wake();
+        });
+    }
+
+    private void onOwnChange() {
+        copiers.values().forEach(Copier::onOwnChange);
+    }
+
+    /** What is left is an old disk, so the run ends. */
+    private void onDamage() {
+        LOG.warn(
+                "The disk has damaged stored mail. What is intact is kept, and the rest is copied from the other hosts.");
+        seat.stop();
+        upkeepDue.raise();
+    }
+
+    private void keepSeat(Copier.Parts parts) {
+        Timeouts timeouts = parts.network().timeouts();
+        try {
+            for (Duration wait = Duration.ZERO; !closed; ) {
+                seatChanged.await(wait);
+                try {
+                    advance(parts.network());
+                    wait = timeouts.straggler();
+                } catch (IOException e) {
+                    LOG.debug("Cannot take the seat yet: {}", e.getMessage());
+                    wait = timeouts.retry();
+                }
+                pair(parts);
+            }
+        } catch (InterruptedException _) {
+            // The process is ending.
+        }
+        copiers.values().forEach(Copier::close);
+    }
+
+    private void advance(RpcTransport transport) throws IOException {
+        if (seat.run().isPresent() || duplicated)
+            heldSeatAt = Platform.current().nanoTime();
+        if (seat.run().isEmpty() && seat.view().runOf(address).isPresent() && !closed) {
+            // A twin keeps the seat while it is there. Before this host has served, it is as likely to be its own past.
+            if (seat.isOustedByOwnKey()) {
+                if (!mayRetakeAtOnce
+                        && !Futures.hasPassed(transport.timeouts().response().multipliedBy(2), heldSeatAt)) return;
+                mayRetakeAtOnce = false;
+            }
+            long now = transport.now();
+            // Under the disk's lock, so that no run begins on a disk in which damage has just been found.
+            heldSeatAt = shelf.read(_ -> {
+                seat.start(now, shelf.trust());
+                return Platform.current().nanoTime();
+            });
+        }
+        Optional<Run> ready = seat.readyToServe();
+        if (ready.isEmpty()) return;
+        shelf.setTrust(Trust.USED);
+        seat.serve(ready.get());
+        mayRetakeAtOnce = false;
+        onOwnChange();
+        upkeepDue.raise();
+        LOG.info("The host has caught up with the others, and serves");
+    }
+
+    private void pair(Copier.Parts parts) {
+        view = seat.view();
+        Optional<Run> ours = seat.run();
+        var peers = new ArrayList<>(view.hosts());
+        if (ours.isPresent()) peers.addAll(view.formers());
+        peers.remove(address);
+        var next = new LinkedHashMap<Pairing, Copier>();
+        for (Address peer : closed ? List.<Address>of() : peers) {
+            var pairing = new Pairing(peer, ours, view.runOf(peer));
+            Copier copier = copiers.get(pairing);
+            if (copier == null)
+                copier = new Copier(parts, ours, peer, excess.computeIfAbsent(peer, _ -> new AtomicLong()));
+            else if (seat.awaits(peer)) copier.wake();
+            next.put(pairing, copier);
+        }
+        excess.keySet().retainAll(peers);
+        copiers.forEach((pairing, copier) -> {
+            if (!next.containsKey(pairing)) copier.close();
+        });
+        copiers = next;
+    }
+
+    private void keepDisk() {
+        try {
+            long checkedAt = 0;
+            boolean hasReadChunks = false;
+            for (Duration wait = Duration.ZERO; !closed; ) {
+                upkeepDue.await(wait);
+                RpcTransport transport = network;
+                try {
+                    if (!shelf.isOpen()) {
+                        shelf.open(true);
+                        checkedAt = Platform.current().nanoTime();
+                        hasReadChunks = false;
+                        seatChanged.raise();
+                    }
+                    writer.eraseBelowFloors();
+                    if (Futures.hasPassed(CHECK_PERIOD, checkedAt)) {
+                        check();
+                        checkedAt = Platform.current().nanoTime();
+                    } else if (!hasReadChunks) {
+                        new Upkeep(shelf, bulk).checkChunks();
+                    }
+                    hasReadChunks = true;
+                    failing = false;
+                    if (transport != null) clocksDiffer = !transport.today().clocksAgree();
+                    if (transport != null) expire();
+                    wait = EXPIRY_PERIOD;
+                } catch (IOException e) {
+                    boolean isOfDisk = !(e instanceof Database.Damaged || e instanceof Shelf.Closed) && !shelf.isOpen();
+                    if (isOfDisk && !failing)
+                        LOG.warn("Cannot use the stored mail, which is left as it is: {}", e.getMessage());
+                    failing |= isOfDisk;
+                    wait = (transport == null ? Timeouts.DEFAULT : transport.timeouts()).response();
+                }
+            }
+        } catch (InterruptedException _) {
+            // The process is ending.
+        }
+    }
+}

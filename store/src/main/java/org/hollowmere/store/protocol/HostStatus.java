@@ -1,0 +1,104 @@
+package org.hollowmere.store.protocol;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.record.Tag;
+import org.hollowmere.store.wire.Encoding;
+
+/**
+ * A host's health, for its operator.
+ *
+ * @param accounts the bytes of the largest
+ */
+public record HostStatus(
+        Standing.State state,
+        long unbrokenSince,
+        long records,
+        long bytes,
+        long quota,
+        long freeDisk,
+        int percentFull,
+        Map<Tag, Long> accounts,
+        List<Warning> warnings) {
+    public static final int NEARLY_FULL_PERCENT = 80;
+
+    private static final int MAX_ACCOUNTS = 4096;
+
+    public enum Warning {
+        CHECKING("It is checking its disk, and will then catch up with the other hosts."),
+        CATCHING_UP("It is catching up, which needs every other host. Start or replace any that is down."),
+        CLOSED(
+                "Too many hosts have empty disks. Found the group if it is new. If not, bring a disk back, or accept the loss."),
+        SILENT_PEER(
+                "Another host does not answer. If this one restarts meanwhile, nothing can be confirmed. Start or replace that host."),
+        VACANT_SEAT("The group has only two hosts, and stops when either does. Add a third."),
+        COPYING_FILES("It is still copying files. Retire no host's disk until it has them."),
+        TWIN("Another machine runs with this host's key. Stop one of them."),
+        REPLACED("It has been replaced. Leave it running until the other hosts have all that it holds."),
+        DRAINED(
+                "It has been replaced, and the other hosts have all that they need of it. Switch it off, and erase its disk."),
+        DAMAGE("Its disk has damaged stored mail, which it copies again from the other hosts. Check the disk."),
+        FAILING("It cannot use its disk. The log says why."),
+        NOT_ERASED("Copies of deleted records may still be on its disk. The log says why."),
+        NEARLY_FULL("It is nearly full. Free some disk space, or raise its quota."),
+        NO_ROOM_TO_COPY("It has no room for what the other hosts hold. Free some disk space, or raise its quota."),
+        CLOCKS_DIFFER(
+                "This machine's date differs from the network's. Nothing expires until both say so. Set the clock.");
+
+        private final String text;
+
+        Warning(String text) {
+            this.text = text;
+        }
+
+        /** What is wrong with a host, and what to do. */
+        public String text() {
+            return text;
+        }
+    }
+
+    public static Map<Tag, Long> largest(Map<Tag, Long> accounts) {
+        return toMap(accounts.entrySet().stream()
+                .sorted(Map.Entry.<Tag, Long>comparingByValue().reversed().thenComparing(Map.Entry.comparingByKey()))
+                .limit(MAX_ACCOUNTS)
+                .toList());
+    }
+
+    static HostStatus read(WireReader in) throws Malformed {
+        return new HostStatus(
+                in.oneOf(Standing.State.values()),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.u8(),
+                toMap(Encoding.list(in, MAX_ACCOUNTS, _ -> Map.entry(Tag.read(in), in.i64()))),
+                Encoding.list(in, Warning.values().length, _ -> in.oneOf(Warning.values())));
+    }
+
+    void write(WireWriter out) {
+        out.u8(state.ordinal())
+                .i64(unbrokenSince)
+                .i64(records)
+                .i64(bytes)
+                .i64(quota)
+                .i64(freeDisk)
+                .u8(percentFull);
+        Encoding.writeList(
+                out,
+                accounts.entrySet(),
+                (each, _) -> out.bytes(each.getKey().reveal()).i64(each.getValue()));
+        Encoding.writeList(out, warnings, (warning, _) -> out.u8(warning.ordinal()));
+    }
+
+    private static Map<Tag, Long> toMap(List<Map.Entry<Tag, Long>> accounts) {
+        var map = new LinkedHashMap<Tag, Long>();
+        accounts.forEach(each -> map.put(each.getKey(), each.getValue()));
+        return map;
+    }
+}

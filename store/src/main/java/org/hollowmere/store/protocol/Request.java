@@ -1,0 +1,124 @@
+package org.hollowmere.store.protocol;
+
+import java.util.List;
+import java.util.Optional;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.store.group.View;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.record.Tag;
+import org.hollowmere.store.wire.Encoding;
+
+/** What a host is asked. Each is one message on a stream, and gets one {@link Response}, in order. */
+public sealed interface Request {
+    /** Of requests and responses alike. The newsroom's own protocol had 1 to 3. */
+    int VERSION = 4;
+
+    int MAX_CREDENTIAL = 2048;
+    int MAX_RANGES = 32;
+
+    /** A request, and what the caller knows of the seats, which the host takes first. That view may be empty. */
+    record Envelope(View view, Request request) {
+        public static Envelope parse(byte[] bytes, View known) throws Malformed {
+            var in = new WireReader(bytes);
+            Encoding.version(in, VERSION, VERSION);
+            return in.end(new Envelope(View.read(in, known), read(in)));
+        }
+
+        public byte[] toBytes() {
+            var out = new WireWriter().u8(VERSION);
+            view.write(out);
+            request.write(out);
+            return out.toBytes();
+        }
+    }
+
+    /** Exchanges views. With {@code news}, the calling host has something to copy. */
+    record Hello(boolean news) implements Request {}
+
+    record Put(byte[] credential, List<byte[]> records) implements Request {}
+
+    record Check(List<RecordId> ids) implements Request {}
+
+    record ListLog(byte[] credential, Selection selection, Place after) implements Request {}
+
+    record Scan(byte[] credential, Tag box, Optional<RecordId> after) implements Request {}
+
+    record Get(List<RecordId> ids) implements Request {}
+
+    record PutChunk(byte[] credential, RecordId id, int index, byte[] chunk) implements Request {}
+
+    record GetChunk(RecordId id, int index) implements Request {}
+
+    /** For the group's hosts: in which of these ranges the records differ. */
+    record Compare(List<Range> ranges) implements Request {}
+
+    /** For the group's hosts. */
+    record ListRange(Range.Key after, Range.Key upTo) implements Request {}
+
+    /** For the operator: an empty disk is to count as one that has caught up, because the group is new or a loss is accepted. */
+    record Open(byte[] warrant, boolean founding) implements Request {}
+
+    /** For the operator. */
+    record GetStatus(byte[] warrant) implements Request {}
+
+    private static Request read(WireReader in) throws Malformed {
+        return switch (in.u8()) {
+            case 1 -> new Hello(in.flag());
+            case 2 ->
+                new Put(
+                        credential(in),
+                        Encoding.list(in, Entry.MAX_BATCH, _ -> Encoding.longBlob(in, Entry.MAX_BYTES)));
+            case 3 -> new Check(Encoding.list(in, Entry.MAX_BATCH, RecordId::read));
+            case 4 -> new ListLog(credential(in), Selection.read(in), Place.read(in));
+            case 5 -> new Get(Encoding.list(in, Entry.MAX_BATCH, RecordId::read));
+            case 6 -> new PutChunk(credential(in), RecordId.read(in), Encoding.number(in), in.rest());
+            case 7 -> new GetChunk(RecordId.read(in), Encoding.number(in));
+            case 8 -> new Compare(Encoding.list(in, MAX_RANGES, Range::read));
+            case 9 -> new ListRange(Range.Key.read(in), Range.Key.read(in));
+            case 10 -> new Open(credential(in), in.flag());
+            case 11 -> new GetStatus(credential(in));
+            case 12 -> new Scan(credential(in), Tag.read(in), Encoding.optional(in, RecordId::read));
+            default -> throw new Malformed("unknown request");
+        };
+    }
+
+    private static byte[] credential(WireReader in) throws Malformed {
+        byte[] credential = in.blob();
+        if (credential.length > MAX_CREDENTIAL) throw new Malformed("a credential is too long");
+        return credential;
+    }
+
+    private void write(WireWriter out) {
+        switch (this) {
+            case Hello(boolean news) -> out.u8(1).flag(news);
+            case Put(byte[] credential, List<byte[]> records) ->
+                Encoding.writeList(
+                        out.u8(2).blob(credential), records, (bytes, _) -> Encoding.writeLongBlob(out, bytes));
+            case Check(List<RecordId> ids) -> Encoding.writeIds(out.u8(3), ids);
+            case ListLog(byte[] credential, Selection selection, Place after) -> {
+                selection.write(out.u8(4).blob(credential));
+                after.write(out);
+            }
+            case Scan(byte[] credential, Tag box, Optional<RecordId> after) ->
+                Encoding.writeOptional(
+                        out.u8(12).blob(credential).bytes(box.reveal()), after, (id, _) -> out.bytes(id.reveal()));
+            case Get(List<RecordId> ids) -> Encoding.writeIds(out.u8(5), ids);
+            case PutChunk(byte[] credential, RecordId id, int index, byte[] chunk) ->
+                out.u8(6).blob(credential).bytes(id.reveal()).u32(index).bytes(chunk);
+            case GetChunk(RecordId id, int index) ->
+                out.u8(7).bytes(id.reveal()).u32(index);
+            case Compare(List<Range> ranges) -> Encoding.writeList(out.u8(8), ranges, Range::write);
+            case ListRange(Range.Key after, Range.Key upTo) -> {
+                after.write(out.u8(9));
+                upTo.write(out);
+            }
+            case Open(byte[] warrant, boolean founding) ->
+                out.u8(10).blob(warrant).flag(founding);
+            case GetStatus(byte[] warrant) -> out.u8(11).blob(warrant);
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package org.hollowmere.store.record;
+
+import org.hollowmere.core.wire.Malformed;
+
+/** What makes records self-verifying. Hosts and clients of one group use the same. */
+@FunctionalInterface
+public interface Format {
+    /**
+     * Checks the hashes and signatures. The result must depend on nothing but the bytes and the group, since a host
+     * catches up only by taking all that the others have. Any thread may call it.
+     */
+    Entry verify(byte[] bytes) throws Malformed;
+}
