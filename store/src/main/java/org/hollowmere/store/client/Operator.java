@@ -31,7 +31,7 @@ public record Operator(GroupClient group, Warrant warrant) {
         NOT_ALLOWED
     }
 
-    /** @param hosts those that have given their status */
+    /** The status of each host that has given it. */
     public record Report(Map<Address, HostStatus> hosts, Quorum quorum) {}
 
     public Report status(Duration limit) throws InterruptedIOException {

@@ -9,14 +9,27 @@ import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.record.Holding;
 import org.hollowmere.store.record.RecordId;
 
-/** Puts the data of an earlier version into a host's folder, while the host is not running. Each step can be repeated. */
+/** Puts the data of an earlier version on a host's disk, before the host begins a run. Each step can be repeated. */
 public final class Importer implements Closeable {
+    /** Runs at each start once the disk is checked, while the host answers that it is starting. After a failure it runs again. */
+    @FunctionalInterface
+    public interface Migration {
+        Migration NONE = _ -> {};
+
+        void run(Importer disk) throws IOException;
+    }
+
     private final Shelf shelf;
     private final Writer writer;
     private final Bulk bulk;
 
+    /** For a host that is not running. */
     public Importer(Path folder, SeatKey key, Policy policy) throws IOException {
-        shelf = new Shelf(folder, key.view().group(), key.address(), policy, Long.MAX_VALUE, () -> {});
+        this(new Shelf(folder, key.view().group(), key.address(), policy, Long.MAX_VALUE, () -> {}));
+    }
+
+    public Importer(Shelf shelf) throws IOException {
+        this.shelf = shelf;
         writer = new Writer(shelf, () -> {});
         bulk = new Bulk(shelf, () -> {});
         shelf.open(true);

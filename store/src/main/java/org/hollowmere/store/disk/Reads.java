@@ -45,7 +45,7 @@ public record Reads(Shelf shelf) {
         });
     }
 
-    /** @param salt changes which places are honoured */
+    /** A place is honoured only with the salt that it was given out with. */
     public Response.Listing list(Selection selection, Place after, int limit, long salt) throws IOException {
         return shelf.use(table -> {
             var end = new Place(table.end().log() ^ salt, table.end().position());

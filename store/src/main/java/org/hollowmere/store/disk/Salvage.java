@@ -8,6 +8,7 @@ import org.hollowmere.node.sqlite.RowScanner;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.record.Entry;
 import org.hollowmere.store.sql.Database;
+import org.hollowmere.store.wire.Encoding;
 
 /** Fills a new database with every record in a damaged file that still verifies. No index of that file is used. */
 final class Salvage {
@@ -62,7 +63,8 @@ final class Salvage {
         try {
             entry = policy.verify(bytes);
 
-        } catch (Malformed _) {
+        } catch (Malformed e) {
+            if (row.isListed() && Encoding.isOtherVersion(e)) throw new Database.OtherVersion();
             hasForeignRecords = true;
             return;
         }

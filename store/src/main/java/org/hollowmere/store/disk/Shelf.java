@@ -123,7 +123,7 @@ public final class Shelf implements Closeable {
         T read(Holdings holdings) throws IOException;
     }
 
-    /** @param warnings the host's own, to which those of the disk are added */
+    /** It adds the disk's warnings to the host's own. */
     public HostStatus status(Standing standing, Set<HostStatus.Warning> warnings) {
         if (hasFoundDamage) warnings.add(HostStatus.Warning.DAMAGE);
         try {

@@ -29,7 +29,7 @@ public record Seating(int seat, int number, Address host, List<Address> formers,
     private static final int VERSION = 1;
     private static final String LABEL = "store seating";
 
-    /** @param seat from 0 */
+    /** Seats are numbered from 0. */
     public static Seating sign(Seed root, int seat, int number, Address host, List<Address> formers) {
         if (seat < 0 || seat >= SEATS || number < 0 || formers.size() > MAX_FORMERS)
             throw new IllegalArgumentException("a seating's field is out of range");

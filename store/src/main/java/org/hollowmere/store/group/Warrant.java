@@ -20,7 +20,7 @@ public record Warrant(Seed key, int expires, byte[] certificate) {
     private static final String CERTIFICATE = "store warrant";
     private static final String USE = "store operator";
 
-    /** @param expires a day, as in {@code Days} */
+    /** It expires on a day, as {@code Days} counts them. */
     public static Warrant sign(Seed root, int expires) {
         var key = Seed.generate(Platform.current().random());
         return new Warrant(key, expires, Suite.sign(root, CERTIFICATE, Suite.publicKey(key), Bytes.of(expires)));

@@ -83,7 +83,8 @@ final class Answers {
                     ? new Response.Status(host.status())
                     : Response.Declined.as(Refusal.Reason.NOT_ALLOWED);
         }
-        if (standing.state() == Standing.State.STARTING) return Response.Declined.as(Refusal.Reason.CATCHING_UP);
+        if (standing.state() == Standing.State.STARTING || !host.isMigrated())
+            return Response.Declined.as(Refusal.Reason.CATCHING_UP);
         if (standing.state() == Standing.State.OUSTED && !isPeer) return Response.Declined.as(Refusal.Reason.OUSTED);
         boolean serving = standing.state() == Standing.State.SERVING;
         Response notAllowed = Response.Declined.as(Refusal.Reason.NOT_ALLOWED);

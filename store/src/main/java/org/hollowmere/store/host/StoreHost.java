@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.store.disk.Bulk;
+import org.hollowmere.store.disk.Importer;
 import org.hollowmere.store.disk.Policy;
 import org.hollowmere.store.disk.Shelf;
 import org.hollowmere.store.disk.Trust;
@@ -62,6 +63,7 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
     private volatile @Nullable RpcTransport network;
     private volatile @Nullable Answers answers;
     private volatile View view;
+    private volatile boolean isMigrated;
     private volatile boolean duplicated;
     private volatile boolean failing;
     private volatile boolean clocksDiffer;
@@ -71,6 +73,11 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
 
     /** Quick at any size: the disk is checked in the background. It fails if the folder is another group's or version's. */
     public StoreHost(Path folder, SeatKey key, Policy policy, long quota) throws IOException {
+        this(folder, key, policy, quota, Importer.Migration.NONE);
+    }
+
+    public StoreHost(Path folder, SeatKey key, Policy policy, long quota, Importer.Migration migration)
+            throws IOException {
         this.key = key;
         this.policy = policy;
         this.quota = quota;
@@ -80,7 +87,7 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
         view = seat.view();
         writer = new Writer(shelf, this::onOwnChange);
         bulk = new Bulk(shelf, this::onOwnChange);
-        Platform.current().startComputing(this::keepDisk);
+        Platform.current().startComputing(() -> keepDisk(migration));
     }
 
     /** Once the transport, which has this host's address, is ready. */
@@ -166,6 +173,10 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
         shelf.close();
     }
 
+    boolean isMigrated() {
+        return isMigrated;
+    }
+
     void onNewsFrom(Address peer) {
         copiers.forEach((pairing, copier) -> {
             if (pairing.peer.equals(peer)) copier.wake();
@@ -207,7 +218,7 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
     private void advance(RpcTransport transport) throws IOException {
         if (seat.run().isPresent() || duplicated)
             heldSeatAt = Platform.current().nanoTime();
-        if (seat.run().isEmpty() && seat.view().runOf(address).isPresent() && !closed) {
+        if (seat.run().isEmpty() && seat.view().runOf(address).isPresent() && isMigrated && !closed) {
             // A twin keeps the seat while it is there. Before this host has served, it is as likely to be its own past.
             if (seat.isOustedByOwnKey()) {
                 if (!mayRetakeAtOnce
@@ -253,7 +264,7 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
         copiers = next;
     }
 
-    private void keepDisk() {
+    private void keepDisk(Importer.Migration migration) {
         try {
             long checkedAt = 0;
             boolean hasReadChunks = false;
@@ -261,8 +272,10 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
                 upkeepDue.await(wait);
                 RpcTransport transport = network;
                 try {
-                    if (!shelf.isOpen()) {
+                    if (!shelf.isOpen() || !isMigrated) {
                         shelf.open(true);
+                        if (!isMigrated) migration.run(new Importer(shelf));
+                        isMigrated = true;
                         checkedAt = Platform.current().nanoTime();
                         hasReadChunks = false;
                         seatChanged.raise();
@@ -280,7 +293,8 @@ public final class StoreHost implements RpcTransport.Service, Closeable {
                     if (transport != null) expire();
                     wait = EXPIRY_PERIOD;
                 } catch (IOException e) {
-                    boolean isOfDisk = !(e instanceof Database.Damaged || e instanceof Shelf.Closed) && !shelf.isOpen();
+                    boolean isOfDisk = !(e instanceof Database.Damaged || e instanceof Shelf.Closed)
+                            && !(shelf.isOpen() && isMigrated);
                     if (isOfDisk && !failing)
                         LOG.warn("Cannot use the stored mail, which is left as it is: {}", e.getMessage());
                     failing |= isOfDisk;

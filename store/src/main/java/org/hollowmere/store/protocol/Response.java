@@ -65,10 +65,10 @@ public sealed interface Response {
 
     record Chunk(byte[] bytes) implements Response {}
 
-    /** @param end of the log, before the ranges were compared */
+    /** The end is that of the log, before the ranges were compared. */
     record Differences(List<Boolean> each, Place end) implements Response {}
 
-    /** @param next where to go on, unless the range has ended */
+    /** It says where to go on, unless the range has ended. */
     record RangeListing(List<Listed> lines, Optional<Range.Key> next) implements Response {}
 
     record Status(HostStatus status) implements Response {}
