@@ -22,3 +22,8 @@ later, the command asks then, and a page's try fails with it.
 **Sending without a terminal breaks no promise,** in a second reader's judgement, so it has no test that is expected to fail. T20 of [the promises](../../verify/promises/promises-newsroom.md) asks for consent to a provisional tip,
 which is sealed when no host can vouch for the roster, and a script still needs `--send-unchecked` for that. Here a host that has caught up answers. If it is honest, it has every removal that all hosts confirmed (T33).
 If it is hostile, T54 promises a warning, which is printed. The guide says that a script sends. The risk remains that such a source reads the warning too late, and the review had asked for the flag in every case.
+
+**Changed since: a script no longer sends.** On ten routers with one host down, `tip send` printed "come back later", sent, and exited with 0. It also sent straight after "too small to keep you anonymous", about which it never asked anyone.
+A warning that nobody can answer is no protection, so each now needs a "yes" at a terminal or its option, `--send-unchecked` or `--small-network`. The refusal names the option. The small network is asked about before the newsroom is called at all.
+`--testnet` stands for both, since such a network hides nobody. Each can be taken back, as `--no-send-unchecked`, which is how `CommandsIT` and the checkers reach the real default on loopback.
+The cost is the one that was feared above: a script must choose between sending and safety while a list cannot be checked. `tip replies` still only warns of a small network, but now before its wait, and so before any call.

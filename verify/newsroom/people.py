@@ -75,7 +75,7 @@ class Source(Person):
             self.started += 1
             conversation = f"{self.name}-{self.started}"
         letter, files = self.compose(conversation, 0.35, sizes)
-        options = [*options, *["--send-unchecked"] * self.sends_unchecked, "--keep-metadata"]
+        options = [*options, "--send-unchecked" if self.sends_unchecked else "--no-send-unchecked", "--keep-metadata"]
         result = await self._tip("send", conversation, *files, *options, "--message", letter["text"])
         if phrase := re.search(r"^    (\w+(?: \w+){8})$", result["out"] + result["err"], re.MULTILINE):
             self.phrases[conversation] = phrase[1]

@@ -418,6 +418,7 @@ def read_reply(phrase):
         page.type("#text", UNSENT)
         page.attach(QUESTIONS)
         enter_on_a_choice_does_nothing(page)
+        page.press("article summary")
         page.press("article button")
         page.expect("No reply is waiting")
         assert page.value("#text") == UNSENT

@@ -12,7 +12,10 @@ async def two_hosts_one_down_one_restarted(room):
     one.restart()
     await sleep(25)
     listing, visit, refused, agreed = await asyncio.gather(
-        room.inbox("Ada"), room.replies("s"), room.send("t"), room.send("u", options=["--send-unchecked"])
+        room.inbox("Ada"),
+        room.replies("s"),
+        room.send("t", options=["--no-send-unchecked"]),
+        room.send("u", options=["--send-unchecked"]),
     )
     room.claim("T13", warned(listing) and warned(visit), "a restarted host is not believed alone", listing, visit)
     room.claim("T20", refused.code and refused.says("nothing was sent"), "without consent nothing is sent", refused)

@@ -38,7 +38,7 @@ final class Terminal {
         }
     }
 
-    /** Shows a warning, and asks about it. False if there is no terminal, since nobody is there to ask. */
+    /** Shows a warning, and asks about it. True if there is no terminal, since nobody is there to agree. */
     static boolean declines(String warning, String question, String yes) {
         System.err.println(warning);
         if (isStandardError()) {
@@ -52,7 +52,7 @@ final class Terminal {
         return Optional.ofNullable(System.console())
                 .filter(Console::isTerminal)
                 .map(console -> !says(console.readLine("%s%n%s ", warning, question), yes))
-                .orElse(false);
+                .orElse(true);
     }
 
     /** Any other job is stopped when it touches the terminal, and one under {@code timeout} is never resumed. */

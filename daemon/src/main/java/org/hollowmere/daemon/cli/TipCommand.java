@@ -1,7 +1,9 @@
 package org.hollowmere.daemon.cli;
 
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,12 +24,14 @@ import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Invitations;
 import org.hollowmere.newsroom.source.Phrases;
+import org.hollowmere.newsroom.source.RandomDelay;
 import org.hollowmere.newsroom.source.ReplyExport;
 import org.hollowmere.newsroom.source.SourcePages;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.source.SourceThread;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.platform.Futures;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,9 +60,13 @@ final class TipCommand implements Callable<Integer> {
         @Mixin
         PageOptions page = new PageOptions();
 
+        @Mixin
+        WaitOption waits = new WaitOption();
+
         @Override
         public Integer call() throws Problem, InterruptedException {
-            page.serve(new SourcePages(join.joining(), ""));
+            BootstrapOptions joining = join.joining();
+            page.serve(new SourcePages(joining, "", waits.choose(RandomDelay.BEFORE_CALLING, joining)));
             return 0;
         }
     }
@@ -86,9 +94,17 @@ final class TipCommand implements Callable<Integer> {
         @Mixin
         Output output = new Output();
 
+        @Mixin
+        WaitOption waits = new WaitOption();
+
         @FunctionalInterface
         interface Work {
             void run(SourceSession visit) throws Problem;
+        }
+
+        /** The newsroom is called if this returns. */
+        void onSmallNetwork(String warning) throws Problem {
+            System.err.println(warning);
         }
 
         void visit(Invitation invitation, Phrase phrase, Work work) throws Problem {
@@ -103,13 +119,26 @@ final class TipCommand implements Callable<Integer> {
                 output.progress(Text.of("connecting"));
                 var keys = CompletableFuture.supplyAsync(() -> phrase.stretch(invitation.newsroom()));
                 HostGroup hosts = router.reach(invitation);
-                if (router.isTooSmallToHideIn()) System.err.println(Text.of("small_network_warning"));
+                if (router.isTooSmallToHideIn()) onSmallNetwork(Text.of("small_network_warning"));
+                pause(waits.choose(RandomDelay.BEFORE_CALLING, joining).draw(), "waiting_to_call");
                 DirectoryView view = hosts.viewDirectory(1);
                 output.progress(Text.of(
                         "newsroom_line",
                         view.directory().roster().terms().name(),
                         invitation.newsroom().fingerprint()));
                 work.run(new SourceSession(hosts, view, keys.join()));
+                pause(waits.choose(RandomDelay.BEFORE_LEAVING, joining).draw(), "waiting_to_leave");
+            }
+        }
+
+        /** Programs are told too, or a script's author would take the wait for a fault. */
+        private static void pause(Duration duration, String explanation) throws Problem {
+            if (duration.isZero()) return;
+            System.err.println(Text.of(explanation, Text.clock(duration)));
+            try {
+                Futures.sleep(duration);
+            } catch (InterruptedIOException _) {
+                throw Text.problem("stopped");
             }
         }
     }
@@ -122,6 +151,9 @@ final class TipCommand implements Callable<Integer> {
                         + PHRASE + "."
             })
     static final class Send extends Step {
+        private static final String SEND_UNCHECKED = "--send-unchecked";
+        private static final String SMALL_NETWORK = "--small-network";
+
         @Parameters(index = "1..*", paramLabel = "FILE", description = "Files to attach, up to 5 GB together.")
         List<Path> files = new ArrayList<>();
 
@@ -136,10 +168,24 @@ final class TipCommand implements Callable<Integer> {
         // Off because the tip may be sealed to a journalist who has been removed. Turn it on when waiting is the
         // greater danger. See journal/bugs/warning-too-late.md.
         @Option(
-                names = "--send-unchecked",
+                names = SEND_UNCHECKED,
+                negatable = true,
                 description =
-                        "Send without asking, even if no server can check the newsroom's list of journalists just now.")
-        boolean sendUnchecked;
+                        "Send without asking, even if the newsroom's list of journalists cannot be checked just now"
+                                + " (default: only with --testnet).")
+        @Nullable
+        Boolean sendUnchecked;
+
+        // Lets a script send through a network of under fifty relays. Off because a few machines can then hold both
+        // ends of a tunnel, and so find the source. Turn it on only for a tip whose sender may be known. See
+        // journal/bugs/warning-too-late.md.
+        @Option(
+                names = SMALL_NETWORK,
+                negatable = true,
+                description =
+                        "Send without asking, even if the network is too small to keep you anonymous (default: only with --testnet).")
+        @Nullable
+        Boolean smallNetwork;
 
         @Mixin
         FileOptions fileOptions = new FileOptions();
@@ -151,6 +197,11 @@ final class TipCommand implements Callable<Integer> {
             return 0;
         }
 
+        @Override
+        void onSmallNetwork(String warning) throws Problem {
+            requireConsent(warning, consents(smallNetwork), SMALL_NETWORK);
+        }
+
         private void send(Invitation invitation, List<Attachment> attachments) throws Problem {
             String text = Prompts.message(message);
             JoinedFiles.checkSendable(text, attachments);
@@ -159,7 +210,7 @@ final class TipCommand implements Callable<Integer> {
             Optional<String> earlier = answer.filter(typed -> !typed.isBlank());
             Phrase phrase = earlier.isPresent() ? Phrases.parse(earlier.get()) : Phrase.generate(new SecureRandom());
             visit(invitation, phrase, visit -> {
-                visit.allowProvisional(sendUnchecked);
+                visit.allowProvisional(consents(sendUnchecked));
                 if (earlier.isPresent() && visit.canRead())
                     visit.read().warnings().forEach(System.err::println);
                 warn(visit);
@@ -188,13 +239,22 @@ final class TipCommand implements Callable<Integer> {
             });
         }
 
-        /** Whoever can read the warning is asked. A tip that needs consent is refused by the session itself. */
+        /** A provisional tip is refused by the session itself, unless the option allows it. */
         private void warn(SourceSession visit) throws Problem {
             Optional<String> warning = visit.rosterWarning();
             if (warning.isEmpty()) return;
-            if (sendUnchecked || visit.needsConsent()) System.err.println(warning.get());
-            else if (Terminal.declines(warning.get(), Text.of("source_send_anyway"), Text.of("source_yes")))
-                throw Text.problem("declined");
+            requireConsent(warning.get(), consents(sendUnchecked) || visit.needsConsent(), SEND_UNCHECKED);
+        }
+
+        private boolean consents(@Nullable Boolean option) throws Problem {
+            return option != null ? option : join.joining().testnet();
+        }
+
+        /** Nothing is sent after a warning unless an option, or a person at a terminal, has said so. */
+        private static void requireConsent(String warning, boolean given, String option) throws Problem {
+            if (given) System.err.println(warning);
+            else if (Terminal.declines(warning, Text.of("source_send_anyway"), Text.of("source_yes")))
+                throw Text.problem("declined", option);
         }
 
         private void report(SourceSession.Sent sent, Phrase phrase, boolean isNew) throws Problem {

@@ -76,6 +76,7 @@ class CommandsIT {
                         && reply.text("text").equals("needle-reply"));
         assertThat(home).isEmptyDirectory();
         assertATerminalIsAskedBeforeSendingUnchecked(invitation);
+        assertAScriptDoesNotSendAfterAWarning(home, invitation);
     }
 
     /** The caller goes on to read the reply. */
@@ -92,8 +93,9 @@ class CommandsIT {
 
     /** {@code script} gives the command a terminal, at which nothing is typed. */
     private static void assertATerminalIsAskedBeforeSendingUnchecked(Path invitation) throws Exception {
-        String send = "HOLLOWMERE_PHRASE= '%s' tip send '%s' --message hello --testnet --bootstrap '%s'"
-                .formatted(LocalRouter.launcher(), invitation, NEWSROOM.file("bootstrap"));
+        String send =
+                "HOLLOWMERE_PHRASE= '%s' tip send '%s' --message hello --no-send-unchecked --testnet --bootstrap '%s'"
+                        .formatted(LocalRouter.launcher(), invitation, NEWSROOM.file("bootstrap"));
         try (Run terminal = Run.program("script", "-qec", send, "/dev/null")) {
             Run.Result result = terminal.finish();
             assertThat(result.out()).contains("Send now all the same?", "Nothing was sent");
@@ -104,6 +106,21 @@ class CommandsIT {
             assertThat(result.out()).contains("someone who has left", "Send now all the same?");
             assertThat(result.exitCode()).isNotZero();
         }
+    }
+
+    /** One host is down. Each option takes back one of the things that {@code --testnet} stands for. */
+    private static void assertAScriptDoesNotSendAfterAWarning(Path home, Path invitation) throws Exception {
+        for (String warning : List.of("send-unchecked", "small-network")) {
+            try (Run script = NEWSROOM.tip(home, "", "send", invitation, "--message", "unasked", "--no-" + warning)) {
+                Run.Result result = script.finish();
+                assertThat(result.err()).contains("Nothing was sent", "add --" + warning);
+                assertThat(result.exitCode()).isNotZero();
+            }
+        }
+        try (Run script = NEWSROOM.tip(home, "", "send", invitation, "--message", "unasked", "--wait")) {
+            assertThat(script.awaitLine("Waiting for ")).contains("before calling the newsroom");
+        }
+        assertThat(RealNewsroom.json(NEWSROOM.desk("list", "--json"))).hasSize(1);
     }
 
     private static void assertNothingReadable(Path root, String phrase) throws Exception {

@@ -55,9 +55,15 @@ class PagesIT {
         play("newsroom_pages.py", work, "answer");
     }
 
-    /** With {@code -Dhollowmere.junk=1000} this is the inbox's benchmark. The proofs of work then take some minutes. */
     @Test
     @Order(2)
+    void aRepeatedClickDestroysNothingMore(@TempDir Path work) throws Exception {
+        play("newsroom_clicks.py", work, "");
+    }
+
+    /** With {@code -Dhollowmere.junk=1000} this is the inbox's benchmark. The proofs of work then take some minutes. */
+    @Test
+    @Order(3)
     void anInboxOfJunk(@TempDir Path work) throws Exception {
         int junk = Integer.getInteger("hollowmere.junk", 12);
         Invitation invitation =

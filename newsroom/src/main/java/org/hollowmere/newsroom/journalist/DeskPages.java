@@ -1,7 +1,5 @@
 package org.hollowmere.newsroom.journalist;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -53,8 +51,11 @@ public final class DeskPages implements LocalSite.Pages {
     /** By the wall clock, which unlike {@link System#nanoTime} goes on while a laptop sleeps. */
     private volatile long usedAtMillis;
 
-    /** Shown once, on the page that follows a change. */
-    private final AtomicReference<String> notice = new AtomicReference<>("");
+    /** Why the desk is locked, unless a person has asked for that. */
+    private volatile String notice = "";
+
+    /** Shown once, on the page that follows it. */
+    private final AtomicReference<InboxPage.@Nullable Deletion> lastDeletion = new AtomicReference<>();
 
     public DeskPages(Lock lock, Duration idleLimit) {
         this.lock = lock;
@@ -70,7 +71,7 @@ public final class DeskPages implements LocalSite.Pages {
             serveLocked(request);
             return;
         }
-        Map<String, Object> values = Json.object("unlocked", true, "version", desk.version(), "notice", "");
+        Map<String, Object> values = Json.object("unlocked", true, "version", desk.version(), "deletion", false);
         try {
             route(request, desk, values);
         } catch (Problem e) {
@@ -100,7 +101,8 @@ public final class DeskPages implements LocalSite.Pages {
     private synchronized void close(String reason) {
         Unlocked desk = open;
         boolean interrupts = desk != null && desk.session.isDownloading();
-        notice.set(interrupts ? (reason + " " + Text.of("desk_locked_while_fetching")).strip() : reason);
+        notice = interrupts ? (reason + " " + Text.of("desk_locked_while_fetching")).strip() : reason;
+        lastDeletion.set(null);
         open = null;
         if (desk == null) return;
         desk.threads.values().forEach(ThreadPage::close);
@@ -110,7 +112,8 @@ public final class DeskPages implements LocalSite.Pages {
     private void route(WebRequest request, Unlocked desk, Map<String, Object> values) throws IOException, Problem {
         switch (request.route()) {
             case "GET" -> {
-                if (!request.isAutomatic()) values.put("notice", notice.getAndSet(""));
+                InboxPage.Deletion done = request.isAutomatic() ? null : lastDeletion.getAndSet(null);
+                if (done != null) values.put("deletion", Json.object("text", done.text(), "whole", done.whole()));
                 desk.inbox.show(request, values, null);
                 return;
             }
@@ -127,7 +130,7 @@ public final class DeskPages implements LocalSite.Pages {
             case "POST search" -> desk.inbox.search(request.field("clear").isEmpty() ? request.field("query") : "");
             case "POST change" -> desk.inbox.change(request);
             case "POST delete" -> {
-                notice.set(desk.inbox.delete(request, CHECK_TIMEOUT, desk::forget));
+                lastDeletion.set(desk.inbox.delete(request, CHECK_TIMEOUT, desk::forget));
                 check(desk.session, Duration.ZERO);
             }
             default -> {
@@ -155,7 +158,7 @@ public final class DeskPages implements LocalSite.Pages {
                 check(unlock(request.field("passphrase")).session, Duration.ZERO);
                 request.redirect("");
             } else {
-                request.page("journalist/unlock", Json.object("notice", requireNonNull(notice.get())));
+                request.page("journalist/unlock", Json.object("notice", notice));
             }
         } catch (Problem e) {
             request.page("journalist/unlock", Json.object("notice", ""), e);
@@ -168,7 +171,7 @@ public final class DeskPages implements LocalSite.Pages {
         var session = new JournalistSession(lock.unlock(passphrase));
         var opened = new Unlocked(session, new InboxPage(session), new ConcurrentHashMap<>());
         usedAtMillis = System.currentTimeMillis();
-        notice.set("");
+        notice = "";
         open = opened;
         Thread.startVirtualThread(() -> watchIdleness(opened));
         return opened;

@@ -44,6 +44,9 @@ final class InboxPage {
         }
     }
 
+    /** What a deletion has come to. It is {@code whole} if nothing that was asked for has been left. */
+    record Deletion(String text, boolean whole) {}
+
     private final JournalistSession session;
     private final Inbox inbox;
     private volatile String query = "";
@@ -146,14 +149,18 @@ final class InboxPage {
                 .count();
         values.put("incomplete", incomplete == 0 ? "" : Text.of("desk_delete_incomplete", incomplete));
         values.put("starred", doomed.getFirst().labels().starred());
+        boolean fromThread = !form.field("from-thread").isEmpty();
+        values.put(
+                "back",
+                fromThread ? "thread?id=" + Encoding.hex(doomed.getFirst().id()) : "");
         form.page("journalist/delete", values);
     }
 
     /**
      * Fetches first, so that a thread is kept if a letter for it is waiting on the hosts. Hosts that are down delay the
-     * deletion but do not prevent it. Returns what to tell the journalist.
+     * deletion but do not prevent it.
      */
-    String delete(WebRequest form, Duration fetchTimeout, Consumer<ThreadId> onErased) throws IOException {
+    Deletion delete(WebRequest form, Duration fetchTimeout, Consumer<ThreadId> onErased) throws IOException {
         Map<ThreadId, Long> ticked = ticked(form);
         String unchecked = session.fetchWithin(fetchTimeout) ? "" : " " + Text.of("desk_deleted_unchecked");
         List<ThreadId> lacking =
@@ -165,7 +172,8 @@ final class InboxPage {
         long incomplete = lacking.stream().filter(erased::contains).count();
         String left = incomplete == 0 ? "" : " " + Text.of("desk_delete_incomplete", incomplete);
         String kept = deleted < ticked.size() ? " " + Text.of("desk_not_deleted", ticked.size() - deleted) : "";
-        return Text.of("desk_deleted", deleted) + left + kept + unchecked;
+        String reservations = left + kept + unchecked;
+        return new Deletion(Text.of("desk_deleted", deleted) + reservations, deleted > 0 && reservations.isEmpty());
     }
 
     /** A tick names a thread, and the last letter that it had when it was shown. */

@@ -4,6 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.attachment.Attachment;
 import org.hollowmere.newsroom.attachment.FileNames;
@@ -18,19 +23,41 @@ import org.hollowmere.store.wire.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /** The source's page once there is a phrase: the replies, the message that is being written, and its receipt. */
-final class ConversationPage implements AutoCloseable {
+final class ConversationPage {
+    /** The text and the files of the message that is being written. */
+    static final class Unsent implements AutoCloseable {
+        private final Composer composer = new Composer();
+        private volatile String text = "";
+
+        @Override
+        public void close() {
+            composer.close();
+        }
+    }
+
     private final SourceSession session;
-    private final Composer composer = new Composer();
+    private final Unsent unsent;
+    private final Composer composer;
+
+    /** Tells a tab that still shows the conversation of another phrase. */
+    private final String id = UUID.randomUUID().toString();
+
+    /** For other tabs, which must stop showing them. */
+    private final Set<String> deletedReplies = ConcurrentHashMap.newKeySet();
+
+    private final List<FileBeingSaved> beingSaved = new CopyOnWriteArrayList<>();
+    private volatile boolean triedToSend;
     private volatile @Nullable SourceThread thread;
     private volatile SourceSession.@Nullable Sent lastSent;
     private volatile boolean readSinceSending;
-    private volatile String draft = "";
 
-    /** A browser says only that a download has failed, so the next page says why. */
+    /** A browser says only that a download has failed, so the page says why. */
     private volatile String lostFile = "";
 
-    ConversationPage(SourceSession session) {
+    ConversationPage(SourceSession session, Unsent unsent) {
         this.session = session;
+        this.unsent = unsent;
+        composer = unsent.composer;
     }
 
     /** For a source who has been here before. They can write even while no host can say what is stored. */
@@ -46,7 +73,7 @@ final class ConversationPage implements AutoCloseable {
     }
 
     void serve(WebRequest request) throws IOException, Problem {
-        if (request.route().matches("POST (draft|send|check)")) draft = request.field("text");
+        if (request.route().matches("POST (draft|send|check)")) unsent.text = request.field("text");
         if (request.route().equals("POST send"))
             session.allowProvisional(!request.field("provisional").isEmpty());
         if (composer.serve(request, this::send, "")) return;
@@ -64,7 +91,7 @@ final class ConversationPage implements AutoCloseable {
         Map<String, Object> values = composer.describe();
         SourceSession.Sent sent = lastSent;
         SourceThread known = thread;
-        values.putAll(Json.object("draft", draft, "keep_open", Text.of("source_keep_open")));
+        values.putAll(Json.object("conversation", id, "draft", unsent.text, "keep_open", Text.of("source_keep_open")));
         values.put("receipt", sent == null ? "" : sent.describe());
         values.put("one_copy", sent != null && sent.copies() < 2);
         values.put("has_history", known != null || sent != null);
@@ -87,18 +114,31 @@ final class ConversationPage implements AutoCloseable {
         return values;
     }
 
-    @Override
-    public void close() {
-        composer.close();
+    /** For {@code source.js}. */
+    Map<String, Object> state() {
+        String saving = beingSaved.stream().map(FileBeingSaved::describe).collect(Collectors.joining(" "));
+        return Json.object(
+                "conversation", id, "activity", saving, "lostFile", lostFile, "deleted", List.copyOf(deletedReplies));
+    }
+
+    boolean hasTriedToSend() {
+        return triedToSend;
+    }
+
+    /** Before another phrase is used. What has been written is kept. */
+    void leave(WebRequest request) throws IOException, Problem {
+        if (composer.isSending()) throw Text.problem("already_sending");
+        if (!request.fields("text").isEmpty()) unsent.text = request.field("text");
     }
 
     /** Never during a {@link #look}, whose count of tips would lack this one. */
     private synchronized void send(String text, List<Attachment> files, Upload.ProgressListener listener)
             throws Problem {
+        triedToSend = true;
         lastSent = null;
         readSinceSending = false;
         lastSent = session.send(text, files, listener);
-        draft = "";
+        unsent.text = "";
     }
 
     /** The browser is told the length, so it reports a file that breaks off as failed. */
@@ -112,12 +152,17 @@ final class ConversationPage implements AutoCloseable {
             long length = letter.attachments().get((int) index).length();
             String name = FileNames.forSaving(letter, (int) index);
             lostFile = "";
+            var file = new FileBeingSaved(name, length, request.download(name, length));
+            beingSaved.add(file);
             try {
-                if (session.copyFile(reply, (int) index, request.download(name, length))) return;
+                if (session.copyFile(reply, (int) index, file)) return;
                 lostFile = Text.of("source_file_lost", name);
                 throw new IOException("no host has the file");
             } catch (Problem e) {
+                lostFile = e.what() + " " + e.hint();
                 throw new IOException(e);
+            } finally {
+                beingSaved.remove(file);
             }
         }
         Problem gone = Text.problem("file_not_fetched");
@@ -133,7 +178,9 @@ final class ConversationPage implements AutoCloseable {
 
     private synchronized void look(String replyToDelete, String uploadToAbandon) throws Problem {
         for (SourceThread.Reply reply : replies()) {
-            if (Encoding.hex(reply.id()).equals(replyToDelete)) session.delete(reply);
+            if (!Encoding.hex(reply.id()).equals(replyToDelete)) continue;
+            session.delete(reply);
+            deletedReplies.add(replyToDelete);
         }
         for (UnfinishedUpload upload : session.unfinished()) {
             if (upload.id().equals(uploadToAbandon)) session.abandon(upload);

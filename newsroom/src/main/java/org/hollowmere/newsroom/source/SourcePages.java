@@ -2,6 +2,7 @@ package org.hollowmere.newsroom.source;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,12 +32,28 @@ public final class SourcePages implements LocalSite.Pages {
         }
     }
 
+    /** The router has joined the network, and has not called the newsroom yet. */
+    private record Joined(Invitation invitation, HostGroup hosts, boolean smallNetwork, long callAtNanos) {
+        Duration untilCall() {
+            return Duration.ofNanos(Math.max(0, callAtNanos - System.nanoTime()));
+        }
+
+        String describeWait() {
+            return untilCall().isZero() ? "" : Text.of("source_wait_left", Text.clock(untilCall()));
+        }
+    }
+
     private final BootstrapOptions joining;
+    private final RandomDelay beforeCalling;
     private final WitnessStore witnesses = WitnessStore.inMemory();
     private volatile String invitationText;
     private volatile @Nullable ClientRouter router;
+    private volatile @Nullable Joined waiting;
     private volatile @Nullable Newsroom newsroom;
     private volatile @Nullable ConversationPage conversation;
+
+    /** What is being written outlasts a change of phrase. */
+    private final ConversationPage.Unsent unsent = new ConversationPage.Unsent();
 
     /** Empty if the source has typed theirs. */
     private volatile Optional<Phrase> newPhrase = Optional.empty();
@@ -45,7 +62,12 @@ public final class SourcePages implements LocalSite.Pages {
 
     /** {@code invitation} fills in the first page, and may be empty. */
     public SourcePages(BootstrapOptions joining, String invitation) {
+        this(joining, invitation, joining.testnet() ? RandomDelay.NONE : RandomDelay.BEFORE_CALLING);
+    }
+
+    public SourcePages(BootstrapOptions joining, String invitation, RandomDelay beforeCalling) {
         this.joining = joining;
+        this.beforeCalling = beforeCalling;
         invitationText = invitation;
     }
 
@@ -56,7 +78,9 @@ public final class SourcePages implements LocalSite.Pages {
             switch (request.route()) {
                 case "GET" -> show(request, null);
                 case "POST invitation" -> connect(request);
+                case "POST call" -> endWait(request);
                 case "POST back" -> forgetNewsroom(request);
+                case "POST other-phrase" -> forgetPhrase(request);
                 case "POST first" -> begin(request, Optional.empty());
                 case "POST return" -> begin(request, Optional.of(Phrases.parse(request.field("phrase"))));
                 case "POST kept" -> {
@@ -75,6 +99,14 @@ public final class SourcePages implements LocalSite.Pages {
     }
 
     @Override
+    public Map<String, Object> state() {
+        Joined joined = waiting;
+        if (joined != null) return Json.object("activity", joined.describeWait());
+        ConversationPage open = conversation;
+        return open == null ? Map.of() : open.state();
+    }
+
+    @Override
     public List<String> lastAdvice() {
         Newsroom at = newsroom;
         if (at == null || conversation == null) return List.of();
@@ -87,7 +119,7 @@ public final class SourcePages implements LocalSite.Pages {
 
     @Override
     public void close() {
-        if (conversation != null) conversation.close();
+        unsent.close();
         if (router != null) router.close();
     }
 
@@ -99,6 +131,8 @@ public final class SourcePages implements LocalSite.Pages {
         invitationText = request.field("invitation");
         Invitation invitation = Invitations.fromLink(invitationText);
         boolean consented = !request.field("use-its-routers").isEmpty();
+        waiting = null;
+        newsroom = null;
         try {
             if (router != null) router.close();
             router = ClientRouter.start(consented ? joining.by(invitation.routers()) : joining, new byte[0], witnesses);
@@ -110,14 +144,46 @@ public final class SourcePages implements LocalSite.Pages {
         }
     }
 
-    private void reach(ClientRouter joined, Invitation invitation) throws Problem {
-        HostGroup hosts = joined.reach(invitation);
-        newsroom = new Newsroom(invitation, hosts, hosts.viewDirectory(1), joined.isTooSmallToHideIn());
+    private void reach(ClientRouter started, Invitation invitation) throws Problem {
+        HostGroup hosts = started.reach(invitation);
+        long callAt = System.nanoTime() + beforeCalling.draw().toNanos();
+        var joined = new Joined(invitation, hosts, started.isTooSmallToHideIn(), callAt);
+        if (joined.untilCall().isZero()) call(joined);
+        else waiting = joined;
+    }
+
+    private synchronized void endWait(WebRequest request) throws IOException, Problem {
+        Joined joined = waiting;
+        if (joined != null
+                && (joined.untilCall().isZero() || !request.field("now").isEmpty())) call(joined);
+        request.redirect("");
+    }
+
+    private void call(Joined joined) throws Problem {
+        newsroom = new Newsroom(joined.invitation, joined.hosts, joined.hosts.viewDirectory(1), joined.smallNetwork);
+        waiting = null;
     }
 
     private synchronized void forgetNewsroom(WebRequest request) throws IOException {
+        waiting = null;
         if (conversation == null) newsroom = null;
         request.redirect("");
+    }
+
+    private synchronized void forgetPhrase(WebRequest request) throws IOException, Problem {
+        ConversationPage open = conversation;
+        if (open != null && mayForgetPhrase(open)) {
+            open.leave(request);
+            conversation = null;
+            newPhrase = Optional.empty();
+            phraseKept = false;
+        }
+        request.redirect("");
+    }
+
+    /** Not a new one that a message may have gone out under, since this visit is the last that can show it. */
+    private boolean mayForgetPhrase(ConversationPage open) {
+        return newPhrase.isEmpty() || !open.hasTriedToSend();
     }
 
     private synchronized void begin(WebRequest request, Optional<Phrase> typed) throws IOException, Problem {
@@ -126,8 +192,8 @@ public final class SourcePages implements LocalSite.Pages {
             DirectoryView view = at.hosts.viewDirectory(1);
             if (typed.isEmpty()) SourceSession.checkOpen(view, at.hosts.dayForWriting());
             Phrase phrase = typed.orElseGet(() -> Phrase.generate(new SecureRandom()));
-            var opened =
-                    new ConversationPage(new SourceSession(at.hosts, view, phrase.stretch(at.invitation.newsroom())));
+            var session = new SourceSession(at.hosts, view, phrase.stretch(at.invitation.newsroom()));
+            var opened = new ConversationPage(session, unsent);
             if (typed.isPresent()) opened.resume();
             else newPhrase = Optional.of(phrase);
             conversation = opened;
@@ -138,6 +204,14 @@ public final class SourcePages implements LocalSite.Pages {
     private void show(WebRequest request, @Nullable Problem problem) throws IOException {
         Newsroom at = newsroom;
         ConversationPage open = conversation;
+        Joined joined = waiting;
+        if (joined != null) {
+            request.page(
+                    "source/waiting",
+                    Json.object("small_network", joined.smallNetwork, "activity", joined.describeWait()),
+                    problem);
+            return;
+        }
         if (at == null) {
             request.page("source/invitation", Json.object("invitation", invitationText), problem);
             return;
@@ -153,6 +227,7 @@ public final class SourcePages implements LocalSite.Pages {
         } else {
             values.put("phrase", newPhrase.map(Phrase::revealText).orElse(""));
             values.putAll(open.describe());
+            values.put("may_forget_phrase", mayForgetPhrase(open));
             request.page(
                     newPhrase.isPresent() && !phraseKept ? "source/phrase" : "source/conversation", values, problem);
         }

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.text;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -25,6 +26,16 @@ public final class Text {
         return new Problem(of("problem_" + key, arguments), of("problem_" + key + "_hint", arguments));
     }
 
+    /** A hint that speaks of options or commands has other words for a page, under {@code page_problem_KEY_hint}. */
+    public static String hintForPage(Problem problem) {
+        return BUNDLE.keySet().stream()
+                .filter(key -> key.endsWith("_hint") && BUNDLE.containsKey("page_" + key))
+                .filter(key -> BUNDLE.getString(key).equals(problem.hint()))
+                .findFirst()
+                .map(key -> of("page_" + key))
+                .orElse(problem.hint());
+    }
+
     /** For templates. */
     public static Map<String, String> all() {
         return BUNDLE.keySet().stream().collect(Collectors.toMap(key -> key, BUNDLE::getString));
@@ -46,6 +57,11 @@ public final class Text {
         if (bytes < 1000) return of("size_0", bytes);
         int power = Math.min((int) Math.log10((double) bytes) / 3, 3);
         return of("size_" + power, bytes / Math.pow(1000, power));
+    }
+
+    /** As minutes and seconds, such as 2:05. */
+    public static String clock(Duration duration) {
+        return of("clock", duration.toMinutes(), duration.toSecondsPart());
     }
 
     public static String day(int day) {

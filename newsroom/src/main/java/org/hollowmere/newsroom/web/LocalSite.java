@@ -29,7 +29,7 @@ import org.hollowmere.node.problem.Problem;
  */
 public final class LocalSite implements AutoCloseable {
     private static final int SECRET_BYTES = 20;
-    private static final Set<String> ASSETS = Set.of("page.css", "page.js", "composer.js", "desk.js");
+    private static final Set<String> ASSETS = Set.of("page.css", "page.js", "composer.js", "desk.js", "source.js");
     private static final Map<String, String> HEADERS = Map.of(
             "Content-Security-Policy",
             "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; form-action 'self';"

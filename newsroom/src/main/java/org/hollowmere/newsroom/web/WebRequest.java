@@ -142,7 +142,7 @@ public final class WebRequest {
     }
 
     public static Map<String, Object> describe(Problem problem) {
-        return Json.object("what", problem.what(), "hint", problem.hint());
+        return Json.object("what", problem.what(), "hint", Text.hintForPage(problem));
     }
 
     private boolean isDownload() {

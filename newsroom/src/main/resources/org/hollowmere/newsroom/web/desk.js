@@ -1,6 +1,6 @@
 // An unlocked desk's pages: they update themselves, report that someone is there, and make a long list quick to work in.
 
-import { byId, hooks, post, update } from "./page.js";
+import { byId, hooks, post, startOver, update } from "./page.js";
 
 const REPORT_EVERY_MILLIS = 10_000;
 
@@ -14,7 +14,9 @@ hooks.onState.push(async (state) => {
   // One at a time, so that an older answer cannot replace a newer. After a failure, the next state tries again.
   updating = true;
   try {
-    await update(await fetch(address, { headers: { Automatic: "yes" } }), "[data-automatic]");
+    const isSamePage = await update(await fetch(address, { headers: { Automatic: "yes" } }), "[data-automatic]");
+    // The thread has been deleted in another tab.
+    if (byId("letters") && !isSamePage) startOver();
     version = String(state.version);
   } finally {
     updating = false;

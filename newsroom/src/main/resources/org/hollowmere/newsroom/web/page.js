@@ -5,6 +5,8 @@ const POLL_MILLIS = 2000;
 const ANSWER_WITHIN_MILLIS = 10_000;
 const TRIES = 3;
 const RETRY_MILLIS = 300;
+const SETTLE_MILLIS = 1000;
+const SAME_SPOT_PIXELS = 10;
 
 export const byId = (id) => document.getElementById(id);
 
@@ -48,7 +50,8 @@ function end({ unasked }) {
   document.body.replaceChildren(main);
 }
 
-function showLocked() {
+// For a page that shows what must no longer be seen.
+export function startOver() {
   blank();
   location.replace("./");
 }
@@ -77,7 +80,7 @@ export async function isAlive() {
   const state = await askProgram();
   if (ended) return false;
   if (!state) end({ unasked: true });
-  else if (unlocked !== undefined && state.locked) showLocked();
+  else if (unlocked !== undefined && state.locked) startOver();
   else hooks.onState.forEach((hook) => hook(state));
   return !ended;
 }
@@ -114,10 +117,13 @@ export async function post(path, query, body, { isBack, ...options } = {}) {
 }
 
 // Replaces the parts of this page that match a selector with those of another copy, and keeps the focus and the ticks.
+// Returns false if the copy is another page, which lacks those parts.
 export async function update(response, selector = "[data-live]") {
   const fresh = new DOMParser().parseFromString(await response.text(), "text/html");
   const focused = document.activeElement?.id;
-  for (const old of document.querySelectorAll(selector)) {
+  const parts = [...document.querySelectorAll(selector)];
+  const isSamePage = parts.some(({ id }) => fresh.getElementById(id));
+  for (const old of parts) {
     const part = fresh.getElementById(old.id);
     if (!part || part.outerHTML === old.outerHTML) continue;
     const ticked = new Set([...old.querySelectorAll(":checked")].map((box) => box.value));
@@ -125,6 +131,7 @@ export async function update(response, selector = "[data-live]") {
     old.replaceWith(part);
   }
   if (focused) byId(focused)?.focus({ preventScroll: true });
+  return isSamePage;
 }
 
 export function showProblem({ what, hint }, { focus = true } = {}) {
@@ -139,6 +146,32 @@ export function showProblem({ what, hint }, { focus = true } = {}) {
 // Takes keyboards and screen readers to the outcome of what was just done.
 const focusOutcome = () => document.querySelector("#problem:not([hidden]), #receipt")?.focus();
 focusOutcome();
+
+// A click can put another button under the pointer, as the next row or on the next page. A repeated click must not press that
+// one, so it is ignored until the pointer has moved or the page has been still for a while. Browsers guard their own dialogs so.
+let changedAt = performance.now();
+// A window's name outlasts its page, and is not stored as a cookie would be.
+let lastSpot = window.name.split(",").map(Number);
+let lastButton;
+new MutationObserver((changes) => {
+  const movesButtons = ({ type, addedNodes, removedNodes }) => type === "attributes" || [...addedNodes, ...removedNodes].some((node) => node instanceof Element);
+  if (changes.some(movesButtons)) changedAt = performance.now();
+}).observe(document.body, { subtree: true, childList: true, attributeFilter: ["hidden", "open"] });
+addEventListener("click", (event) => {
+  if (event.detail === 0) return; // By keyboard.
+  const button = event.target.closest("button");
+  const moved = Math.hypot(event.clientX - lastSpot[0], event.clientY - lastSpot[1]);
+  const same = button === lastButton || (button?.id && button.id === lastButton?.id);
+  if (button && !same && moved < SAME_SPOT_PIXELS && performance.now() - changedAt < SETTLE_MILLIS) {
+    event.preventDefault();
+    event.stopPropagation();
+    changedAt = performance.now();
+  } else {
+    lastButton = button;
+    lastSpot = [event.clientX, event.clientY];
+    window.name = lastSpot.join();
+  }
+}, { capture: true });
 
 let busy = false;
 let checked = false;

@@ -1,6 +1,7 @@
 package org.hollowmere.newsroom.source;
 
 import java.io.IOException;
+import java.util.Map;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.newsroom.web.WebRequest;
@@ -8,10 +9,11 @@ import org.hollowmere.node.problem.Problem;
 
 /** A {@link ConversationPage} without the router that {@link SourcePages} would start. It shows only its warnings, and its count of tips. */
 public final class ConversationSite implements LocalSite.Pages {
+    private final ConversationPage.Unsent unsent = new ConversationPage.Unsent();
     private final ConversationPage page;
 
     public ConversationSite(SourceSession session) throws Problem {
-        page = new ConversationPage(session);
+        page = new ConversationPage(session, unsent);
         page.resume();
     }
 
@@ -32,7 +34,12 @@ public final class ConversationSite implements LocalSite.Pages {
     }
 
     @Override
+    public Map<String, Object> state() {
+        return page.state();
+    }
+
+    @Override
     public void close() {
-        page.close();
+        unsent.close();
     }
 }

@@ -1,0 +1,31 @@
+// A source's pages that show what the program is doing: the wait before the call, and a conversation. See SourcePages.java.
+
+import { byId, hooks, showProblem, startOver } from "./page.js";
+
+let called = false;
+let lostFile = "";
+
+function onWaiting({ activity }) {
+  // After a failure, the next try is the source's to make.
+  if (activity || called || !byId("problem").hidden) return;
+  called = true;
+  byId("call").click();
+}
+
+function onConversation(state) {
+  // Another tab has changed the phrase, so a message from this one would go out under the wrong one.
+  if (state.conversation !== byId("message").dataset.conversation) return startOver();
+  for (const id of state.deleted) byId(`reply-${id}`)?.closest("article").remove();
+  if (state.lostFile && state.lostFile !== lostFile && !byId("replies").textContent.includes(state.lostFile)) {
+    showProblem({ what: state.lostFile, hint: "" });
+  }
+  lostFile = state.lostFile;
+}
+
+hooks.onState.push((state) => {
+  const activity = byId("activity");
+  if (!activity) return;
+  activity.textContent = state.activity ?? "";
+  if (byId("call")) onWaiting(state);
+  else onConversation(state);
+});
