@@ -9,7 +9,7 @@ import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.core.wire.WireWriter;
 
 /** The link frames that fetch and deposit a peer list, and the UDP packets that return one. */
-final class BackupFormat {
+public final class BackupFormat {
     // Link frames.
     static final int DEPOSIT = 64;
     static final int ASK_FOR_LIST = 65;
@@ -35,8 +35,18 @@ final class BackupFormat {
         return out.zeros(SMALL_SIZE - out.length()).toBytes();
     }
 
-    static boolean isOffer(byte[] packet, int length) {
-        return Arrays.equals(packet, 0, length, withToken(OFFER, Links.idIn(packet)), 0, SMALL_SIZE);
+    public static boolean isRequest(byte[] packet, int length) {
+        return length >= SMALL_SIZE && packet[0] == REQUEST;
+    }
+
+    /** Whether it is the request that takes up an offer with this token, and nothing more. */
+    public static boolean answersOffer(byte[] packet, int length, long token) {
+        return Arrays.equals(packet, 0, length, withToken(REQUEST, token), 0, SMALL_SIZE);
+    }
+
+    public static boolean isOffer(byte[] packet, int length) {
+        return length == SMALL_SIZE
+                && Arrays.equals(packet, 0, length, withToken(OFFER, Links.idIn(packet)), 0, SMALL_SIZE);
     }
 
     /** A request that shows whose lists the asker would accept, to someone who knows those signers too. */

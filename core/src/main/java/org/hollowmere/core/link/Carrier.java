@@ -1,5 +1,6 @@
 package org.hollowmere.core.link;
 
+import java.util.List;
 import org.hollowmere.core.wire.Endpoint;
 
 /** What a driver knows of the way by which its router's packets leave. */
@@ -11,4 +12,27 @@ public interface Carrier {
     default boolean hasRouteTo(Endpoint relay) {
         return true;
     }
+
+    /** The addresses, with port 0, of the bridges through which packets may leave. Each sees this machine's address. */
+    default List<Endpoint> bridges() {
+        return List.of();
+    }
+
+    /** If so, packets travel in TCP, whose delays would mislead the router's own estimate of its uplink. */
+    default boolean isBridged() {
+        return !bridges().isEmpty();
+    }
+
+    /** While it {@link #isBridged}: the rate at which packets have lately been delivered, when enough were waiting. */
+    default int kbit() {
+        return Links.NO_LIMIT;
+    }
+
+    /** False while another packet would only wait in a queue outside the router. */
+    default boolean hasRoom() {
+        return true;
+    }
+
+    /** Comes before a link's first packet. */
+    default void onDialling(Contact relay) {}
 }

@@ -26,10 +26,15 @@ final class InitiatorHandshake {
     record Outcome(PacketKeys keys, boolean zeroRttAccepted) {}
 
     InitiatorHandshake(Crypto crypto, RandomGenerator random, NetworkTime time, Contact to) throws Malformed {
+        this(crypto, random, time.isSynchronised() ? to : to.withoutZeroRttKey(), ZeroRttReplayFilter.stamp(time));
+    }
+
+    /** The timestamp is sent only if the contact has a 0-RTT key. */
+    InitiatorHandshake(Crypto crypto, RandomGenerator random, Contact to, long stamp) throws Malformed {
         byte[] responder = crypto.agreementPublicOf(to.id().reveal());
-        ZeroRttKey responderZeroRttKey = time.isSynchronised() ? to.zeroRttKey() : null;
+        ZeroRttKey responderZeroRttKey = to.zeroRttKey();
         var payload = new WireWriter()
-                .u32(responderZeroRttKey == null ? 0 : ZeroRttReplayFilter.stamp(time))
+                .u32(responderZeroRttKey == null ? 0 : stamp)
                 .u32(responderZeroRttKey == null ? 0 : ZeroRttReplayFilter.name(responderZeroRttKey));
         secret = Bytes.random(random, Crypto.KEY);
         Noise.Step step = Noise.start(crypto, responder).write(secret, responder, payload.toBytes());

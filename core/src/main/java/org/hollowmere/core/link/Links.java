@@ -78,9 +78,9 @@ public final class Links {
         var memory = new FrameMemory(env.memory().bytes(MemoryPlan.Use.FRAMES));
         table = new LinkTable(
                 internet, random, env.memory().count(MemoryPlan.Use.LINKS, LinkTable.BYTES_PER_LINK), memory);
-        var capacity = new CapacityEstimator(timers, internet, limitKbit);
+        var capacity = new CapacityEstimator(timers, internet, limitKbit, carrier);
         var delayedAcks = new DelayedAcks(timers);
-        var uplink = new Uplink(timers, capacity, delayedAcks, network, counters);
+        var uplink = new Uplink(timers, capacity, delayedAcks, network, carrier, counters);
         context = new LinkContext(
                 crypto,
                 random,
@@ -308,6 +308,7 @@ public final class Links {
         }
         var link = new LinkEnd(context, dialling.id(), to.endpoint(), to.id(), new HandshakeState(dialling, budget));
         table.add(link);
+        carrier.onDialling(to);
         counters.dials++;
         link.sendSoon();
         return link;

@@ -32,8 +32,12 @@ final class Noise {
     }
 
     static Noise start(Crypto crypto, byte[] responderStatic) {
+        return start(crypto, PROLOGUE, responderStatic);
+    }
+
+    static Noise start(Crypto crypto, String prologue, byte[] responderStatic) {
         byte[] name = Bytes.ascii(PROTOCOL); // It is exactly 32 bytes long, so Noise uses it unhashed.
-        return new Noise(crypto, name, crypto.hash(crypto.hash(name, Bytes.ascii(PROLOGUE)), responderStatic));
+        return new Noise(crypto, name, crypto.hash(crypto.hash(name, Bytes.ascii(prologue)), responderStatic));
     }
 
     /** Both of NK's messages are an ephemeral key, one agreement with it, and a payload. */
@@ -73,10 +77,15 @@ final class Noise {
         return key;
     }
 
-    /** Ends the handshake. */
-    PacketKeys split(boolean dialler, long now) {
+    /** Ends the handshake, and returns the dialler's sending key and the responder's. */
+    byte[][] split() {
         byte[][] keys = derive(new byte[0]);
         erase();
+        return keys;
+    }
+
+    PacketKeys split(boolean dialler, long now) {
+        byte[][] keys = split();
         return dialler ? new PacketKeys(keys[0], keys[1], now) : new PacketKeys(keys[1], keys[0], now);
     }
 

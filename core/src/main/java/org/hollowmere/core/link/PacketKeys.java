@@ -52,7 +52,7 @@ final class PacketKeys {
         Noise.erase(receiving);
     }
 
-    private static byte[] successor(Crypto crypto, byte[] key) {
+    static byte[] successor(Crypto crypto, byte[] key) {
         return crypto.hmac(key, Bytes.ascii("hollowmere link rekey"));
     }
 }

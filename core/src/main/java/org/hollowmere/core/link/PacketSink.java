@@ -5,6 +5,9 @@ import org.hollowmere.core.wire.Endpoint;
 /** Where a router's UDP packets go. The bytes are valid only during the call. */
 @FunctionalInterface
 public interface PacketSink {
+    /** No packet is longer. */
+    int MAX_PACKET = Packets.MAX_SIZE;
+
     /**
      * A packet of at most this length must leave after all that were sent before it, and before all later ones,
      * whatever their addresses. Pings measure the uplink by the time that the packets between them take.

@@ -39,7 +39,8 @@ final class ClientAssembly implements Assembly {
         var errand = profile == Unlisted.ERRAND
                 ? new PathPolicy.Errand(() -> withProxies(witnesses), lower.introducers())
                 : null;
-        var exposure = new PathPolicy.Exposure(proxies.exposedTo(), this::backupHolders, errand);
+        var exposure = new PathPolicy.Exposure(
+                proxies.exposedTo(), this::backupHolders, () -> bridges(lower, witnesses), errand);
         circuits = lower.newCircuits(netDb, guardRule(profile, savedGuards), exposure);
         backups = profile.isVisitor()
                 ? null
@@ -80,9 +81,16 @@ final class ClientAssembly implements Assembly {
         return savedGuards > 0 ? GuardRule.FIRST_AND_RESERVES : GuardRule.FIRST_ONLY;
     }
 
+    /** Its own, and those that an earlier router on this machine has lately used. */
+    private static List<Endpoint> bridges(LowerLayers lower, Witnesses witnesses) {
+        return Stream.concat(lower.setup().carrier().bridges().stream(), witnesses.bridges().stream())
+                .distinct()
+                .toList();
+    }
+
     /** A proxy that has not been dialled yet may be at any moment. */
     private List<Endpoint> withProxies(Witnesses witnesses) {
-        return Stream.concat(witnesses.all().stream(), proxies.all().map(Contact::endpoint))
+        return Stream.concat(witnesses.relays().stream(), proxies.all().map(Contact::endpoint))
                 .toList();
     }
 

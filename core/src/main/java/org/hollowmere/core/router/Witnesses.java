@@ -45,8 +45,19 @@ final class Witnesses {
         needsCheckpoint |= timers.now() > checkpointed.getOrDefault(to, Long.MIN_VALUE);
     }
 
-    List<Endpoint> all() {
-        return recent().stream().map(Sighting::witness).toList();
+    List<Endpoint> relays() {
+        return recent().stream()
+                .map(Sighting::witness)
+                .filter(witness -> witness.port() != 0)
+                .toList();
+    }
+
+    /** They are kept with port 0, which no relay has. */
+    List<Endpoint> bridges() {
+        return recent().stream()
+                .map(Sighting::witness)
+                .filter(witness -> witness.port() == 0)
+                .toList();
     }
 
     /** With their times, or routers that followed each other would never forget one. */

@@ -73,6 +73,6 @@ class KilledDeskTest {
     private List<Endpoint> witnessesOfTheNextStart() throws Malformed {
         var next = new Witnesses(new Timers(0));
         next.restore(checkpoints.getLast(), network.wallClock());
-        return next.all();
+        return next.relays();
     }
 }

@@ -173,9 +173,10 @@ public final class CircuitManager {
     boolean couldUnmask(Contact router) {
         if (errand == null) return false;
         long operator = roles().operatorOf(router);
-        return errand.witnesses().get().stream()
-                .anyMatch(witness ->
-                        roles().operatorOf(witness) == operator || roles().mayBeFarEndEvenIfNoneIsDead(witness));
+        return selector.couldBridgeSee(router)
+                || errand.witnesses().get().stream()
+                        .anyMatch(witness -> roles().operatorOf(witness) == operator
+                                || roles().mayBeFarEndEvenIfNoneIsDead(witness));
     }
 
     boolean hasAnyoneAnsweredSince(long time) {

@@ -33,11 +33,13 @@ public record PathPolicy(
      *
      * @param cards the contact cards that it has dialled; the set may grow
      * @param holders of its backups; they are more, so the rule gives way for them first
+     * @param bridges the addresses of those that it uses, or lately did; the rule never gives way for a relay beside one
      * @param errand null unless the router is a source's or a desk's
      */
     public record Exposure(
             Set<Contact> cards,
             Supplier<List<Contact>> holders,
+            Supplier<List<Endpoint>> bridges,
             @Nullable Errand errand) {}
 
     /**
@@ -47,6 +49,10 @@ public record PathPolicy(
      * @param known relays that it takes to be only cut off while they are missing, like all that it sees listed
      */
     public record Errand(Supplier<List<Endpoint>> witnesses, Set<Contact> known) {}
+
+    public List<Endpoint> bridges() {
+        return exposure == null ? List.of() : exposure.bridges.get();
+    }
 
     public @Nullable Errand errand() {
         return exposure == null ? null : exposure.errand;

@@ -15,6 +15,7 @@ import org.hollowmere.core.link.RouterId;
 import org.hollowmere.core.tunnel.cell.Onion;
 import org.hollowmere.core.tunnel.cell.RateClass;
 import org.hollowmere.core.tunnel.path.RelayRoles.Role;
+import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.jspecify.annotations.Nullable;
 
@@ -84,12 +85,39 @@ public final class PathSelector {
         var path = new ArrayList<>(List.of(guard));
         while (path.size() < Onion.HOPS) {
             Role role = Role.values()[path.size()];
-            RelayList.Entry next =
-                    draw(role == Role.FAR_END ? withoutWitnesses(from) : from, rateClass, path, role, preference);
+            RelayList.Entry next = draw(
+                    role == Role.FAR_END ? withoutWitnesses(awayFromBridges(from)) : from,
+                    rateClass,
+                    path,
+                    role,
+                    preference);
             if (next == null) return null;
             path.add(next.contact());
         }
         return path;
+    }
+
+    /**
+     * Whether a call through this router could be seen by whoever runs one of our bridges. So it could through any, if a
+     * relay beside a bridge may be a far end of the peer. A bridge with no relay beside it is nobody's far end.
+     */
+    public boolean couldBridgeSee(Contact router) {
+        for (Endpoint bridge : policy.bridges()) {
+            long operator = roles.operatorOf(bridge);
+            if (operator == roles.operatorOf(router)) return true;
+            if (roles.mayBeFarEndEvenIfNoneIsDead(bridge)
+                    && relays.candidates().stream().anyMatch(relay -> roles.operatorOf(relay.contact()) == operator))
+                return true;
+        }
+        return false;
+    }
+
+    private List<RelayList.Entry> awayFromBridges(List<RelayList.Entry> from) {
+        Set<Long> avoided = policy.bridges().stream().map(internet::subnet).collect(Collectors.toSet());
+        if (avoided.isEmpty()) return from;
+        return from.stream()
+                .filter(relay -> !avoided.contains(subnet(relay.contact())))
+                .toList();
     }
 
     private List<RelayList.Entry> withoutWitnesses(List<RelayList.Entry> from) {

@@ -289,7 +289,9 @@ class GuardSetTest {
     private static PathPolicy errandKnowing(List<Contact> known) {
         var errand = new PathPolicy.Errand(List::of, Set.copyOf(known));
         return new PathPolicy(
-                GuardSet.IN_USE, PathPolicy.GuardRule.RENEWABLE, new PathPolicy.Exposure(Set.of(), List::of, errand));
+                GuardSet.IN_USE,
+                PathPolicy.GuardRule.RENEWABLE,
+                new PathPolicy.Exposure(Set.of(), List::of, List::of, errand));
     }
 
     private GuardSet restartedADayLater() {
