@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>hollowmere-node</artifactId>
-  <description>Runs a router in a process: its event loop, UDP socket and data directory.</description>
+  <description>Runs a router in a process: its event loop, UDP socket or bridges, and data directory.</description>
 
   <dependencies>
     <dependency>
@@ -19,6 +19,12 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <version>2.0.20</version>
+    </dependency>
+    <!-- TLS, HTTP, WebSocket and proxies, for bridges. No other router loads it. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler-proxy</artifactId>
+      <version>4.2.21.Final</version>
     </dependency>
   </dependencies>
 </project>

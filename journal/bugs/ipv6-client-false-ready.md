@@ -14,6 +14,6 @@ relays that it has a route to, and with none the router waits for `route`. A cli
 **What lost.**
 - Leaving unreachable relays out of the sample. Only the first hop must be reachable, and a lost route would have emptied the table and moved the roles.
 - Always listening on both families. A client would then draw IPv6 middle hops that its IPv4 guards cannot reach, and anyone could list such relays.
-- A second address in each router info. Subnets, positions and roles would have two values each. A bridge can serve these clients instead.
+- A second address in each router info. Subnets, positions and roles would have two values each. [A bridge](../decisions/bridges.md) serves these clients instead.
 
 **Not cured.** A route that exists but leads nowhere looks like any other dead line.

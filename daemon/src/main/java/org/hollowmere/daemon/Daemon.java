@@ -1,8 +1,6 @@
 package org.hollowmere.daemon;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -41,7 +39,7 @@ import org.hollowmere.node.Harness;
 import org.hollowmere.node.KeystreamRandom;
 import org.hollowmere.node.LocalMemory;
 import org.hollowmere.node.RouterLoop;
-import org.hollowmere.node.UdpSocket;
+import org.hollowmere.node.Transport;
 import org.hollowmere.node.Worker;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
@@ -60,7 +58,6 @@ public final class Daemon implements AutoCloseable {
 
     private final Deque<AutoCloseable> parts;
     private final DataDirectory directory;
-    private final InetSocketAddress listen;
     private final RouterLoop loop;
     private final Worker disk;
     private final Mailboxes mailboxes;
@@ -72,7 +69,6 @@ public final class Daemon implements AutoCloseable {
         parts.push(directory.lock());
         Crypto crypto = new SodiumCrypto();
         Role role = Role.of(settings, directory, Runtime.getRuntime().maxMemory());
-        listen = listen(settings, role, crypto);
         loop = newLoop(settings, role, harness, crypto);
         loop.destinations().limitAddresses(role.maxAddresses());
         disk = new Worker("disk", loop);
@@ -108,7 +104,8 @@ public final class Daemon implements AutoCloseable {
         try {
             var daemon = new Daemon(settings, harness, parts);
             daemon.loop.start();
-            LOG.info("Started on UDP port {}, with data in {}", daemon.port(), settings.data());
+            String where = settings.bridge() == null ? "on UDP port " + daemon.port() : "behind a bridge";
+            LOG.info("Started {}, with data in {}", where, settings.data());
             return daemon;
         } catch (Problem e) {
             closeAll(parts);
@@ -120,9 +117,9 @@ public final class Daemon implements AutoCloseable {
         return loop;
     }
 
-    /** The UDP port, or 0 if the system chose it. */
+    /** The UDP port, or 0 behind a bridge. */
     public int port() {
-        return listen.getPort();
+        return loop.endpoint().port();
     }
 
     public DataDirectory directory() {
@@ -203,16 +200,14 @@ public final class Daemon implements AutoCloseable {
         byte[] savedPeers = directory.savedPeers();
         Internet internet = settings.testnet() ? Internet.TESTNET : Internet.PUBLIC;
         List<RouterInfo> cards = bootstrap(settings, internet, savedPeers.length > 0, crypto);
+        Transport transport = Transports.open(settings, role, RouterSetup.namesIpv6(cards, savedPeers), crypto);
+        parts.push(transport);
         try {
-            UdpSocket socket = role.listed() || !listen.getAddress().equals(InetAddress.ofLiteral("0.0.0.0"))
-                    ? UdpSocket.bind(listen)
-                    : UdpSocket.bindForClient(listen.getPort(), RouterSetup.namesIpv6(cards, savedPeers));
-            parts.push(socket);
-            RouterConfig config = config(settings, role, UdpSocket.endpointOf(socket.address()), internet)
+            RouterConfig config = config(settings, role, transport.endpoint(), internet)
                     .withMaxGuards(settings.maxGuards())
                     .withMaxAddresses(role.maxAddresses());
             return new RouterLoop(
-                    socket,
+                    transport,
                     harness,
                     network -> new RouterSetup(
                             config,
@@ -224,18 +219,8 @@ public final class Daemon implements AutoCloseable {
                             network,
                             harness.instruments()));
         } catch (IOException e) {
-            throw Problem.cannot(
-                    "listen on UDP port " + listen.getPort() + " of " + listen.getHostString(),
-                    e,
-                    "Stop whatever uses that port, or choose another address or port with --listen.");
+            throw Problem.cannot("start the router", e, "Check that it may open more files.");
         }
-    }
-
-    private static InetSocketAddress listen(Settings settings, Role role, Crypto crypto) {
-        InetSocketAddress asked = settings.listen();
-        boolean isDefault = asked.getAddress().isAnyLocalAddress() && asked.getPort() == Settings.DEFAULT_PORT;
-        if (role.listed() || !isDefault) return asked;
-        return new InetSocketAddress(asked.getAddress(), SecretPort.of(settings.data(), crypto));
     }
 
     private static RouterConfig config(Settings settings, Role role, Endpoint endpoint, Internet internet) {

@@ -28,12 +28,17 @@ final class SecretPort {
     private SecretPort() {}
 
     static int of(Path data, Crypto crypto) {
+        return FIRST + Bytes.u16(secret(data, crypto), 0) % (LAST - FIRST + 1);
+    }
+
+    /** What the port follows from, here or at a bridge. */
+    static byte[] secret(Path data, Crypto crypto) {
         String secret = String.join(
                 "\n",
                 machineId(),
                 outwardInterface(),
                 data.toAbsolutePath().normalize().toString());
-        return FIRST + Bytes.u16(crypto.hash(secret.getBytes(UTF_8)), 0) % (LAST - FIRST + 1);
+        return crypto.hash(secret.getBytes(UTF_8));
     }
 
     private static String machineId() {

@@ -52,7 +52,7 @@ final class Upkeep {
                     status.knownFloodfills());
         }
         if (loop.now() >= nextWarning) {
-            ErrorHints.on(status).forEach(LOG::warn);
+            ErrorHints.on(status, loop).forEach(LOG::warn);
             nextWarning = loop.now() + LONGEST_PAUSE_MILLIS;
         }
         savePeers();

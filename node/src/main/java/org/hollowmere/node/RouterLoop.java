@@ -5,6 +5,7 @@ import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -158,6 +159,16 @@ public final class RouterLoop implements Executor, Reactor {
     @Override
     public SelectionKey register(SelectableChannel channel, int interest, Handler handler) throws IOException {
         return channel.configureBlocking(false).register(selector, interest, handler);
+    }
+
+    /** See {@link Transport#endpoint}. Any thread may ask. */
+    public Endpoint endpoint() {
+        return transport.endpoint();
+    }
+
+    /** See {@link Transport#trouble}. */
+    public Optional<String> transportTrouble() {
+        return transport.trouble();
     }
 
     /** The transport's counters, to be shown beside the router's own. */

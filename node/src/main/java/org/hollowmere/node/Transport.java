@@ -3,6 +3,7 @@ package org.hollowmere.node;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import org.hollowmere.core.link.Carrier;
 import org.hollowmere.core.link.PacketSink;
 import org.hollowmere.core.wire.Endpoint;
@@ -14,6 +15,9 @@ public interface Transport extends PacketSink, Carrier, Closeable {
         /** {@code ageMillis} is the time since the kernel's receive timestamp. It is wrong if the wall clock was set. */
         void receive(Endpoint from, byte[] packet, int length, long ageMillis);
     }
+
+    /** Where it listens. A wildcard says which families of addresses it serves, and port 0 that it has no port. */
+    Endpoint endpoint();
 
     /** From now on, it has the loop run {@code onReadable} whenever there is something to {@link #drain}. */
     void attach(RouterLoop loop, Runnable onReadable) throws IOException;
@@ -28,6 +32,11 @@ public interface Transport extends PacketSink, Carrier, Closeable {
 
     /** Sends what it has buffered. Called at the end of each turn. */
     void flush();
+
+    /** Why nothing can be sent just now, if it knows. It completes a sentence. */
+    default Optional<String> trouble() {
+        return Optional.empty();
+    }
 
     /** To be shown beside the router's own. */
     Map<String, Long> counters();

@@ -34,6 +34,7 @@ public final class UdpSocket implements Transport {
             System.getProperty("os.name").equals("Linux") && ValueLayout.ADDRESS.byteSize() == Long.BYTES;
 
     private final DatagramChannel channel;
+    private final Endpoint endpoint;
     private final ByteBuffer in = ByteBuffer.allocateDirect(BUFFER_SIZE);
     private final ByteBuffer out = ByteBuffer.allocateDirect(BUFFER_SIZE);
     private final byte[] packet = new byte[BUFFER_SIZE];
@@ -43,8 +44,9 @@ public final class UdpSocket implements Transport {
     private long ipv4RoutedUntil = Long.MIN_VALUE;
     private long ipv6RoutedUntil = Long.MIN_VALUE;
 
-    private UdpSocket(DatagramChannel channel) {
+    private UdpSocket(DatagramChannel channel) throws IOException {
         this.channel = channel;
+        endpoint = endpointOf(address());
     }
 
     /** The IPv6 wildcard serves IPv4 as well. */
@@ -99,6 +101,11 @@ public final class UdpSocket implements Transport {
     /** With the port that the system chose, if it was bound to port 0. */
     public InetSocketAddress address() throws IOException {
         return (InetSocketAddress) channel.getLocalAddress();
+    }
+
+    @Override
+    public Endpoint endpoint() {
+        return endpoint;
     }
 
     public static Endpoint endpointOf(InetSocketAddress address) {

@@ -9,6 +9,7 @@ import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.core.stream.Reason;
 import org.hollowmere.core.time.NetworkTime;
 import org.hollowmere.node.Destinations;
+import org.hollowmere.node.RouterLoop;
 import org.jspecify.annotations.Nullable;
 
 /** Explains each error to the user, with what to do about it. */
@@ -28,6 +29,14 @@ public final class ErrorHints {
                             .formatted(Math.abs(error) / 1000, error > 0 ? "ahead of" : "behind"));
         }
         if (hasDuplicate(status)) advice.add(Destinations.DUPLICATE_WARNING);
+        return advice;
+    }
+
+    /** As {@link #on(RouterStatus)}, with what the router's transport knows. */
+    public static List<String> on(RouterStatus status, RouterLoop loop) {
+        var advice = new ArrayList<>(on(status));
+        loop.transportTrouble()
+                .ifPresent(why -> advice.add("The last try to connect to a bridge failed: " + why + "."));
         return advice;
     }
 
@@ -58,11 +67,13 @@ public final class ErrorHints {
     }
 
     public static String whyNotReady(RouterStatus status) {
-        Awaited awaited = status.links() == 0 && status.awaited() != Awaited.ROUTE ? Awaited.PEERS : status.awaited();
+        Awaited awaited = status.awaited();
+        if (status.links() == 0 && awaited != Awaited.ROUTE && awaited != Awaited.BRIDGE) awaited = Awaited.PEERS;
         return switch (awaited) {
             case PEERS ->
-                "No router from the bootstrap file or the saved peers has answered yet; still trying. Check that they are"
-                        + " running and that UDP is not blocked, or get newer contact cards.";
+                "No router from the bootstrap file or the saved peers has answered yet; still trying. If this lasts, UDP"
+                        + " seems to be blocked here: get a bridge's card, and name its file with --bridge. Or those routers are gone, and"
+                        + " you need newer contact cards.";
             case RELAYS, FLOODFILLS -> onSize(status.size()).orElseThrow();
             case SECOND_OPINION ->
                 "Too few routers have answered to check what they say: two in different subnets must agree. Still trying;"
@@ -72,7 +83,11 @@ public final class ErrorHints {
             case RELAY_LISTS -> "The router is waiting for floodfills to send their lists of relays.";
             case ROUTE ->
                 "This machine has no route to the relays, so nothing can be sent. It is offline, or it has only IPv6 and they"
-                        + " have only IPv4, or --listen names the wrong kind of address.";
+                        + " have only IPv4, or --listen names the wrong kind of address. A machine with only IPv6 can use a"
+                        + " bridge: see --bridge.";
+            case BRIDGE ->
+                "No router can be reached through a bridge; still trying. Check the line, and any proxy. If this lasts, get the"
+                        + " card of another bridge, or newer contact cards.";
             case null -> "The router has just become ready.";
         };
     }

@@ -22,7 +22,7 @@ final class StatusReport {
         List<RouterStatus.OfDestination> destinations = status.destinations();
         var counters = new TreeMap<>(status.counters());
         counters.putAll(loop.counters());
-        var warnings = new ArrayList<>(ErrorHints.on(status));
+        var warnings = new ArrayList<>(ErrorHints.on(status, loop));
         warnings.addAll(mailboxes.warnings());
         warnings.addAll(services.hostWarnings().get());
 

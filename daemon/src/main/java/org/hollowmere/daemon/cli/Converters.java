@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.daemon.testnet.LocalRouter;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -25,6 +26,19 @@ final class Converters {
         }
         throw new TypeConversionException(
                 "'" + text + "' is not IP:PORT, such as 192.0.2.7:7470 or [2001:db8::7]:7470");
+    }
+
+    /** As {@link #socketAddress} takes it. */
+    static String text(InetSocketAddress address) {
+        return LocalRouter.text(address.getAddress(), address.getPort());
+    }
+
+    static InetAddress ipAddress(String text) {
+        try {
+            return InetAddress.ofLiteral(text);
+        } catch (IllegalArgumentException _) {
+            throw new TypeConversionException("'" + text + "' is not an IP address, such as 192.0.2.7 or 2001:db8::7");
+        }
     }
 
     static Address address(String text) {

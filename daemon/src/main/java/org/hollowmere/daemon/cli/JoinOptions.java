@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
+import org.hollowmere.node.bridge.Bridges;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -31,9 +32,24 @@ final class JoinOptions {
             description = "The uplink limit, in kbit/s (default: the measured capacity).")
     private @Nullable Integer upKbit;
 
+    @Option(
+            names = "--bridge",
+            paramLabel = "FILE",
+            description =
+                    "Reach the network only through the bridges whose cards are in this file, and send no UDP. A desk remembers them.")
+    private @Nullable Path bridge;
+
+    // Lets a desk use UDP again, which is a little faster. Off because the network may then see that it is Hollowmere.
+    // Turn it on once, when the desk has left the network that blocked it. See journal/decisions/bridges.md.
+    @Option(names = "--no-bridge", description = "Make a desk forget its bridges, and use UDP again.")
+    private boolean noBridge;
+
     BootstrapOptions joining() throws Problem {
         return new BootstrapOptions(
-                BootstrapOptions.cardsFrom(bootstrap), testnet, requireNonNullElse(upKbit, RouterConfig.NO_LIMIT));
+                BootstrapOptions.cardsFrom(bootstrap),
+                testnet,
+                requireNonNullElse(upKbit, RouterConfig.NO_LIMIT),
+                bridgesOr(Bridges.NONE));
     }
 
     /** What a desk keeps. It has cards only if they were named, so that a newer list beside the program is used. */
@@ -45,6 +61,13 @@ final class JoinOptions {
     BootstrapOptions over(BootstrapOptions last) throws Problem {
         List<String> cards = bootstrap != null ? BootstrapOptions.cardsFrom(bootstrap) : last.cards();
         boolean privately = testnet || (bootstrap == null && last.testnet());
-        return new BootstrapOptions(cards, privately, requireNonNullElse(upKbit, last.upKbit()));
+        return new BootstrapOptions(
+                cards, privately, requireNonNullElse(upKbit, last.upKbit()), bridgesOr(last.bridges()));
+    }
+
+    private Bridges bridgesOr(Bridges last) throws Problem {
+        if (bridge == null) return noBridge ? Bridges.NONE : last;
+        if (noBridge) throw new Problem("--bridge and --no-bridge contradict each other.", "Leave one out.");
+        return Bridges.read(bridge);
     }
 }

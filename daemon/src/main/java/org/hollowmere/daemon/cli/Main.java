@@ -1,5 +1,6 @@
 package org.hollowmere.daemon.cli;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,7 @@ public final class Main {
             NewsroomCommand.class,
             RouterCommand.class,
             CardCommand.class,
+            BridgeCommand.class,
             TestnetCommand.class,
             StatusCommand.class,
             LookupCommand.class,
@@ -75,6 +77,7 @@ public final class Main {
         (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
         root.getCommandSpec().usageMessage().footer(LAB_COMMANDS);
         return root.registerConverter(InetSocketAddress.class, Converters::socketAddress)
+                .registerConverter(InetAddress.class, Converters::ipAddress)
                 .registerConverter(Address.class, Converters::address)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

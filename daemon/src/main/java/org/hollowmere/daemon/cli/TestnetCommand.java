@@ -8,6 +8,7 @@ import java.util.Map;
 import org.hollowmere.client.Json;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
+import org.hollowmere.daemon.testnet.TestnetBridge;
 import org.hollowmere.daemon.testnet.TestnetNewsroom;
 import org.hollowmere.node.problem.Problem;
 import picocli.CommandLine.Command;
@@ -48,6 +49,10 @@ final class TestnetCommand {
                             description =
                                     "Also set up a newsroom: hosts on the last two routers, DIR/invitation, and DIR/desk with the passphrase 'testnet'.")
                     boolean withNewsroom,
+            // Saves setting up a bridge by hand. Off because it is one more process. Turn it on to try `--bridge`. The
+            // gain was not measured. See journal/decisions/bridges.md.
+            @Option(names = "--bridge", description = "Also run a bridge, and write its card to DIR/bridge.")
+                    boolean withBridge,
             @Mixin Options options)
             throws Problem {
         Testnet network =
@@ -57,6 +62,7 @@ final class TestnetCommand {
         if (withNewsroom) newsroom.plan();
         network.up(options.forRouters(), _ -> {});
         if (withNewsroom) newsroom.open();
+        if (withBridge) new TestnetBridge(network).up();
         System.out.printf(
                 "%d routers are up. Try: hollowmere status --data %s%n",
                 size, network.routers().getLast().data());

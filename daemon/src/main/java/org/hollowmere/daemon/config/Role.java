@@ -61,8 +61,14 @@ public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses
                 "Allow 100 MB for each, as with HOLLOWMERE_JAVA_OPTS=-Xmx2g. Or set --max-addresses 0, if a stranger may learn that they are on one router.");
     }
 
-    private static boolean isListed(Settings settings, boolean known) {
+    private static boolean isListed(Settings settings, boolean known) throws Problem {
         if (settings.client()) return false;
+        if (settings.bridge() != null) {
+            if (!settings.relay() && settings.floodfill() != FloodfillPolicy.ALWAYS) return false;
+            throw new Problem(
+                    "A router behind a bridge cannot relay, since nobody can reach it.",
+                    "Leave out --relay and --floodfill, or --bridge.");
+        }
         if (settings.floodfill() == FloodfillPolicy.ALWAYS) return true;
         // Sources dial relays, so a host that was one would hold a source's IP address when the tip arrives.
         if (settings.apps().newsroomHost() != null) return settings.apps().newsroomRelay();

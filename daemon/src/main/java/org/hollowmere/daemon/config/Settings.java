@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param relay whether it was asked to relay; {@link Role} says whether it does
  * @param publicLocation whether anyone may know where its destinations are
  * @param mailQuotaMib the most disk that each mailbox may fill with messages, and again with their keys
+ * @param bridge a file of bridges' cards, through which alone it reaches the network
  */
 public record Settings(
         Path data,
@@ -29,9 +30,44 @@ public record Settings(
         int maxGuards,
         int maxAddresses,
         int mailQuotaMib,
-        AppSettings apps) {
+        AppSettings apps,
+        @Nullable Path bridge) {
     public static final int DEFAULT_PORT = 7470;
     public static final int DEFAULT_MAIL_QUOTA_MIB = 2048;
+
+    /** With no bridge. */
+    public Settings(
+            Path data,
+            InetSocketAddress listen,
+            @Nullable Path bootstrap,
+            boolean testnet,
+            boolean client,
+            boolean relay,
+            boolean publicLocation,
+            FloodfillPolicy floodfill,
+            int upKbit,
+            int maxTunnels,
+            int maxGuards,
+            int maxAddresses,
+            int mailQuotaMib,
+            AppSettings apps) {
+        this(
+                data,
+                listen,
+                bootstrap,
+                testnet,
+                client,
+                relay,
+                publicLocation,
+                floodfill,
+                upKbit,
+                maxTunnels,
+                maxGuards,
+                maxAddresses,
+                mailQuotaMib,
+                apps,
+                null);
+    }
 
     /** A router of a private network, with defaults for all else. */
     public static Settings testnet(Path data, InetSocketAddress listen, Path bootstrap, boolean floodfill, int upKbit) {

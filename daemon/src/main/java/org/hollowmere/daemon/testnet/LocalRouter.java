@@ -1,8 +1,6 @@
 package org.hollowmere.daemon.testnet;
 
-import java.io.File;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,7 +15,6 @@ import org.hollowmere.node.problem.Problem;
 
 /** One router of a {@link Testnet}, as a process that is known only by the files in its data directory. */
 public record LocalRouter(int index, Path data, InetSocketAddress address, boolean floodfill) {
-    private static final Path SETSID = Path.of("/usr/bin/setsid");
     /** A high uplink rate, so that tests on loopback can move megabytes quickly. */
     private static final int UP_KBIT = 200_000;
 
@@ -30,12 +27,12 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
         return text(address.getAddress(), address.getPort());
     }
 
-    static String text(InetAddress host, int port) {
+    public static String text(InetAddress host, int port) {
         return (host instanceof Inet6Address ? "[%s]:%s" : "%s:%s").formatted(host.getHostAddress(), port);
     }
 
     public Path log() {
-        return data.resolve("log");
+        return new LocalProcess(data).log();
     }
 
     /** If this file is there, the router is a newsroom's host. It lies outside, so it outlasts a wiped directory. */
@@ -43,14 +40,11 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
         return data.resolveSibling(index + ".host-key");
     }
 
-    /** Starts it in a session of its own, where there is a way to, so that it outlives this terminal. */
     public void start(List<String> moreOptions) throws Problem {
         if (process().isPresent()) {
             throw new Problem("Router " + index + " is running already.", "Nothing was changed.");
         }
         var command = new ArrayList<String>();
-        if (Files.isExecutable(SETSID)) command.add(SETSID.toString());
-        command.addAll(List.of(launcher().toString(), "router", "--testnet", "--data", data.toString()));
         command.addAll(List.of("--listen", listen(), "--up-kbit", Integer.toString(UP_KBIT)));
         command.addAll(List.of("--bootstrap", data.resolveSibling("bootstrap").toString()));
         if (floodfill) command.add("--floodfill");
@@ -58,21 +52,8 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
             command.addAll(List.of("--newsroom-host", hostKey().toString(), "--newsroom-relay"));
         }
         command.addAll(moreOptions);
-
-        var builder = new ProcessBuilder(command)
-                .redirectInput(new File("/dev/null"))
-                .redirectErrorStream(true)
-                .redirectOutput(Redirect.appendTo(log().toFile()));
-        builder.environment().put("HOLLOWMERE_NO_BUILD", "1");
         try {
-            Files.createDirectories(data);
-            Process process = builder.start();
-            try {
-                Files.writeString(data.resolve("pid"), process.pid() + "\n");
-            } catch (IOException e) {
-                process.destroyForcibly();
-                throw e;
-            }
+            new LocalProcess(data).start("router", command);
         } catch (IOException e) {
             throw Problem.cannot(
                     "start router " + index,
@@ -81,15 +62,8 @@ public record LocalRouter(int index, Path data, InetSocketAddress address, boole
         }
     }
 
-    /** Process ids are reused, so one counts only while its command line names this router's directory. */
     public Optional<ProcessHandle> process() {
-        try {
-            return ProcessHandle.of(
-                            Long.parseLong(Files.readString(data.resolve("pid")).strip()))
-                    .filter(process -> process.info().commandLine().orElse("").contains(" --data " + data + " "));
-        } catch (IOException | NumberFormatException _) {
-            return Optional.empty();
-        }
+        return new LocalProcess(data).find();
     }
 
     public boolean isReady() {

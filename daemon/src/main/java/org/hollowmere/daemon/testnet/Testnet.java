@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -112,7 +113,7 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
         return routers.stream().filter(router -> router.process().isPresent()).count();
     }
 
-    /** Asks every router to stop, and kills those that do not. */
+    /** Asks every router, and the bridge, to stop, and kills those that do not. */
     public void down() {
         if (!signalUntilGone(ProcessHandle::destroy)) signalUntilGone(ProcessHandle::destroyForcibly);
     }
@@ -121,7 +122,9 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
     private boolean signalUntilGone(Consumer<ProcessHandle> signal) {
         return within(STOP_TIMEOUT, () -> {
             routers.forEach(router -> router.process().ifPresent(signal));
-            return running() == 0;
+            Optional<ProcessHandle> bridge = new TestnetBridge(this).process().find();
+            bridge.ifPresent(signal);
+            return running() == 0 && bridge.isEmpty();
         });
     }
 
@@ -154,7 +157,7 @@ public record Testnet(Path directory, List<LocalRouter> routers) {
                 InetAddress.ofLiteral(line.substring(0, colon)), Integer.parseInt(line.substring(colon + 1)));
     }
 
-    private static boolean within(Duration timeout, BooleanSupplier condition) {
+    static boolean within(Duration timeout, BooleanSupplier condition) {
         for (long start = System.nanoTime(); !condition.getAsBoolean(); LockSupport.parkNanos(POLL.toNanos())) {
             if (System.nanoTime() - start > timeout.toNanos()) return false;
         }

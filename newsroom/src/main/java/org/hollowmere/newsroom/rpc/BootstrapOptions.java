@@ -5,6 +5,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.node.BootstrapFile;
+import org.hollowmere.node.bridge.Bridges;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +13,13 @@ import org.jspecify.annotations.Nullable;
  * How a client-only router finds the network.
  *
  * @param cards routers' contact cards, as text
+ * @param bridges if there are any, it sends no UDP
  */
-public record BootstrapOptions(List<String> cards, boolean testnet, int upKbit) {
+public record BootstrapOptions(List<String> cards, boolean testnet, int upKbit, Bridges bridges) {
+    public BootstrapOptions(List<String> cards, boolean testnet, int upKbit) {
+        this(cards, testnet, upKbit, Bridges.NONE);
+    }
+
     /** The cards in {@code bootstrap} or, without one, those that came with the program, which may be none. */
     public static List<String> cardsFrom(@Nullable Path bootstrap) throws Problem {
         var crypto = new SodiumCrypto();
@@ -27,6 +33,10 @@ public record BootstrapOptions(List<String> cards, boolean testnet, int upKbit) 
     }
 
     public BootstrapOptions by(List<String> otherCards) {
-        return new BootstrapOptions(otherCards, testnet, upKbit);
+        return new BootstrapOptions(otherCards, testnet, upKbit, bridges);
+    }
+
+    public BootstrapOptions through(Bridges others) {
+        return new BootstrapOptions(cards, testnet, upKbit, others);
     }
 }

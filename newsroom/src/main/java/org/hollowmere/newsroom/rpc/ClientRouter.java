@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.netdb.membership.Awaited;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.router.Router;
 import org.hollowmere.core.router.RouterConfig;
@@ -23,7 +24,9 @@ import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.Harness;
 import org.hollowmere.node.KeystreamRandom;
 import org.hollowmere.node.RouterLoop;
+import org.hollowmere.node.Transport;
 import org.hollowmere.node.UdpSocket;
+import org.hollowmere.node.bridge.BridgeTransport;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.rpc.StreamNetwork;
@@ -36,6 +39,12 @@ public final class ClientRouter implements AutoCloseable {
     /** One contact card could lead a router to its accomplices, and it takes a third to decide between two. */
     private static final int MIN_CARD_SUBNETS = 3;
 
+    /** By then it has tried its cards and dozens of other peers. More packets would only fill a firewall's log. */
+    private static final Duration FIRST_ANSWER = Duration.ofSeconds(11);
+
+    /** The proxy may be Tor. */
+    private static final Duration FIRST_ANSWER_BY_BRIDGE = Duration.ofSeconds(20);
+
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     /** For hosts to hear that our streams have ended. */
@@ -43,14 +52,16 @@ public final class ClientRouter implements AutoCloseable {
 
     private final RouterLoop loop;
     private final boolean testnet;
+    private final Duration firstAnswer;
     private final WitnessWriter witnesses;
 
     /** A router builds tunnels among fewer relays than it needs to call itself ready. */
     private volatile boolean hadTunnels;
 
-    private ClientRouter(RouterLoop loop, boolean testnet, WitnessWriter witnesses) {
+    private ClientRouter(RouterLoop loop, BootstrapOptions joining, WitnessWriter witnesses) {
         this.loop = loop;
-        this.testnet = testnet;
+        testnet = joining.testnet();
+        firstAnswer = joining.bridges().isEmpty() ? FIRST_ANSWER : FIRST_ANSWER_BY_BRIDGE;
         this.witnesses = witnesses;
     }
 
@@ -79,14 +90,17 @@ public final class ClientRouter implements AutoCloseable {
             if (subnetsOf(cards, internet) < MIN_CARD_SUBNETS) throw Text.problem("short_bootstrap");
         }
         try {
-            UdpSocket socket = UdpSocket.bindForClient(0, RouterSetup.namesIpv6(cards, savedPeers));
-            Endpoint endpoint = UdpSocket.endpointOf(socket.address());
+            boolean knowsIpv6 = RouterSetup.namesIpv6(cards, savedPeers);
+            Transport transport = joining.bridges().isEmpty()
+                    ? UdpSocket.bindForClient(0, knowsIpv6)
+                    : BridgeTransport.open(joining.bridges(), knowsIpv6);
+            Endpoint endpoint = transport.endpoint();
             RouterConfig config = joining.testnet() && areOnOneMachine(cards)
                     ? RouterConfig.client(endpoint, internet, joining.upKbit(), RouterConfig.DEFAULT_MAX_TUNNELS)
                     : RouterConfig.errand(endpoint, internet, joining.upKbit());
             var random = new KeystreamRandom(crypto);
             var loop = new RouterLoop(
-                    socket,
+                    transport,
                     Harness.NONE,
                     network -> new RouterSetup(
                             config,
@@ -102,7 +116,7 @@ public final class ClientRouter implements AutoCloseable {
             restore(earlierWitnesses, loop.router());
             loop.router().checkpointWitnessesTo(writer::offer);
             loop.start();
-            return new ClientRouter(loop, joining.testnet(), writer);
+            return new ClientRouter(loop, joining, writer);
         } catch (IOException _) {
             throw Text.problem("no_network");
         }
@@ -115,12 +129,15 @@ public final class ClientRouter implements AutoCloseable {
     public HostGroup reach(Invitation invitation) throws Problem {
         StreamNetwork network = onLoop(this::openDestination).orElseThrow(() -> Text.problem("router_stopped"));
         try {
-            Futures.await(network.ready(), StreamNetwork.JOIN_TIMEOUT);
+            if (!Futures.completesWithin(network.ready(), firstAnswer) && !onLoop(this::hasHeardAnybody))
+                throw new IOException("silence");
+            Futures.await(network.ready(), StreamNetwork.JOIN_TIMEOUT.minus(firstAnswer));
         } catch (IOException _) {
             network.close();
+            Problem why = onLoop(this::whyNoTunnels);
             // It has tried peers of any role. If it saw the line come up, they would all count against the next router.
             if (!onLoop(this::hasHeardAnybody)) close();
-            throw Text.problem("no_network");
+            throw why;
         }
         hadTunnels = true;
         witnesses.flush(); // Those who have seen it start must be on record, however slow the disk is.
@@ -169,6 +186,15 @@ public final class ClientRouter implements AutoCloseable {
      */
     private void offerLastWitnesses() {
         if (hasHeardAnybody()) witnesses.offer(loop.router().savedWitnesses());
+    }
+
+    private Problem whyNoTunnels() {
+        Awaited awaited = loop.router().status().awaited();
+        if (awaited == Awaited.ROUTE) return Text.problem("no_route");
+        if (awaited != Awaited.BRIDGE) return Text.problem(hasHeardAnybody() ? "no_network" : "udp_blocked");
+        return loop.transportTrouble()
+                .map(why -> Text.problem("no_bridge", why))
+                .orElseGet(() -> Text.problem("nothing_beyond_bridge"));
     }
 
     private boolean hasHeardAnybody() {

@@ -48,6 +48,11 @@ public record DataDirectory(Path root) {
         return key(root.resolve("router.key"), FileFormat.ROUTER_KEY);
     }
 
+    /** Loads a bridge's secret key, creating it at first use. Needs no lock. */
+    public Seed bridgeKey() throws Problem {
+        return key(root.resolve("bridge.key"), FileFormat.BRIDGE_KEY);
+    }
+
     public boolean hasRouterIdentity() {
         return Files.exists(root.resolve("router.key"));
     }

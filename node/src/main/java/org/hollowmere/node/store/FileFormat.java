@@ -10,6 +10,7 @@ import org.hollowmere.core.wire.WireWriter;
 /** What a file holds: a line that names its kind and version, the content, and a CRC-32C of both. */
 public enum FileFormat {
     ROUTER_KEY("hollowmere router key 1\n"),
+    BRIDGE_KEY("hollowmere bridge key 1\n"),
     DESTINATION_KEY("hollowmere destination key 1\n"),
     ROOT_KEY("hollowmere newsroom root key 1\n"),
     PEERS("hollowmere peers 1\n");

@@ -15,5 +15,7 @@ public enum Awaited {
     /** Lists of relays from enough floodfills to draw guards from. */
     RELAY_LISTS,
     /** A route from this machine to its peers, or to any relay that could be its guard. */
-    ROUTE
+    ROUTE,
+    /** A connection to one of its bridges, and a first answer through it. */
+    BRIDGE
 }

@@ -1,0 +1,183 @@
+package org.hollowmere.daemon.cli;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.node.UdpSocket;
+import org.hollowmere.node.bridge.BridgeCard;
+import org.hollowmere.node.bridge.BridgeServer;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.DataDirectory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+
+@Command(
+        name = "bridge",
+        description = {
+            "Run a bridge behind a web site, for people whose networks block UDP.",
+            "`bridge nginx` prints what the site needs, and `bridge card` what its users need."
+        })
+final class BridgeCommand implements Callable<Integer> {
+    private static final String DEFAULT_LISTEN = "127.0.0.1:7490";
+
+    /** All that the bridge refuses, and all that fails, goes on to a path that the site lacks, and gets the site's answer. */
+    private static final String NGINX = """
+            location = %1$s {
+                proxy_pass http://%2$s;
+                proxy_http_version 1.1;
+                proxy_set_header Upgrade $http_upgrade;
+                proxy_set_header Connection upgrade;
+                proxy_set_header X-Real-IP $remote_addr;
+                proxy_pass_request_body off;
+                proxy_set_header Content-Length "";
+                proxy_intercept_errors on;
+                error_page 404 502 504 = @no_such_page;
+                recursive_error_pages on;
+                access_log off;
+                error_log /dev/null emerg;
+            }
+            location @no_such_page {
+                rewrite ^ %1$s- last;
+            }
+            """;
+
+    @Option(
+            names = "--data",
+            paramLabel = "DIR",
+            scope = ScopeType.INHERIT,
+            description = "Where the bridge keeps its key, and nothing else (default: ${DEFAULT-VALUE}).")
+    private Path data = DataOption.defaultDirectory().resolve("bridge");
+
+    @Option(
+            names = "--listen",
+            paramLabel = "IP:PORT",
+            scope = ScopeType.INHERIT,
+            description = "Where the web server reaches the bridge, by plain HTTP (default: " + DEFAULT_LISTEN + ").")
+    private InetSocketAddress listen = Converters.socketAddress(DEFAULT_LISTEN);
+
+    @Option(
+            names = "--send-from",
+            paramLabel = "IP",
+            description = "The address from which it sends to relays (default: the system's choice).")
+    private @Nullable InetAddress sendFrom;
+
+    @Option(
+            names = "--limit-kbit",
+            paramLabel = "N",
+            converter = Converters.Positive.class,
+            description = "The most that it passes on, for all users and both directions (default: ${DEFAULT-VALUE}).")
+    private int limitKbit = 100_000;
+
+    // Lets a bridge serve a network on one machine. The gain was not measured. Off because its users could then reach
+    // routers on the volunteer's private network. Turn it on only for tests. See journal/decisions/bridges.md.
+    @Option(
+            names = "--testnet",
+            scope = ScopeType.INHERIT,
+            description = "Allow private addresses, and a site without TLS.")
+    private boolean testnet;
+
+    private final Crypto crypto = new SodiumCrypto();
+
+    @Override
+    public Integer call() throws Problem {
+        if (listen.getAddress().isAnyLocalAddress() || Internet.PUBLIC.mayDial(UdpSocket.endpointOf(listen))) {
+            throw new Problem(
+                    "A bridge that listens in public has no site to hide behind.",
+                    "Leave out --listen, or name a private address that only the web server can reach.");
+        }
+        checkSendFrom();
+        Internet internet = testnet ? Internet.TESTNET : Internet.PUBLIC;
+        try (var server = new BridgeServer(listen, sendFrom, secret(), internet, limitKbit)) {
+            LoggerFactory.getLogger("bridge").info("Listening on TCP port {}, for the web server", listen.getPort());
+            server.stopped().join();
+            return 0;
+        } catch (IOException e) {
+            throw Problem.cannot(
+                    "listen on TCP port " + listen.getPort() + " of " + listen.getHostString(),
+                    e,
+                    "Stop whatever uses that port, or choose another with --listen.");
+        } catch (CompletionException e) {
+            LoggerFactory.getLogger("bridge")
+                    .error(
+                            "Internal error; the bridge stops, and must be started again. Please report this",
+                            e.getCause());
+            return 1;
+        }
+    }
+
+    @Command(
+            name = "nginx",
+            description = "Print the block that puts the bridge behind a site, for its `server` in nginx.")
+    void nginx() throws Problem {
+        System.out.print(NGINX.formatted(BridgeCard.pathOf(key(), crypto), Converters.text(listen)));
+    }
+
+    @Command(name = "card", description = "Print the bridge's card. Give it to a few people, and do not publish it.")
+    void card(
+            @Parameters(paramLabel = "SITE", description = "The site that it is behind, such as https://example.org.")
+                    String site,
+            @Option(
+                            names = "--address",
+                            paramLabel = "IP",
+                            description =
+                                    "An address of the site; may be repeated (default: those that DNS gives now).")
+                    @Nullable
+                    List<InetAddress> addresses,
+            @Option(
+                            names = "--transport",
+                            paramLabel = "ARGUMENTS",
+                            defaultValue = "",
+                            description =
+                                    "For a bridge behind a pluggable transport, whose SITE is http://IP:PORT: what clients give it, such as 'cert=...;iat-mode=0'.")
+                    String transport)
+            throws Problem {
+        try {
+            String host = BridgeCard.site(site).getHost();
+            var endpoints = new ArrayList<Endpoint>();
+            for (InetAddress address : addresses != null ? addresses : Arrays.asList(InetAddress.getAllByName(host)))
+                endpoints.add(Endpoint.of(address.getAddress(), 0));
+            BridgeCard card = BridgeCard.of(key(), site, endpoints, transport);
+            if (!card.hasTls() && transport.isEmpty() && !testnet)
+                throw new Malformed("without TLS, anyone on the way could tell that the site is a bridge");
+            System.out.println(card.revealText(crypto));
+        } catch (Malformed e) {
+            throw new Problem("No card was made: " + e.getMessage() + ".", "See `hollowmere bridge card --help`.");
+        } catch (UnknownHostException _) {
+            throw new Problem(
+                    "DNS has no address for that site.", "Check its name, or give its address with --address.");
+        }
+    }
+
+    private void checkSendFrom() throws Problem {
+        try (var _ = new DatagramSocket(new InetSocketAddress(sendFrom, 0))) {
+            // Every user will get such a port.
+        } catch (IOException e) {
+            throw Problem.cannot("open a UDP port", e, "Check that --send-from names an address of this machine.");
+        }
+    }
+
+    private byte[] secret() throws Problem {
+        return new DataDirectory(data).bridgeKey().reveal();
+    }
+
+    private byte[] key() throws Problem {
+        return crypto.agreementPublic(secret());
+    }
+}

@@ -1,0 +1,173 @@
+package org.hollowmere.node.bridge;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.flow.FairTokenBucket;
+import org.hollowmere.core.link.NoiseChannel;
+import org.hollowmere.core.link.PacketSink;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.jspecify.annotations.Nullable;
+
+/** A bridge's sessions, and who may have one. It stores nothing. */
+final class Bridge {
+    static final int MAX_SESSIONS = 256;
+
+    /** Enough for an office behind one NAT. */
+    static final int SESSIONS_PER_ADDRESS = 16;
+
+    /** For a client to show, by its first record, that its hello was no replay. */
+    private static final int CONFIRM_MILLIS = 10_000;
+
+    private static final int HELLOS_PER_SECOND = 500;
+
+    /** Linux gives the ports above these to outgoing connections. */
+    private static final int FIRST_PORT = 10_000;
+
+    private static final int PORTS = 32_768 - FIRST_PORT;
+
+    record Parts(Timers timers, Crypto crypto, RandomGenerator random, Internet internet, UdpPort.Opener ports) {}
+
+    private final Parts parts;
+    private final byte[] secret;
+    private final FairTokenBucket hellos;
+    private final FairTokenBucket packets;
+
+    /** By name, oldest first. */
+    private final Map<String, Session> sessions = new LinkedHashMap<>();
+
+    /** {@code limitKbit} is for all that it passes on, in both directions. Each packet counts as a full one. */
+    Bridge(Parts parts, byte[] secret, int limitKbit) {
+        this.parts = parts;
+        this.secret = secret;
+        hellos = new FairTokenBucket(parts.timers, HELLOS_PER_SECOND, HELLOS_PER_SECOND);
+        double perSecond = limitKbit * 1000.0 / 8 / PacketSink.MAX_PACKET;
+        packets = new FairTokenBucket(parts.timers, perSecond, Math.max(perSecond / 2, 64));
+    }
+
+    /**
+     * Decides on a request to upgrade. If it is granted, the function is to be given the WebSocket.
+     *
+     * @param client the address that the site saw, if it says
+     */
+    Optional<Function<Connection, Connection.Listener>> admit(byte[] handshake, @Nullable Endpoint client) {
+        long asker = client == null ? 0 : originOf(client);
+        if (!hellos.take(asker)) return Optional.empty();
+        try {
+            NoiseChannel.Answer answer = NoiseChannel.answer(parts.crypto, parts.random, secret, handshake);
+            Hello hello = Hello.read(answer.payload());
+            long origin = client == null ? hello.standInForAddress() : asker;
+            if (!sessions.containsKey(hello.sessionName()) && !hasRoomFor(origin)) return Optional.empty();
+            return Optional.of(connection -> new Visit(connection, answer, hello, origin));
+        } catch (Malformed _) {
+            return Optional.empty();
+        }
+    }
+
+    long connectedSessions() {
+        return sessions.values().stream().filter(Session::isConnected).count();
+    }
+
+    void close() {
+        List.copyOf(sessions.values()).forEach(Session::end);
+    }
+
+    /** A session that only lingers gives way. */
+    private boolean hasRoomFor(long origin) {
+        long fromThere = sessions.values().stream()
+                .filter(session -> session.isConnected() && session.origin() == origin)
+                .count();
+        return fromThere < SESSIONS_PER_ADDRESS && connectedSessions() < MAX_SESSIONS;
+    }
+
+    private Session sessionOf(Hello hello, long origin) throws IOException {
+        Session known = sessions.get(hello.sessionName());
+        if (known != null && known.isConnected()) return known;
+        if (!hasRoomFor(origin)) throw new IOException("the bridge is full");
+        if (known != null) return known;
+        // A server that has restarted finds its relays still sending to its port.
+        Session session = sessions.values().stream()
+                .filter(earlier -> earlier.yieldsTo(hello.claim()))
+                .findFirst()
+                .orElse(null);
+        if (session == null) session = open(hello.claim(), origin);
+        sessions.values().remove(session);
+        sessions.put(hello.sessionName(), session);
+        return session;
+    }
+
+    private Session open(byte[] claim, long origin) throws IOException {
+        if (sessions.size() == MAX_SESSIONS) {
+            sessions.values().stream()
+                    .filter(other -> !other.isConnected())
+                    .findFirst()
+                    .ifPresent(Session::end);
+        }
+        // The same after the bridge's own restart, so that links go on, and peer backups are offered to the right port.
+        int port = FIRST_PORT
+                + Bytes.u16(parts.crypto.hmac(secret, Bytes.ascii("hollowmere bridge port"), claim), 0) % PORTS;
+        return new Session(parts, claim, port, origin, () -> packets.take(origin), sessions.values()::remove);
+    }
+
+    /** Whoever has an IPv6 address may have all of its site. */
+    private static long originOf(Endpoint client) {
+        return client.isIpv4() ? client.low() : Internet.PUBLIC.site(client);
+    }
+
+    /** One connection, which joins its session with its first record. */
+    private final class Visit implements Connection.Listener, Lane.Listener {
+        private final Hello hello;
+        private final long origin;
+        private final Lane lane;
+        private final Timer unconfirmed;
+        private @Nullable Session session;
+
+        Visit(Connection connection, NoiseChannel.Answer answer, Hello hello, long origin) {
+            this.hello = hello;
+            this.origin = origin;
+            lane = new Lane(parts.timers, parts.random, connection, answer.channel(), this);
+            unconfirmed = parts.timers.after(CONFIRM_MILLIS, lane::close);
+            connection.send(answer.response());
+        }
+
+        @Override
+        public void onMessage(byte[] message) throws Malformed {
+            lane.onMessage(message);
+            if (session != null) return;
+            unconfirmed.cancel();
+            try {
+                session = sessionOf(hello, origin);
+                session.add(lane);
+            } catch (IOException _) {
+                lane.close();
+            }
+        }
+
+        @Override
+        public void onClosed(String why) {
+            unconfirmed.cancel();
+            if (session == null) lane.close();
+            else session.remove(lane);
+        }
+
+        @Override
+        public void onAcked(int bytes, long roundTripMillis) {
+            if (session != null) session.onAcked(bytes, roundTripMillis);
+        }
+
+        @Override
+        public void onParcel(Parcel parcel) {
+            if (session != null) session.onParcel(parcel);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package org.hollowmere.node.bridge;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.wire.Endpoint;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.node.problem.Problem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bridges through which a client reaches the network: a card on each line, and perhaps one line {@code proxy URL}.
+ * Blank lines, and those that start with #, are skipped.
+ */
+public final class Bridges {
+    public static final Bridges NONE = new Bridges(List.of(), List.of(), null);
+
+    public static final String HOW_TO_GET_ONE =
+            "Ask someone who runs a bridge for its card, a line that starts with " + BridgeCard.PREFIX;
+
+    private static final String PROXY = "proxy";
+    private static final int MAX_CARDS = 16;
+    private static final int MAX_BYTES = 64 << 10;
+
+    /** NAT64's well-known prefix, 64:ff9b::/96 (RFC 6052). */
+    private static final long NAT64 = 0x0064ff9bL << 32;
+
+    private final List<String> lines;
+    private final List<BridgeCard> cards;
+    private final @Nullable Proxy proxy;
+
+    private Bridges(List<String> lines, List<BridgeCard> cards, @Nullable Proxy proxy) {
+        this.lines = List.copyOf(lines);
+        this.cards = List.copyOf(cards);
+        this.proxy = proxy;
+    }
+
+    /** It must name a bridge, or whoever gave it would send UDP in the belief that they do not. */
+    public static Bridges read(Path file) throws Problem {
+        try (InputStream in = Files.newInputStream(file)) {
+            return parse(new String(in.readNBytes(MAX_BYTES + 1), StandardCharsets.UTF_8), "the bridge file " + file);
+        } catch (IOException e) {
+            throw Problem.cannot("read the bridge file " + file, e, HOW_TO_GET_ONE + ", and save it in a file.");
+        }
+    }
+
+    /** {@code source} names the text in messages, as in "the bridge file x". */
+    public static Bridges parse(String text, String source) throws Problem {
+        if (text.length() > MAX_BYTES)
+            throw new Problem("There is too much text in " + source + ".", HOW_TO_GET_ONE + ".");
+        Crypto crypto = new SodiumCrypto();
+        var lines = new ArrayList<String>();
+        var cards = new ArrayList<BridgeCard>();
+        Proxy proxy = null;
+        int number = 0;
+        for (String typed : text.lines().toList()) {
+            String line = typed.strip();
+            number++;
+            if (line.isEmpty() || line.startsWith("#") || lines.contains(line)) continue;
+            try {
+                if (!isProxyLine(line)) cards.add(BridgeCard.parse(line.toLowerCase(Locale.ROOT), crypto));
+                else if (proxy == null)
+                    proxy = Proxy.parse(line.substring(PROXY.length()).strip());
+                else throw new Malformed("there can be only one proxy");
+                if (cards.size() > MAX_CARDS) throw new Malformed("there can be at most " + MAX_CARDS + " bridges");
+            } catch (Malformed e) {
+                throw new Problem(
+                        "Line " + number + " of " + source + " cannot be used: " + e.getMessage() + ".",
+                        "Copy it again, or remove it.");
+            }
+            lines.add(line);
+        }
+        if (cards.isEmpty()) throw new Problem("There is no bridge's card in " + source + ".", HOW_TO_GET_ONE + ".");
+        if ((proxy == null || !proxy.socks()) && cards.stream().anyMatch(Bridges::needsTransport)) {
+            throw new Problem(
+                    "A bridge in " + source + " can be reached only through a pluggable transport, such as obfs4proxy.",
+                    "Start that, and add a line with its port: proxy socks5://127.0.0.1:PORT");
+        }
+        return new Bridges(lines, cards, proxy);
+    }
+
+    /** Whether it could be one of {@link #revealLines}. */
+    public static boolean isLine(String line) {
+        return isProxyLine(line) || line.toLowerCase(Locale.ROOT).startsWith(BridgeCard.PREFIX);
+    }
+
+    public boolean isEmpty() {
+        return cards.isEmpty();
+    }
+
+    /** What {@link #parse} makes these bridges of again. They may have a proxy's password. */
+    public List<String> revealLines() {
+        return lines;
+    }
+
+    /** With port 0. */
+    List<Endpoint> addresses() {
+        return cards.stream()
+                .flatMap(card -> card.addresses().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Every bridge's first route comes before any second one, since a dead bridge is dead by all of them. */
+    List<Route> routes() {
+        List<List<Route>> byCard = cards.stream().map(this::routesTo).toList();
+        int most = byCard.stream().mapToInt(List::size).max().orElse(0);
+        return IntStream.range(0, most)
+                .boxed()
+                .flatMap(turn -> byCard.stream()
+                        .flatMap(routes -> routes.stream().skip(turn).limit(1)))
+                .toList();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Bridges bridges && lines.equals(bridges.lines);
+    }
+
+    @Override
+    public int hashCode() {
+        return lines.hashCode();
+    }
+
+    private List<Route> routesTo(BridgeCard card) {
+        var targets = new ArrayList<InetSocketAddress>();
+        // Many proxies refuse a bare address.
+        if (proxy != null && card.hasName() && !needsTransport(card))
+            targets.add(InetSocketAddress.createUnresolved(card.site().getHost(), card.port()));
+        card.addresses().forEach(address -> targets.add(socketAddress(address, card.port())));
+        // A machine with only IPv6 would learn this address from DNS64.
+        if (proxy == null && card.addresses().stream().allMatch(Endpoint::isIpv4)) {
+            card.addresses().stream()
+                    .filter(address -> Internet.PUBLIC.mayDial(new Endpoint(0, address.low(), card.port())))
+                    .map(address -> new Endpoint(NAT64, address.low() & 0xffffffffL, 0))
+                    .forEach(address -> targets.add(socketAddress(address, card.port())));
+        }
+        return targets.stream().map(target -> new Route(card, target, proxy)).toList();
+    }
+
+    private static InetSocketAddress socketAddress(Endpoint address, int port) {
+        try {
+            return new InetSocketAddress(InetAddress.getByAddress(address.revealAddress()), port);
+        } catch (UnknownHostException e) {
+            throw new AssertionError("an endpoint's address has 4 or 16 bytes", e);
+        }
+    }
+
+    private static boolean needsTransport(BridgeCard card) {
+        return !card.transportArguments().isEmpty();
+    }
+
+    private static boolean isProxyLine(String line) {
+        return line.regionMatches(true, 0, PROXY, 0, PROXY.length());
+    }
+}

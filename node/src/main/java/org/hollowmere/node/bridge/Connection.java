@@ -1,0 +1,21 @@
+package org.hollowmere.node.bridge;
+
+import org.hollowmere.core.wire.Malformed;
+
+/** One WebSocket, which carries whole messages in order. */
+interface Connection {
+    interface Listener {
+        /** If this throws, the connection is closed. */
+        void onMessage(byte[] message) throws Malformed;
+
+        /** Called once, unless the connection was closed at this end. {@code why} completes a sentence. */
+        void onClosed(String why);
+    }
+
+    void send(byte[] message);
+
+    /** False while the other end has left too much unread. */
+    boolean isWritable();
+
+    void close();
+}

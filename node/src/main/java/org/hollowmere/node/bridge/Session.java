@@ -1,0 +1,140 @@
+package org.hollowmere.node.bridge;
+
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.hollowmere.core.flow.TokenBucket;
+import org.hollowmere.core.time.Timer;
+import org.hollowmere.core.time.Timers;
+import org.hollowmere.core.wire.Endpoint;
+
+/** One client at a bridge: its connections, its UDP port and its quota. */
+final class Session implements Lane.Listener {
+    /** Each way. With full packets that is 25 Mbit/s. */
+    static final int PACKETS_PER_SECOND = 2_500;
+
+    /** Those in use, and as many that the client has given up and the bridge has not seen closed. */
+    private static final int MAX_LANES = 2 * BridgeClient.LANES;
+
+    /** A client sends something on each connection at least every 20 s. */
+    private static final int SILENT_MILLIS = 45_000;
+
+    /** A client that has guards acknowledges their keepalives more often than this. */
+    private static final int ALIVE_MILLIS = 3_000;
+
+    /** With no connection, it keeps its port and its relays until they have given up its links. */
+    static final int LINGER_MILLIS = 30_000;
+
+    private final Timers timers;
+    private final Lanes lanes = new Lanes();
+    private final UdpPort port;
+    private final RelayFilter filter;
+    private final TokenBucket up;
+    private final TokenBucket down;
+    private final BooleanSupplier bridgeQuota;
+    private final Consumer<Session> onEnded;
+    private final Timer review;
+
+    /** Those that arrived in this turn, which the port's reading bounds. */
+    private final List<Parcel> forClient = new ArrayList<>();
+
+    private final byte[] claim;
+    private final long origin;
+
+    /** {@code bridgeQuota} takes one packet from this client's share of the whole bridge's. */
+    Session(
+            Bridge.Parts parts,
+            byte[] claim,
+            int preferredPort,
+            long origin,
+            BooleanSupplier bridgeQuota,
+            Consumer<Session> onEnded)
+            throws IOException {
+        timers = parts.timers();
+        this.claim = claim;
+        this.origin = origin;
+        this.bridgeQuota = bridgeQuota;
+        this.onEnded = onEnded;
+        up = new TokenBucket(timers, PACKETS_PER_SECOND, PACKETS_PER_SECOND / 2.0);
+        down = new TokenBucket(timers, PACKETS_PER_SECOND, PACKETS_PER_SECOND / 2.0);
+        port = parts.ports().open(preferredPort, this::onPacket);
+        filter = new RelayFilter(timers, parts.crypto(), parts.random(), parts.internet(), port, this::toClient);
+        review = timers.after(LINGER_MILLIS, this::review);
+    }
+
+    /** Stands for the address that it came from. */
+    long origin() {
+        return origin;
+    }
+
+    boolean isConnected() {
+        return !lanes.all().isEmpty();
+    }
+
+    /**
+     * Whether a new run with this claim may take over. It may not while the old run is heard from, since machines that
+     * were copied from one image can have one claim. If it may, the old run's connections are closed.
+     */
+    boolean yieldsTo(byte[] other) {
+        if (!MessageDigest.isEqual(claim, other)
+                || lanes.all().stream().anyMatch(lane -> lane.silentMillis() < ALIVE_MILLIS)) return false;
+        lanes.all().forEach(lanes::remove);
+        return true;
+    }
+
+    void add(Lane lane) {
+        if (lanes.all().size() == MAX_LANES) lanes.remove(lanes.all().getFirst());
+        lanes.add(lane);
+    }
+
+    void remove(Lane lane) {
+        lanes.remove(lane);
+        if (!isConnected()) review.after(LINGER_MILLIS);
+    }
+
+    void end() {
+        lanes.all().forEach(lanes::remove);
+        review.cancel();
+        port.close();
+        onEnded.accept(this);
+    }
+
+    @Override
+    public void onAcked(int bytes, long roundTripMillis) {
+        lanes.onRoundTrip(roundTripMillis);
+    }
+
+    @Override
+    public void onParcel(Parcel parcel) {
+        if (up.take() && bridgeQuota.getAsBoolean()) filter.fromClient(parcel);
+    }
+
+    private void onPacket(Endpoint from, byte[] packet) {
+        filter.fromNetwork(from, packet);
+    }
+
+    private void toClient(Parcel parcel) {
+        if (!isConnected() || !down.take() || !bridgeQuota.getAsBoolean()) return;
+        if (forClient.isEmpty()) timers.defer(this::flush);
+        forClient.add(parcel);
+    }
+
+    private void flush() {
+        lanes.send(forClient);
+        forClient.clear();
+    }
+
+    private void review() {
+        if (!isConnected()) {
+            end();
+            return;
+        }
+        review.after(LINGER_MILLIS / 2);
+        for (Lane lane : lanes.all()) {
+            if (lane.silentMillis() >= SILENT_MILLIS) remove(lane);
+        }
+    }
+}
