@@ -71,9 +71,11 @@ public final class ErrorHints {
         if (status.links() == 0 && awaited != Awaited.ROUTE && awaited != Awaited.BRIDGE) awaited = Awaited.PEERS;
         return switch (awaited) {
             case PEERS ->
-                "No router from the bootstrap file or the saved peers has answered yet; still trying. If this lasts, UDP"
-                        + " seems to be blocked here: get a bridge's card, and name its file with --bridge. Or those routers are gone, and"
-                        + " you need newer contact cards.";
+                "No router from the bootstrap file or the saved peers has answered yet; still trying. Check that they are"
+                        + " running and that UDP is not blocked, or get newer contact cards."
+                        + (status.listed()
+                                ? ""
+                                : " If they are running, UDP seems to be blocked here: get a bridge's card, and name its file with --bridge.");
             case RELAYS, FLOODFILLS -> onSize(status.size()).orElseThrow();
             case SECOND_OPINION ->
                 "Too few routers have answered to check what they say: two in different subnets must agree. Still trying;"
