@@ -118,7 +118,7 @@ public record BridgeCard(byte[] key, URI site, List<Endpoint> addresses, String 
                 && site.getPort() <= 0xffff;
     }
 
-    private static byte[] withChecksum(byte[] body, Crypto crypto) {
+    static byte[] withChecksum(byte[] body, Crypto crypto) {
         byte[] hash = crypto.hash(Bytes.ascii("hollowmere bridge card"), body);
         return new WireWriter().bytes(body).bytes(hash, 0, CHECKSUM).toBytes();
     }

@@ -21,12 +21,18 @@ import org.hollowmere.daemon.sam.SamTarget;
 import org.hollowmere.daemon.socks.SocksTarget;
 import org.hollowmere.newsroom.NewsroomTarget;
 import org.hollowmere.newsroom.journalist.LetterCostTarget;
+import org.hollowmere.node.bridge.BridgeFileTarget;
+import org.hollowmere.node.bridge.BridgeHttpTarget;
+import org.hollowmere.node.bridge.BridgeTarget;
 
 /** Every target. Its corpus is in {@code fuzz/corpus}, under its name. */
 @SuppressWarnings("ImmutableEnumChecker") // A constructor has no state.
 enum Targets {
     ADDRESSES(AddressTarget::new),
     API(ApiTarget::new),
+    BRIDGE(BridgeTarget::new),
+    BRIDGE_FILES(BridgeFileTarget::new),
+    BRIDGE_HTTP(BridgeHttpTarget::new),
     BUILDS(BuildTarget::new),
     BYTE_STREAMS(ByteStreamTarget::new),
     CARDS(RouterInfoTarget::new),
