@@ -8,6 +8,7 @@ import re
 import subprocess
 from asyncio import sleep
 
+from drive.bridges import put_behind_bridges
 from drive.faults.hostile import corrupt
 from drive.messages import receiver, sender
 from drive.nemeses import torment
@@ -66,6 +67,8 @@ async def experiment():
             r.options += ["--relay", "--public-location"]
         elif r in run.ends[:3]:  # With a site and two SAM sessions they have five addresses.
             r.options += ["--max-addresses", "0"]
+    if args.bridged:
+        put_behind_bridges(unlisted[: args.bridged])
     if args.hostile:
         corrupt()
     if args.midnight:

@@ -3,6 +3,7 @@
 import itertools
 from asyncio import sleep
 
+from drive.bridges import kill_all_bridges, kill_bridge, pause_bridge, reset_connections
 from drive.faults.applications import app_crash, crowd, hog, slow_reader, slow_visitor, starve, surge
 from drive.faults.disks import damage, full_disk, io_error, keys_and_clocks, kill_in_write, quota, slow_disk
 from drive.faults.hostile import betray, hot_key, misdirect
@@ -132,6 +133,10 @@ NEMESES = {
         betray,
         misdirect,
         hot_key,
+        kill_bridge,
+        pause_bridge,
+        kill_all_bridges,
+        reset_connections,
     )
 }
 

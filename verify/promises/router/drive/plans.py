@@ -15,6 +15,8 @@ PLANS = {
     "half": "--nemesis half,kill-relays,no-floodfill --load 0.6 --seconds 120 --delay 50",
     "nat": "--nemesis kill-ends,wipe,rebind,rollback,half --nat --routers 18 --load 0.6 --seconds 1 --delay 20",
     "dead-bootstrap": "--nemesis dead-bootstrap --routers 16 --load 0.6 --warm 40 --seconds 1",
+    "bridges": "--nemesis kill-bridge,kill-bridge,pause-bridge,kill-bridge,kill-all-bridges+reset-connections --routers 16 --unlisted 3 --bridged 3 --load 0.6 --warm 30 --seconds 100 --delay 20",
+    "bridged-restarts": "--nemesis kill-ends,wipe,kill-bridge,dead-bootstrap --routers 18 --ends 4 --unlisted 4 --bridged 4 --load 0.6 --warm 40 --seconds 1 --delay 20",
     "clocks": "--nemesis clock-step+crash-loop,move,rollback --midnight 75 --delay 20 --echo 2 --load 0.6 --seconds 90",
     "full-disk": "--nemesis full-disk,term,app-crash,term --visitors 5 --load 0.6 --seconds 1",
     "mail": "--nemesis kill-in-write,kill-in-write,io-error+slow-disk --seconds 100 --load 2",
