@@ -30,9 +30,9 @@ class BridgeIT {
                 access_log access.log;
                 client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
                 server {
-                    listen 127.0.0.1:%d ssl; ssl_certificate cert.pem; ssl_certificate_key key.pem;
+                    listen 127.0.0.1:PORT ssl; ssl_certificate cert.pem; ssl_certificate_key key.pem;
                     location / { return 404 "This site has no such page"; }
-                    %s
+                    BLOCK
                 }
             }
             """;
@@ -83,7 +83,9 @@ class BridgeIT {
         String listen = "127.0.0.1:" + FreePorts.next();
         String block = hollowmere("bridge", "nginx", "--data", site, "--listen", listen)
                 .succeeded();
-        Files.writeString(site.resolve("nginx.conf"), NGINX.formatted(https, block));
+        Files.writeString(
+                site.resolve("nginx.conf"),
+                NGINX.replace("PORT", Integer.toString(https)).replace("BLOCK", block));
         Run.tool(
                 "openssl",
                 "req",

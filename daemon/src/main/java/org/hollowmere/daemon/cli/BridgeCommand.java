@@ -39,8 +39,8 @@ final class BridgeCommand implements Callable<Integer> {
 
     /** All that the bridge refuses, and all that fails, goes on to a path that the site lacks, and gets the site's answer. */
     private static final String NGINX = """
-            location = %1$s {
-                proxy_pass http://%2$s;
+            location = SECRET_PATH {
+                proxy_pass http://BRIDGE_ADDRESS;
                 proxy_http_version 1.1;
                 proxy_set_header Upgrade $http_upgrade;
                 proxy_set_header Connection upgrade;
@@ -54,7 +54,7 @@ final class BridgeCommand implements Callable<Integer> {
                 error_log /dev/null emerg;
             }
             location @no_such_page {
-                rewrite ^ %1$s- last;
+                rewrite ^ SECRET_PATH- last;
             }
             """;
 
@@ -126,7 +126,8 @@ final class BridgeCommand implements Callable<Integer> {
             name = "nginx",
             description = "Print the block that puts the bridge behind a site, for its `server` in nginx.")
     void nginx() throws Problem {
-        System.out.print(NGINX.formatted(BridgeCard.pathOf(key(), crypto), Converters.text(listen)));
+        System.out.print(NGINX.replace("SECRET_PATH", BridgeCard.pathOf(key(), crypto))
+                .replace("BRIDGE_ADDRESS", Converters.text(listen)));
     }
 
     @Command(name = "card", description = "Print the bridge's card. Give it to a few people, and do not publish it.")

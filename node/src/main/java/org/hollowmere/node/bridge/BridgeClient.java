@@ -153,7 +153,7 @@ final class BridgeClient implements Lane.Listener {
     @Override
     public void onAcked(int bytes, long roundTripMillis) {
         lanes.onRoundTrip(roundTripMillis);
-        window.onAcked(bytes, roundTripMillis);
+        window.onAcked(bytes, roundTripMillis, bytesInFlight());
         pauseMillis = MIN_PAUSE_MILLIS;
     }
 

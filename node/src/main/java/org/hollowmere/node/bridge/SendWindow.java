@@ -26,6 +26,7 @@ final class SendWindow {
     private long sampleStartedAt;
     private long sampleBytes;
     private boolean wasFull;
+    private boolean ranLow;
     private long periodEndsAt = Long.MIN_VALUE;
     private long least;
     private long leastBefore;
@@ -50,7 +51,8 @@ final class SendWindow {
         wasFull |= bytesInFlight + bytes >= bytes();
     }
 
-    void onAcked(int bytes, long roundTripMillis) {
+    void onAcked(int bytes, long roundTripMillis, int bytesInFlight) {
+        ranLow |= bytesInFlight < bytes() / 4;
         long now = timers.now();
         if (now >= periodEndsAt) {
             leastBefore = periodEndsAt == Long.MIN_VALUE ? roundTripMillis : least;
@@ -61,9 +63,9 @@ final class SendWindow {
         sampleBytes += bytes;
         if (now - sampleStartedAt < sampleMillis()) return;
         double measured = 8.0 * sampleBytes / (now - sampleStartedAt);
-        // A window that was not filled says nothing against a higher rate.
+        // A window that was not kept filled says nothing against a higher rate.
         if (measured > kbit) kbit = measured;
-        else if (wasFull) kbit = Math.max(MIN_KBIT, (kbit + measured) / 2);
+        else if (wasFull && !ranLow) kbit = Math.max(MIN_KBIT, (kbit + measured) / 2);
         startSample();
     }
 
@@ -79,5 +81,6 @@ final class SendWindow {
         sampleStartedAt = timers.now();
         sampleBytes = 0;
         wasFull = false;
+        ranLow = false;
     }
 }

@@ -126,6 +126,22 @@ class BridgeClientTest {
         assertThat(user.client.room()).isPositive();
     }
 
+    /** Each burst once counted as a full line that had carried little, until messages of 20 KB timed out. */
+    @Test
+    void shortBurstsDoNotLowerTheRate() throws Malformed {
+        user.reach(relay);
+        int before = user.client.kbit();
+        var full = new Parcel(relay.endpoint(), null, new byte[1_200]);
+        for (int burst = 0; burst < 50; burst++) {
+            user.client.send(Collections.nCopies(user.client.room() / 1_200 + 1, full));
+            network.run(150);
+            user.reach(relay);
+            network.run(150);
+        }
+
+        assertThat(user.client.kbit()).isGreaterThanOrEqualTo(before);
+    }
+
     @Test
     void keysAreReplacedWithoutLosingARecord() throws Malformed {
         user.client.close();
