@@ -6,8 +6,10 @@ import java.security.SecureRandom;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.stream.Refused;
+import org.hollowmere.daemon.bytes.AllowedUsers;
 import org.hollowmere.daemon.bytes.ByteDestinations;
 import org.hollowmere.daemon.bytes.LocalPorts;
+import org.hollowmere.daemon.bytes.LocalUsers;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.sam.SamBridge;
 import org.hollowmere.daemon.serve.Service;
@@ -34,7 +36,9 @@ final class Apps {
             LocalMemory memory,
             Crypto crypto)
             throws Problem {
-        var ports = new LocalPorts(loop, memory);
+        boolean listens = settings.socksPort() != null || settings.samPort() != null;
+        var ports =
+                new LocalPorts(loop, memory, listens ? AllowedUsers.of(settings.allowedUsers(), loop) : LocalUsers.ALL);
         var hosts = new ByteDestinations(
                 loop.destinations(), loop, new SecureRandom(), LocalPorts.MAX_SOCKETS, memory, maxAddresses);
         var sites = new Sites(hosts, ports);

@@ -205,7 +205,8 @@ public final class Daemon implements AutoCloseable {
         try {
             RouterConfig config = config(settings, role, transport.endpoint(), internet)
                     .withMaxGuards(settings.maxGuards())
-                    .withMaxAddresses(role.maxAddresses());
+                    .withMaxAddresses(role.maxAddresses())
+                    .withMaxTunnelsPerAddress(role.maxTunnelsPerAddress(settings));
             return new RouterLoop(
                     transport,
                     harness,
@@ -227,7 +228,7 @@ public final class Daemon implements AutoCloseable {
         int upKbit = settings.upKbit();
         // No way of opening a destination gets past a limit of no tunnels.
         int maxTunnels = role.mayHaveDestinations() ? settings.maxTunnels() : 0;
-        if (settings.client()) return RouterConfig.client(endpoint, internet, upKbit, maxTunnels);
+        if (role.personal()) return RouterConfig.client(endpoint, internet, upKbit, maxTunnels);
         if (!role.listed()) return RouterConfig.hiddenServer(endpoint, internet, upKbit, maxTunnels);
         return new RouterConfig(endpoint, internet, settings.floodfill(), upKbit, maxTunnels);
     }

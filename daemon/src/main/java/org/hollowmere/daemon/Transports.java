@@ -23,14 +23,14 @@ final class Transports {
         if (bridgeFile != null) {
             assert !role.listed();
             Bridges bridges = Bridges.read(bridgeFile);
-            return settings.client()
+            return role.personal()
                     ? BridgeTransport.open(bridges, knowsIpv6)
                     : BridgeTransport.open(bridges, knowsIpv6, SecretPort.secret(settings.data(), crypto));
         }
         InetAddress address = settings.listen().getAddress();
         int port = settings.listen().getPort();
         if (!role.listed() && address.isAnyLocalAddress() && port == Settings.DEFAULT_PORT)
-            port = SecretPort.of(settings.data(), crypto);
+            port = role.personal() ? 0 : SecretPort.of(settings.data(), crypto);
         try {
             return role.listed() || !address.equals(InetAddress.ofLiteral("0.0.0.0"))
                     ? UdpSocket.bind(new InetSocketAddress(address, port))

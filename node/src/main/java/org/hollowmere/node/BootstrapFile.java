@@ -9,6 +9,7 @@ import java.util.List;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.netdb.record.RouterInfo;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.node.problem.Problem;
 
 /** Contact cards, one to a line. Blank lines, and those that start with #, are skipped. */
@@ -39,9 +40,9 @@ public final class BootstrapFile {
         }
         var cards = new ArrayList<RouterInfo>();
         for (int i = 0; i < lines.size(); i++) {
-            String line = lines.get(i).strip();
+            String line = Pasted.printable(lines.get(i));
             try {
-                if (!line.isEmpty() && !line.startsWith("#")) cards.add(RouterInfo.parse(line, crypto));
+                if (!line.isEmpty() && !line.startsWith("#")) cards.add(RouterInfo.parse(Pasted.token(line), crypto));
             } catch (Malformed e) {
                 throw new Problem(
                         "Line " + (i + 1) + " of the bootstrap file " + file + " is not a contact card: "

@@ -67,6 +67,11 @@ public final class Destinations implements Opener {
         }
     }
 
+    @Override
+    public boolean isAtAddressLimit() {
+        return maxAddresses != RouterConfig.SHARED_MEMORY && places.size() >= maxAddresses;
+    }
+
     /** As in {@link RouterConfig}. */
     public void limitAddresses(int count) {
         maxAddresses = count;
@@ -75,7 +80,7 @@ public final class Destinations implements Opener {
     /** Keeps one of the limited places for an address until it is opened or {@linkplain #release released}. */
     public void reserve(Seed keys) throws Refused {
         if (maxAddresses == RouterConfig.SHARED_MEMORY || places.contains(keys)) return;
-        if (places.size() >= maxAddresses) throw new Refused(Reason.NO_CAPACITY);
+        if (isAtAddressLimit()) throw new Refused(Reason.NO_CAPACITY);
         places.add(keys);
     }
 

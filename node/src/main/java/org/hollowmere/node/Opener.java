@@ -11,5 +11,10 @@ public interface Opener {
 
     boolean isOpen(Seed keys);
 
+    /** Whether it is the limit on addresses, and not that on tunnels, that would refuse another published one. */
+    default boolean isAtAddressLimit() {
+        return false;
+    }
+
     Destination open(Seed keys, boolean publish, Destination.Listener owner) throws Refused;
 }

@@ -54,7 +54,7 @@ final class HostedDestinations {
                 on.netDb().floodfills(),
                 on.cardsToAvoid(),
                 on.netDb()::relaySampleFor,
-                this::tunnelHeadroom,
+                publish ? () -> tunnelHeadroomOf(address) : this::tunnelHeadroom,
                 lastVersions,
                 closed -> {
                     destinations.remove(closed.address());
@@ -89,6 +89,12 @@ final class HostedDestinations {
                 .toList();
         boolean spares = pools.size() == 1 && tunnelHeadroom() >= 2 * SPARES_WHEN_ALONE;
         pools.forEach(pool -> pool.keepSpares(spares ? SPARES_WHEN_ALONE : 0));
+    }
+
+    private long tunnelHeadroomOf(Address published) {
+        HostedDestination destination = destinations.get(published);
+        int claimed = destination == null ? TunnelPool.MIN_TUNNELS : destination.claimedTunnels();
+        return Math.min(tunnelHeadroom(), setup.config().maxTunnelsPerAddress() - claimed);
     }
 
     private long tunnelHeadroom() {

@@ -4,6 +4,7 @@ import org.hollowmere.core.link.Links;
 import org.hollowmere.core.netdb.record.FloodfillPolicy;
 import org.hollowmere.core.router.RouterProfile.Listed;
 import org.hollowmere.core.router.RouterProfile.Unlisted;
+import org.hollowmere.core.tunnel.client.TunnelPool;
 import org.hollowmere.core.tunnel.path.GuardSet;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
@@ -17,6 +18,7 @@ import org.hollowmere.core.wire.Internet;
  * @param maxGuards how many guards its destinations may use under load; whoever floods one can bring them all into use
  * @param maxAddresses how many destinations an unlisted router may publish, each with memory of its own; or {@link
  *     #SHARED_MEMORY}
+ * @param maxTunnelsPerAddress how many of {@code maxTunnels} one published destination may have, however busy it is
  */
 public record RouterConfig(
         Endpoint endpoint,
@@ -25,18 +27,20 @@ public record RouterConfig(
         int upKbit,
         int maxTunnels,
         int maxGuards,
-        int maxAddresses) {
+        int maxAddresses,
+        int maxTunnelsPerAddress) {
     public static final int NO_LIMIT = Links.NO_LIMIT;
     /** Any number may be published, and whoever fills two of them can tell which others are on this router. */
     public static final int SHARED_MEMORY = 0;
 
     public static final int DEFAULT_MAX_ADDRESSES = 3;
     public static final int DEFAULT_MAX_TUNNELS = 256;
+    public static final int TUNNELS_OF_HIDDEN_ADDRESS = TunnelPool.MIN_TUNNELS;
     public static final int DEFAULT_MAX_GUARDS = GuardSet.IN_USE;
     public static final int MOST_GUARDS = GuardSet.MAX_IN_USE;
 
     public RouterConfig(Endpoint endpoint, Internet internet, RouterProfile profile, int upKbit, int maxTunnels) {
-        this(endpoint, internet, profile, upKbit, maxTunnels, DEFAULT_MAX_GUARDS, SHARED_MEMORY);
+        this(endpoint, internet, profile, upKbit, maxTunnels, DEFAULT_MAX_GUARDS, SHARED_MEMORY, maxTunnels);
     }
 
     /** An ordinary router, which relays if it is reachable. */
@@ -60,11 +64,17 @@ public record RouterConfig(
     }
 
     public RouterConfig withMaxGuards(int count) {
-        return new RouterConfig(endpoint, internet, profile, upKbit, maxTunnels, count, maxAddresses);
+        return new RouterConfig(
+                endpoint, internet, profile, upKbit, maxTunnels, count, maxAddresses, maxTunnelsPerAddress);
     }
 
     public RouterConfig withMaxAddresses(int count) {
         assert profile instanceof Unlisted || count == SHARED_MEMORY : "a relay has no memory to spare";
-        return new RouterConfig(endpoint, internet, profile, upKbit, maxTunnels, maxGuards, count);
+        return new RouterConfig(
+                endpoint, internet, profile, upKbit, maxTunnels, maxGuards, count, maxTunnelsPerAddress);
+    }
+
+    public RouterConfig withMaxTunnelsPerAddress(int count) {
+        return new RouterConfig(endpoint, internet, profile, upKbit, maxTunnels, maxGuards, maxAddresses, count);
     }
 }

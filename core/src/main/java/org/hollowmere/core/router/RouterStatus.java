@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param wallClockErrorMillis how far the machine's clock is ahead of the network's
  * @param knownRelays counting one for each subnet, as does {@code knownFloodfills}
  * @param size null until it has heard enough to tell
+ * @param silentMillis since it last heard another router, or 0 if it never has
  * @param uplinkKbit what its line has been seen to carry, or the operator's limit until it is seen to carry less
  * @param counters totals since the start, by their names in the application interface
  */
@@ -29,6 +30,7 @@ public record RouterStatus(
         int knownFloodfills,
         @Nullable NetworkSize size,
         int links,
+        long silentMillis,
         int uplinkKbit,
         int relayedTunnels,
         double reservedShare,

@@ -17,11 +17,14 @@ public final class ErrorHints {
     static final String UNPUBLISHED =
             "The address has tunnels, but floodfills have not confirmed that it can be found. The network may be overloaded; try again.";
 
+    /** Longer than the gap between the keepalives of the quietest link. */
+    private static final long CUT_OFF_AFTER_MILLIS = 20_000;
+
     private ErrorHints() {}
 
     public static List<String> on(RouterStatus status) {
         var advice = new ArrayList<String>();
-        if (!status.ready()) advice.add(whyNotReady(status));
+        if (!status.ready() || isCutOff(status)) advice.add(whyNotReady(status));
         if (isWallClockWrong(status)) {
             long error = status.wallClockErrorMillis();
             advice.add(
@@ -66,7 +69,16 @@ public final class ErrorHints {
         return status.clockSynchronised() && Math.abs(status.wallClockErrorMillis()) > NetworkTime.MAX_ERROR_MILLIS;
     }
 
+    /** What it has concluded since then, about the network's size or its own reachability, means nothing. */
+    public static boolean isCutOff(RouterStatus status) {
+        return status.silentMillis() > CUT_OFF_AFTER_MILLIS;
+    }
+
     public static String whyNotReady(RouterStatus status) {
+        if (isCutOff(status) && status.awaited() != Awaited.BRIDGE) {
+            return "No other router has been heard for %d s. Check this machine's connection, and that UDP is not blocked. The router keeps trying."
+                    .formatted(status.silentMillis() / 1000);
+        }
         Awaited awaited = status.awaited();
         if (status.links() == 0 && awaited != Awaited.ROUTE && awaited != Awaited.BRIDGE) awaited = Awaited.PEERS;
         return switch (awaited) {

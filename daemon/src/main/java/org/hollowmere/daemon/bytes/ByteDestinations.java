@@ -60,6 +60,10 @@ public final class ByteDestinations {
         return router.isOpen(keys);
     }
 
+    public boolean isAtAddressLimit() {
+        return router.isAtAddressLimit();
+    }
+
     public Seed newKeys() {
         return Seed.generate(random);
     }

@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.bytes;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.hollowmere.core.stream.Reason;
 
 /** Forwards an incoming connection to a local TCP service. It is accepted only once the service has answered. */
@@ -9,8 +10,8 @@ public final class Forwarder implements ByteStream.Observer {
 
     private Forwarder() {}
 
-    /** The service reads {@code greeting} before the initiator's bytes. */
-    public static void forward(ByteStream call, InetSocketAddress service, byte[] greeting, LocalPorts ports) {
+    /** The service is at the first of its addresses that answers, and reads {@code greeting} before the initiator's bytes. */
+    public static void forward(ByteStream call, List<InetSocketAddress> service, byte[] greeting, LocalPorts ports) {
         var waiting = new Forwarder();
         call.observe(waiting);
         ports.dial(

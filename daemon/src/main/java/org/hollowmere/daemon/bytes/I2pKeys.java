@@ -53,6 +53,8 @@ public final class I2pKeys {
     public static Seed parsePrivateKey(String text, Crypto crypto) throws Malformed {
         byte[] blob = decode(text, PRIVATE_LENGTH);
         var keys = new Seed(Arrays.copyOfRange(blob, PRIVATE_LENGTH - Id.SIZE, PRIVATE_LENGTH));
+        Arrays.fill(
+                blob, PUBLIC_LENGTH, PUBLIC_LENGTH + UNUSED_PRIVATE_KEY, (byte) 0); // A client may put anything there.
         if (!MessageDigest.isEqual(blob, privateKey(keys, crypto))) throw new Malformed("not a Hollowmere private key");
         return keys;
     }

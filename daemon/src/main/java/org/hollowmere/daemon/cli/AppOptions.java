@@ -3,6 +3,7 @@ package org.hollowmere.daemon.cli;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.hollowmere.daemon.bytes.AllowedUsers;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.serve.Service;
 import org.hollowmere.newsroom.host.Notifier;
@@ -14,8 +15,8 @@ import picocli.CommandLine.TypeConversionException;
 
 /** The router's options for programs that know nothing of Hollowmere, and for a newsroom. */
 final class AppOptions {
-    // Lets curl or a browser visit sites unchanged. The gain was not measured. Off because every user of the machine
-    // can reach a loopback port. Turn it on to visit sites from a machine whose users you trust. See
+    // Lets curl or a browser visit sites unchanged. The gain was not measured. Off because most routers visit nothing,
+    // and it keeps a spare destination's tunnels ready. Turn it on to visit sites. See
     // journal/decisions/apps-byte-streams.md.
     @Option(
             names = "--socks",
@@ -24,8 +25,8 @@ final class AppOptions {
             description = "Run a SOCKS5 proxy on this loopback port, for visiting .hollow sites.")
     private @Nullable Integer socks;
 
-    // Lets I2P applications run unchanged. The gain was not measured. Off because every user of the machine can reach
-    // a loopback port, and publish addresses through it. Turn it on while you run such an application. See
+    // Lets I2P applications run unchanged. The gain was not measured. Off because any program that is let in can
+    // publish addresses through it. Turn it on while you run such an application. See
     // journal/decisions/apps-byte-streams.md and journal/decisions/apps-aliases.md.
     @Option(
             names = "--sam",
@@ -34,6 +35,17 @@ final class AppOptions {
             description =
                     "Run a SAM bridge for I2P applications on this loopback port. Datagrams use UDP port PORT - 1.")
     private @Nullable Integer sam;
+
+    // Lets a router that runs as a service be used from people's own accounts. Off because whoever is let in can visit
+    // and publish through this router, and so be taken for its owner. Turn it on for those accounts. See
+    // journal/bugs/any-user-could-use-the-proxy.md.
+    @Option(
+            names = "--allow-user",
+            paramLabel = "USER",
+            split = ",",
+            description = "Let this user of the machine use --socks and --sam too, or with '" + AllowedUsers.EVERYONE
+                    + "' all of them. May be repeated.")
+    private List<String> allowedUsers = new ArrayList<>();
 
     // Shows the router's health to a browser and to Prometheus. The gain was not measured. Off because every user of
     // the machine can read it, and it loads an HTTP server. Turn it on to watch a relay. See
@@ -97,6 +109,7 @@ final class AppOptions {
         return new AppSettings(
                 socks,
                 sam,
+                List.copyOf(allowedUsers),
                 console,
                 List.copyOf(services),
                 newsroomHost,

@@ -30,11 +30,20 @@ final class ConfigDefaults implements IDefaultValueProvider {
         if (values == null) values = load(file, option.command().commandLine());
         Object value = values.get(keyOf(option));
         if (value == null) return null;
-        // A relative path in the file means the same wherever the command is run from.
-        String text = option.type() == Path.class
-                ? file.resolveSibling(value.toString()).toString()
-                : text(value);
+        String text = option.type() == Path.class ? path(value.toString(), file, option) : text(value);
         return text.replace("$", "$$"); // Or picocli would expand variables in it.
+    }
+
+    /** A relative path in the file means the same wherever the command is run from. */
+    private static String path(String text, Path file, OptionSpec option) {
+        Path path = Converters.path(text);
+        if (path.toString().startsWith("~") || text.startsWith("$")) {
+            throw new ParameterException(
+                    option.command().commandLine(),
+                    "In the configuration file %s, '%s' is a path that only a shell could expand. Write it out, or begin it with ~/ or ./."
+                            .formatted(file, keyOf(option)));
+        }
+        return file.resolveSibling(path).toString();
     }
 
     private static Map<String, Object> load(Path file, CommandLine command) {

@@ -2,9 +2,11 @@ package org.hollowmere.daemon.cli;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -41,9 +43,15 @@ final class Converters {
         }
     }
 
+    /** A shell leaves {@code ~} as it is after {@code =} and in quotes, and nobody means a folder of that name. */
+    static Path path(String text) {
+        boolean inHome = text.equals("~") || text.startsWith("~/");
+        return inHome ? Path.of(DataOption.home(System.getenv()), text.substring(1)) : Path.of(text);
+    }
+
     static Address address(String text) {
         try {
-            return Address.parse(text);
+            return Address.parse(Pasted.token(text));
         } catch (Malformed e) {
             throw new TypeConversionException("that is not an address: " + e.getMessage() + ". Copy it again.");
         }

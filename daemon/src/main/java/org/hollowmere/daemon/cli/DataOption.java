@@ -29,12 +29,16 @@ final class DataOption {
         return new DataDirectory(data);
     }
 
+    static String home(Map<String, String> environment) {
+        return environment.getOrDefault("HOME", System.getProperty("user.home"));
+    }
+
     static Path defaultDirectory() {
         return defaultDirectory(System.getenv());
     }
 
     static Path defaultDirectory(Map<String, String> environment) {
-        String home = environment.getOrDefault("HOME", System.getProperty("user.home"));
+        String home = home(environment);
         if (home.equals(SERVICE_HOME)) return Path.of(home);
         String xdg = environment.get("XDG_DATA_HOME");
         if (xdg != null && xdg.startsWith("/")) return Path.of(xdg, "hollowmere");

@@ -19,15 +19,18 @@ final class Decoding {
                 "Set your terminal to UTF-8, and LC_ALL to a UTF-8 locale that `locale -a` lists.");
     }
 
+    /** Without a byte-order mark. */
     static String utf8(byte[] bytes, String what) throws Problem {
         try {
             return StandardCharsets.UTF_8
                     .newDecoder()
                     .decode(ByteBuffer.wrap(bytes))
-                    .toString();
+                    .toString()
+                    .replaceFirst("^\\uFEFF", "");
         } catch (CharacterCodingException _) {
             throw new Problem(
-                    what + " is not text in UTF-8, so nothing was done.", "Convert it, with iconv for example.");
+                    what + " is not text in UTF-8, so nothing was done.",
+                    "It may be in UTF-16. Convert it, with iconv for example.");
         }
     }
 }

@@ -3,8 +3,6 @@ package org.hollowmere.daemon.cli;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +12,7 @@ import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
 import org.hollowmere.daemon.testnet.TestnetNewsroom;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.PrivateFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -116,8 +115,8 @@ final class DemoCommand implements Callable<Integer> {
         network.down();
         say("All routers have stopped");
         if (keepLogs) return;
-        try (var files = Files.walk(network.directory())) {
-            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) Files.delete(file);
+        try {
+            PrivateFiles.deleteTree(network.directory());
         } catch (IOException e) {
             System.err.println("hollowmere: cannot remove " + network.directory() + ": " + e.getMessage());
         }

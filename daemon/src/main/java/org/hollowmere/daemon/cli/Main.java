@@ -2,6 +2,7 @@ package org.hollowmere.daemon.cli;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.hollowmere.core.crypto.Address;
@@ -42,6 +43,7 @@ public final class Main {
             SendCommand.class,
             ListenCommand.class,
             ServeCommand.class,
+            BrowseCommand.class,
             KeysCommand.class,
             CompletionCommand.class);
 
@@ -78,6 +80,7 @@ public final class Main {
         root.getCommandSpec().usageMessage().footer(LAB_COMMANDS);
         return root.registerConverter(InetSocketAddress.class, Converters::socketAddress)
                 .registerConverter(InetAddress.class, Converters::ipAddress)
+                .registerConverter(Path.class, Converters::path)
                 .registerConverter(Address.class, Converters::address)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a router offers to programs that know nothing of Hollowmere, and to a newsroom. A port that is null stays shut.
  *
+ * @param allowedUsers who may use SOCKS and SAM, besides the router's own user
  * @param newsroomHost the file with the host key, if the router is one of a newsroom's hosts
  * @param newsroomRelay whether such a router relays for others all the same
  */
 public record AppSettings(
         @Nullable Integer socksPort,
         @Nullable Integer samPort,
+        List<String> allowedUsers,
         @Nullable Integer consolePort,
         List<Service> services,
         @Nullable Path newsroomHost,
@@ -24,9 +26,22 @@ public record AppSettings(
         int newsroomNotifyHour) {
     public static final int DEFAULT_NEWSROOM_QUOTA_MIB = 51_200;
     public static final AppSettings NONE = new AppSettings(
-            null, null, null, List.of(), null, false, DEFAULT_NEWSROOM_QUOTA_MIB, null, Notifier.DEFAULT_HOUR);
+            null,
+            null,
+            List.of(),
+            null,
+            List.of(),
+            null,
+            false,
+            DEFAULT_NEWSROOM_QUOTA_MIB,
+            null,
+            Notifier.DEFAULT_HOUR);
 
     boolean needDestinations() {
-        return socksPort != null || samPort != null || !services.isEmpty() || newsroomHost != null;
+        return socksPort != null || publishAddresses();
+    }
+
+    boolean publishAddresses() {
+        return samPort != null || !services.isEmpty() || newsroomHost != null;
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -15,17 +16,35 @@ public final class ConfigFile {
 
     /** The values are strings, numbers, booleans, lists and maps. */
     public static Map<String, Object> read(Path file) throws Problem {
+        String text = "";
         try {
-            return new TomlMapper().readValue(Files.readAllBytes(file), new TypeReference<>() {});
+            text = Files.readString(file).replaceFirst("^\\uFEFF", "");
+            return new TomlMapper().readValue(text, new TypeReference<>() {});
         } catch (JacksonException e) {
-            String where =
-                    e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+            int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
             throw new Problem(
-                    "The configuration file " + file + " is not valid TOML" + where + ": " + e.getOriginalMessage()
-                            + ".",
+                    "The configuration file " + file + " is not valid TOML" + (line > 0 ? " at line " + line : "")
+                            + ": " + e.getOriginalMessage() + "." + nameOddCharacter(text, line),
                     "Each line looks like: up-kbit = 8000, or: listen = \"0.0.0.0:7470\".");
+        } catch (CharacterCodingException _) {
+            throw new Problem(
+                    "The configuration file " + file
+                            + " is not in UTF-8. It may be in UTF-16, which some editors call Unicode.",
+                    "Save it again, and choose the encoding UTF-8.");
         } catch (IOException e) {
             throw Problem.cannot("read the configuration file " + file, e, "Check the path given to --config.");
         }
+    }
+
+    /** Such as a no-break space or a curly quote, which nobody can tell from the right one by looking. */
+    private static String nameOddCharacter(String text, int line) {
+        return text.lines()
+                .skip(Math.max(0, line - 1))
+                .limit(1)
+                .flatMapToInt(String::codePoints)
+                .filter(character -> character != '\t' && (character < ' ' || character > '~'))
+                .mapToObj(odd -> " That line has the character U+%04X, %s.".formatted(odd, Character.getName(odd)))
+                .findFirst()
+                .orElse("");
     }
 }

@@ -16,9 +16,11 @@ import org.hollowmere.node.store.DataDirectory;
  * relay that left the lists would point at the address that came online just then.
  *
  * @param listed whether it is a relay or floodfill, or becomes one as soon as others can reach it
+ * @param personal whether it is a client, because it was told to be or because it only visits sites
+ * @param hidden whether the location of its addresses is a secret
  * @param maxAddresses as in {@link RouterConfig}; addresses whose location is no secret gain nothing by being kept apart
  */
-public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses) {
+public record Role(boolean listed, boolean personal, boolean hidden, boolean mayHaveDestinations, int maxAddresses) {
     public static final String WHY_NO_DESTINATIONS =
             "A relay opens no destinations: anyone can see it restart, and so find an address that is on it.";
     public static final String HOW_TO_HAVE_DESTINATIONS =
@@ -29,10 +31,14 @@ public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses
     public static Role of(Settings settings, DataDirectory directory, long heapBytes) throws Problem {
         boolean known = directory.hasRouterIdentity();
         boolean listed = isListed(settings, known);
-        if (settings.testnet() || settings.publicLocation()) return new Role(listed, true, RouterConfig.SHARED_MEMORY);
-        if (!listed && !known) return new Role(false, true, maxAddresses(settings, heapBytes));
+        if (settings.testnet() || settings.publicLocation())
+            return new Role(listed, settings.client(), false, true, RouterConfig.SHARED_MEMORY);
+        if (!listed && !known) {
+            boolean personal = settings.client() || onlyVisits(settings.apps(), directory);
+            return new Role(false, personal, true, true, maxAddresses(settings, heapBytes));
+        }
         if (listed && !settings.apps().needDestinations() && !hasAddresses(directory))
-            return new Role(true, false, RouterConfig.SHARED_MEMORY);
+            return new Role(true, false, false, false, RouterConfig.SHARED_MEMORY);
         if (!known)
             throw new Problem(
                     WHY_NO_DESTINATIONS,
@@ -49,6 +55,19 @@ public record Role(boolean listed, boolean mayHaveDestinations, int maxAddresses
     public static boolean hasAddresses(DataDirectory directory) throws Problem {
         return !directory.destinationNames().isEmpty()
                 || Files.exists(directory.root().resolve("newsroom/host.db"));
+    }
+
+    /**
+     * Whoever floods an address makes it build tunnels, and each middle hop that it draws learns a guard. An operator who has
+     * raised the number of guards has chosen speed. See journal/bugs/flood-draws-middle-hops.md.
+     */
+    public int maxTunnelsPerAddress(Settings settings) {
+        boolean limited = hidden && settings.maxGuards() == RouterConfig.DEFAULT_MAX_GUARDS;
+        return limited ? RouterConfig.TUNNELS_OF_HIDDEN_ADDRESS : settings.maxTunnels();
+    }
+
+    private static boolean onlyVisits(AppSettings apps, DataDirectory directory) throws Problem {
+        return apps.socksPort() != null && !apps.publishAddresses() && !hasAddresses(directory);
     }
 
     /** The default is lowered to what a small heap holds, but a higher number that the operator gave is not. */

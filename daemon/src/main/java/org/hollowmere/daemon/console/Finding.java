@@ -49,7 +49,7 @@ record Finding(Level level, String title, String advice) {
 
     private static Finding network(SampleHistory history) {
         RouterStatus status = history.latest().status();
-        if (status.ready()) {
+        if (status.ready() && !ErrorHints.isCutOff(status)) {
             return new Finding(
                     Level.GOOD,
                     "Connected to the network",
@@ -65,6 +65,10 @@ record Finding(Level level, String title, String advice) {
         if (!status.listed()) {
             return new Finding(
                     Level.GOOD, "Not listed", "It sends and hosts. It does not relay, so no list shows where it is.");
+        }
+        if (ErrorHints.isCutOff(status)) {
+            return new Finding(
+                    Level.NOTE, "Not relaying", "Whether others can reach it is not known while it hears nobody.");
         }
         return switch (status.reachability()) {
             case REACHABLE -> new Finding(Level.GOOD, "Reachable by others", "It can relay their tunnels.");

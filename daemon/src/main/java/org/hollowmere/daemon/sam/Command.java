@@ -3,6 +3,7 @@ package org.hollowmere.daemon.sam;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -42,6 +43,10 @@ final class Command {
         return value == null || value.isEmpty() ? null : value;
     }
 
+    Map<String, String> options() {
+        return Collections.unmodifiableMap(options);
+    }
+
     String required(String key) throws SamError {
         String value = option(key);
         if (value == null) throw new SamError(key + " is missing");
@@ -65,16 +70,19 @@ final class Command {
         return new Ports(number("FROM_PORT", fallback.from(), MAX_PORT), number("TO_PORT", fallback.to(), MAX_PORT));
     }
 
-    /** HOST and PORT. Anyone on this machine may give commands, so the bridge sends only to this machine. */
-    InetSocketAddress localTarget() throws SamError {
+    /** HOST and PORT. The bridge sends only to this machine, at either of its addresses if HOST does not say which. */
+    List<InetSocketAddress> localTarget() throws SamError {
         int port = number("PORT", 0, MAX_PORT);
         if (port == 0) throw new SamError("PORT is missing");
         String host = option("HOST");
-        InetAddress address = LocalPorts.parseHost(host == null ? "localhost" : host);
-        if (address == null || !(address.isLoopbackAddress() || address.isAnyLocalAddress())) {
+        List<InetAddress> addresses = LocalPorts.parseHost(host == null ? "localhost" : host);
+        if (addresses.stream().anyMatch(InetAddress::isAnyLocalAddress)) addresses = LocalPorts.parseHost("localhost");
+        if (addresses.isEmpty() || !addresses.getFirst().isLoopbackAddress()) {
             throw new SamError("HOST must be a loopback address");
         }
-        return new InetSocketAddress(address.isLoopbackAddress() ? address : LocalPorts.LOOPBACK, port);
+        return addresses.stream()
+                .map(address -> new InetSocketAddress(address, port))
+                .toList();
     }
 
     /** Splits at spaces outside double quotes. Inside them, a backslash escapes the next character. */

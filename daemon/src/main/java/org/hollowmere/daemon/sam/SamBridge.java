@@ -27,6 +27,10 @@ public final class SamBridge {
     public static void start(int port, LocalPorts ports, ByteDestinations byteDestinations, Crypto crypto)
             throws IOException {
         var bridge = new SamBridge(port, ports, byteDestinations, crypto);
-        ports.listen(port, socket -> socket.handOver(new SamConnection(socket, bridge)));
+        var stranger = new SamError("this bridge belongs to another user; see the router's --allow-user");
+        ports.listen(
+                port,
+                SamConnection.line("HELLO REPLY " + stranger.fields()),
+                socket -> socket.handOver(new SamConnection(socket, bridge)));
     }
 }

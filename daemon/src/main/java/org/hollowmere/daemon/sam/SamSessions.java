@@ -11,15 +11,19 @@ import org.hollowmere.daemon.bytes.ByteDestinations;
 import org.hollowmere.daemon.sam.SamError.Result;
 import org.hollowmere.node.Reactor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Every session and ID on the bridge. The router's limit on tunnels bounds them. */
 final class SamSessions {
+    private static final long WARN_EVERY_MILLIS = 60_000;
+
     private final ByteDestinations byteDestinations;
     private final Crypto crypto;
     private final Reactor reactor;
     private final Map<Address, SamSession> byAddress = new HashMap<>();
     private final Map<String, SamSession> owners = new HashMap<>();
     private final Map<String, Subsession> subsessions = new HashMap<>();
+    private long nextWarningAt = Long.MIN_VALUE;
 
     SamSessions(ByteDestinations byteDestinations, Crypto crypto, Reactor reactor) {
         this.byteDestinations = byteDestinations;
@@ -49,8 +53,18 @@ final class SamSessions {
             boolean roomMayCome = refused.reason() == Reason.NO_CAPACITY
                     && byAddress.values().stream().anyMatch(SamSession::isClosing);
             if (mayWaitForRoom && roomMayCome) return null;
-            throw SamError.of(refused.reason());
+            throw refused.reason() == Reason.NO_CAPACITY ? noRoom() : SamError.of(refused.reason());
         }
+    }
+
+    /** It is logged too, since most applications do not show the message. */
+    private SamError noRoom() {
+        String limit = byteDestinations.isAtAddressLimit() ? "--max-addresses" : "--max-tunnels";
+        if (reactor.now() >= nextWarningAt) {
+            nextWarningAt = reactor.now() + WARN_EVERY_MILLIS;
+            LoggerFactory.getLogger("sam").warn("A session was refused, since the router has reached {}", limit);
+        }
+        return new SamError(Reason.NO_CAPACITY.code() + ": the router has reached " + limit);
     }
 
     void add(String id, Subsession subsession) throws SamError {

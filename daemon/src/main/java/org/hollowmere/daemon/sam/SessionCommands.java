@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * SESSION CREATE, ADD and REMOVE on one connection. Options for I2P's routers, such as {@code inbound.length}, are
- * never read, so none can shorten a tunnel.
+ * never read, so none can shorten a tunnel. Only the {@link AccessOptions} are, in order to refuse them.
  */
 final class SessionCommands {
     /** By then, every session that was closing when the command came has gone. */
@@ -45,6 +45,7 @@ final class SessionCommands {
     /** True if the answer is still to come. */
     boolean execute(Command command, Version version) throws SamError {
         String named = command.required("ID");
+        AccessOptions.refuseAny(command);
         switch (command.verb()) {
             case "SESSION CREATE" -> {
                 create(named, command, version, bridge.ports.reactor().now() + LONGEST_WAIT_MILLIS);

@@ -62,7 +62,7 @@ final class StreamSubsession implements Subsession {
     }
 
     /** Streams go to {@code target} for as long as the socket stays open. */
-    void forward(LocalSocket socket, InetSocketAddress target, Version version, boolean silent) throws SamError {
+    void forward(LocalSocket socket, List<InetSocketAddress> target, Version version, boolean silent) throws SamError {
         if (forward != null || !acceptors.isEmpty())
             throw new SamError("this session is already accepting or forwarding streams");
         forward = new Forward(socket, target, version, silent);
@@ -111,7 +111,7 @@ final class StreamSubsession implements Subsession {
                 silent ? "" : I2pKeys.revealDestination(call.peer()) + version.portFields(call.ports()) + "\n");
     }
 
-    private record Forward(LocalSocket socket, InetSocketAddress target, Version version, boolean silent) {}
+    private record Forward(LocalSocket socket, List<InetSocketAddress> target, Version version, boolean silent) {}
 
     private final class WaitingCall implements ByteStream.Observer {
         private final ByteStream call;

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.serve;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.node.problem.Problem;
 import org.hollowmere.node.store.DataDirectory;
@@ -11,8 +12,9 @@ import org.hollowmere.node.store.DataDirectory;
  *
  * @param name the name that its destination's keys are kept under
  * @param port the port that clients ask for, or {@link #ANY_PORT}
+ * @param target where it listens; {@code localhost} is two addresses
  */
-public record Service(String name, int port, InetSocketAddress target) {
+public record Service(String name, int port, List<InetSocketAddress> target) {
     static final int ANY_PORT = 0;
     private static final int MAX_PORT = 65_535;
 
@@ -30,14 +32,15 @@ public record Service(String name, int port, InetSocketAddress target) {
         throw new Problem("'" + text + "' is not a port.", "A port is a number from 1 to " + MAX_PORT + ".");
     }
 
-    private static InetSocketAddress parseTarget(String text) throws Problem {
+    private static List<InetSocketAddress> parseTarget(String text) throws Problem {
         int colon = text.lastIndexOf(':');
-        InetAddress host = colon < 0 ? null : LocalPorts.parseHost(text.substring(0, colon));
-        if (host == null) {
+        List<InetAddress> hosts = colon < 0 ? List.of() : LocalPorts.parseHost(text.substring(0, colon));
+        if (hosts.isEmpty()) {
             throw new Problem(
                     "'" + text + "' is not HOST:PORT, such as 127.0.0.1:8080.",
                     "The host is an IP address or localhost; looking a name up would tell a DNS server about it.");
         }
-        return new InetSocketAddress(host, parsePort(text.substring(colon + 1)));
+        int port = parsePort(text.substring(colon + 1));
+        return hosts.stream().map(host -> new InetSocketAddress(host, port)).toList();
     }
 }

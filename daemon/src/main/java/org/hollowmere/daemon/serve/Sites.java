@@ -1,6 +1,7 @@
 package org.hollowmere.daemon.serve;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,9 @@ public final class Sites {
     public boolean isTaken(Seed keys, Service service) {
         Site site = sites.get(keys);
         if (site == null) return byteDestinations.isOpen(keys);
-        return site.at(service.port()).filter(other -> !other.equals(service)).isPresent();
+        return site.at(service.port())
+                .filter(other -> Collections.disjoint(other.target(), service.target()))
+                .isPresent();
     }
 
     /** {@code whenReady} is given the address once it is published, and never from inside this call. */

@@ -45,6 +45,11 @@ final class SocksHandshake implements LocalSocket.Handler {
         this.reactor = reactor;
     }
 
+    /** The answer to any greeting, for a client that may not use the proxy. */
+    static byte[] refusal() {
+        return new byte[] {VERSION, NO_METHOD};
+    }
+
     @Override
     public void onReady() throws IOException {
         try {

@@ -10,7 +10,10 @@ public final class SocksProxy {
 
     public static void start(int port, LocalPorts ports, ByteDestinations byteDestinations) throws IOException {
         var clientDestinations = new ClientDestinations(byteDestinations, ports.reactor());
-        ports.listen(port, socket -> socket.handOver(new SocksHandshake(socket, clientDestinations, ports.reactor())));
+        ports.listen(
+                port,
+                SocksHandshake.refusal(),
+                socket -> socket.handOver(new SocksHandshake(socket, clientDestinations, ports.reactor())));
         clientDestinations.keepSpare();
     }
 }

@@ -25,7 +25,7 @@ class LocalPortsTest {
             bench.reactor.runFor(100);
 
             assertThat(outcomes).containsExactly("failed");
-            bench.ports.listen(service.getPort(), LocalSocket::close);
+            bench.ports.listen(service.getPort(), new byte[0], LocalSocket::close);
         }
     }
 }

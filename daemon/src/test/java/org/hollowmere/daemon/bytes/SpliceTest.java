@@ -34,7 +34,7 @@ class SpliceTest {
     private final int port = FreePorts.next();
 
     SpliceTest() throws IOException, Refused {
-        bench.ports.listen(port, socket -> {
+        bench.ports.listen(port, new byte[0], socket -> {
             try {
                 Splice.call(socket, visitor.connect(site, new Ports(7, 80)), null, reactor);
             } catch (Refused e) {

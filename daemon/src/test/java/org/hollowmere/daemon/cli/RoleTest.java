@@ -1,13 +1,17 @@
 package org.hollowmere.daemon.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.hollowmere.client.Client;
@@ -22,6 +26,7 @@ import org.hollowmere.node.store.DataDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Routers of a real network, with nobody to dial. */
@@ -176,6 +181,56 @@ class RoleTest {
         try (Daemon daemon = Daemon.start(parse(List.of("router", "--data=" + directory.root())))) {
             return daemon.port();
         }
+    }
+
+    @Test
+    void aRouterThatOnlyVisitsIsAClientUntilItHasAnAddress() throws Exception {
+        String socks = "--socks=" + FreePorts.next();
+        var ports = new HashSet<Integer>();
+        for (int start = 0; start < 3; start++) {
+            List<String> visit = List.of("router", "--data=" + directory.root(), "--socks=" + FreePorts.next());
+            directory.savePeers(new byte[1]);
+            try (Daemon visitor = Daemon.start(parse(visit))) {
+                ports.add(visitor.port());
+            }
+        }
+        assertThat(ports).as("a new port at each start").hasSizeGreaterThan(1);
+        assertThat(roleWith(socks).personal()).isTrue();
+        assertThat(roleWith().personal()).isFalse();
+        assertThat(roleWith(socks, "--sam=7656").personal()).isFalse();
+        assertThat(roleWith(socks, "--serve=blog=127.0.0.1:8080").personal()).isFalse();
+        directory.destinationKeys("blog");
+        assertThat(roleWith(socks).personal()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--client=false, 4",
+        "--client, 4",
+        "--max-tunnels=1000, 4",
+        "--max-guards=5, 256",
+        "--public-location, 256"
+    })
+    void anAddressWhoseLocationIsSecretKeepsToFourTunnels(String option, int tunnels) throws Exception {
+        assertThat(roleWith(option).maxTunnelsPerAddress(settings(option))).isEqualTo(tunnels);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--max-addresses=1, --max-addresses", "--max-tunnels=4, --max-tunnels"})
+    void samNamesTheLimitThatRefusesASession(String option, String limit) throws Exception {
+        int port = FreePorts.next();
+        try (Daemon _ = start("--sam=" + port, "--serve=blog=127.0.0.1:8080", option);
+                var client = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            String commands = "HELLO VERSION\nSESSION CREATE STYLE=STREAM ID=a DESTINATION=TRANSIENT\nQUIT\n";
+            client.getOutputStream().write(commands.getBytes(UTF_8));
+            assertThat(client.getInputStream())
+                    .asString(UTF_8)
+                    .contains("no_capacity: the router has reached " + limit);
+        }
+    }
+
+    private Role roleWith(String... options) throws Exception {
+        return Role.of(settings(options), directory, Runtime.getRuntime().maxMemory());
     }
 
     private void assertRefused(String... options) {

@@ -41,6 +41,14 @@ class PageTest {
         assertThat(after(joining(new NetworkSize(70, 6)), Map.of())).doesNotContain("too small", "needs 6", "Only");
     }
 
+    /** It goes on dialling, so it has links, and counts all relays but itself as dead. */
+    @Test
+    void aDeadLineIsNotBlamedOnTheNetworksSize() {
+        assertThat(after(joining(new NetworkSize(1, 1), MINUTE), Map.of()))
+                .contains("has a problem", "heard for 60 s", "connection")
+                .doesNotContain("too small", "Reachable by others");
+    }
+
     @Test
     void refusalsAreExplainedByTheirCommonestReason() {
         assertThat(after(
@@ -80,6 +88,10 @@ class PageTest {
     }
 
     private static RouterStatus joining(NetworkSize size) {
+        return joining(size, 0);
+    }
+
+    private static RouterStatus joining(NetworkSize size, long silentMillis) {
         return new RouterStatus(
                 size.isTooSmall() ? Awaited.RELAYS : Awaited.RELAY_LISTS,
                 true,
@@ -91,6 +103,7 @@ class PageTest {
                 size.floodfills(),
                 size,
                 4,
+                silentMillis,
                 8000,
                 0,
                 0,
@@ -112,6 +125,7 @@ class PageTest {
                 known,
                 ready ? new NetworkSize(known, known) : null,
                 known,
+                0,
                 8000,
                 0,
                 0,

@@ -440,7 +440,7 @@ class MailboxesTest {
         directory.destinationKeys("box");
         new MailStore(directory.mailFile("box"), QUOTA).close();
         var apps = new AppSettings(
-                null, null, null, List.of(Service.parse("box", "127.0.0.1:9")), null, false, 1, null, 0);
+                null, null, List.of(), null, List.of(Service.parse("box", "127.0.0.1:9")), null, false, 1, null, 0);
 
         assertThatThrownBy(() -> LoneRouter.start(data, apps).close()).hasMessageContaining("a mailbox");
     }

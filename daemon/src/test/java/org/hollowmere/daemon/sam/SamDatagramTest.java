@@ -93,6 +93,29 @@ class SamDatagramTest {
         assertThat(bob.control().readLine()).isEqualTo("hi");
     }
 
+    @Test
+    void aClientWhoseLocalhostIsIpv6SendsAndReceivesThere() throws IOException {
+        try (var own = DatagramChannel.open().bind(new InetSocketAddress(Bench.IPV6_LOOPBACK, 0))) {
+            own.configureBlocking(false);
+            TcpApp control = bench.connect(Bench.IPV6_LOOPBACK, sam.port);
+            control.ask("HELLO VERSION");
+            control.ask("SESSION CREATE DESTINATION=TRANSIENT STYLE=RAW ID=six HOST=localhost PORT="
+                    + own.socket().getLocalPort());
+            String six = SamClient.field(control.ask("NAMING LOOKUP NAME=ME"), "VALUE");
+            String four = sam.create("STYLE=RAW ID=four" + toUdp).destination();
+
+            send("3.0 four " + six + "\nping");
+            own.send(
+                    US_ASCII.encode("3.0 six " + four + "\npong"),
+                    new InetSocketAddress(Bench.IPV6_LOOPBACK, sam.port - 1));
+            assertThat(receive()).isEqualTo("pong");
+            bench.reactor.runFor(5_000);
+            var packet = ByteBuffer.allocate(16);
+            own.receive(packet);
+            assertThat(US_ASCII.decode(packet.flip()).toString()).isEqualTo("ping");
+        }
+    }
+
     private static void add(TcpApp control, String options) {
         assertThat(control.ask("SESSION ADD " + options)).startsWith("SESSION STATUS RESULT=OK");
     }

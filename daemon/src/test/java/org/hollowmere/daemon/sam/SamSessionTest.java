@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SamSessionTest {
     @RegisterExtension
@@ -160,6 +161,45 @@ class SamSessionTest {
         Address address = I2pKeys.parseDestination(me);
         assertThat(field(sam.hello().ask("NAMING LOOKUP NAME=" + address.revealText()), "VALUE"))
                 .isEqualTo(me);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "i2cp.enableAccessList=true",
+                "i2cp.enableBlackList=TRUE i2cp.accessList=abc",
+                "i2cp.leaseSetAuthType=2",
+                "i2cp.leaseSetType=5",
+                "i2cp.encryptLeaseSet=true",
+                "i2cp.leaseSetSecret=abc",
+                "i2cp.leaseSetClient.psk.0=a:b"
+            })
+    void aSessionThatAsksToKeepVisitorsOutIsRefused(String options) throws IOException {
+        assertThat(sam.hello().ask("SESSION CREATE STYLE=STREAM ID=a DESTINATION=TRANSIENT " + options))
+                .contains("RESULT=I2P_ERROR", "not supported");
+        assertThat(bench.network.online()).isEmpty();
+
+        String harmless =
+                "i2cp.enableAccessList=false i2cp.leaseSetAuthType=0 i2cp.leaseSetType=3 i2cp.leaseSetEncType=4,0";
+        assertThat(sam.create("STYLE=PRIMARY ID=b " + harmless)
+                        .control()
+                        .ask("SESSION ADD STYLE=STREAM ID=c " + options))
+                .contains("RESULT=I2P_ERROR");
+    }
+
+    @Test
+    void theUnusedBytesOfAPrivateKeyMayBeAnything() throws IOException {
+        String generated = sam.hello().ask("DEST GENERATE");
+        byte[] key = decode(field(generated, "PRIV"));
+        Arrays.fill(key, 391, 391 + 256, (byte) 7);
+        String changed =
+                Base64.getEncoder().encodeToString(key).replace('+', '-').replace('/', '~');
+
+        TcpApp control = bench.connect(Bench.IPV6_LOOPBACK, sam.port);
+        control.ask("HELLO VERSION");
+        assertThat(control.ask("SESSION CREATE STYLE=STREAM ID=a DESTINATION=" + changed))
+                .contains("RESULT=OK");
+        assertThat(field(control.ask("NAMING LOOKUP NAME=ME"), "VALUE")).isEqualTo(field(generated, "PUB"));
     }
 
     @Test

@@ -55,6 +55,15 @@ class SitesTest {
     }
 
     @Test
+    void localhostIsAlsoAServerThatListensOnlyOnIpv6() throws Exception {
+        Bench.Server web = bench.server(Bench.IPV6_LOOPBACK);
+        offer("site", web);
+
+        assertThat(visit(80, "page\n")).isEqualTo(SUCCEEDED);
+        assertThat(web.accept().readLine()).isEqualTo("page");
+    }
+
+    @Test
     void aNameIsTakenByAnotherTargetOrApplicationButNotByTheSameService() throws Exception {
         Bench.Server web = bench.server();
         offer("site", web);

@@ -2,6 +2,7 @@ package org.hollowmere.daemon.bytes;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.Channel;
 import java.nio.channels.ServerSocketChannel;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** What a test of a local port needs: a reactor, a network behind it, and applications in front. */
 public final class Bench implements AfterEachCallback {
+    public static final InetAddress IPV6_LOOPBACK = InetAddress.ofLiteral("::1");
+
     public final TestReactor reactor = new TestReactor();
     public final FakeRouter network = new FakeRouter(reactor);
     public final LocalPorts ports = new LocalPorts(reactor, LocalMemory.SHIPPED);
@@ -27,13 +30,21 @@ public final class Bench implements AfterEachCallback {
     private final List<Channel> opened = new ArrayList<>();
 
     public TcpApp connect(int port) throws IOException {
-        SocketChannel channel = SocketChannel.open(new InetSocketAddress(LocalPorts.LOOPBACK, port));
+        return connect(LocalPorts.LOOPBACK, port);
+    }
+
+    public TcpApp connect(InetAddress host, int port) throws IOException {
+        SocketChannel channel = SocketChannel.open(new InetSocketAddress(host, port));
         opened.add(channel);
         return new TcpApp(reactor, channel);
     }
 
     public Server server() throws IOException {
-        return new Server();
+        return server(LocalPorts.LOOPBACK);
+    }
+
+    public Server server(InetAddress host) throws IOException {
+        return new Server(host);
     }
 
     /**
@@ -45,7 +56,8 @@ public final class Bench implements AfterEachCallback {
                     @Override
                     public void onCall(ByteStream call) {
                         calls.add(call);
-                        Forwarder.forward(call, new InetSocketAddress(LocalPorts.LOOPBACK, port), new byte[0], ports);
+                        Forwarder.forward(
+                                call, List.of(new InetSocketAddress(LocalPorts.LOOPBACK, port)), new byte[0], ports);
                     }
                 });
         reactor.runUntil(byteDestination.destination()::isReady);
@@ -62,9 +74,9 @@ public final class Bench implements AfterEachCallback {
         private final ServerSocketChannel channel = ServerSocketChannel.open();
         private final ArrayDeque<TcpApp> accepted = new ArrayDeque<>();
 
-        private Server() throws IOException {
+        private Server(InetAddress host) throws IOException {
             opened.add(channel);
-            channel.bind(new InetSocketAddress(LocalPorts.LOOPBACK, 0), 512).configureBlocking(false);
+            channel.bind(new InetSocketAddress(host, 0), 512).configureBlocking(false);
         }
 
         public int port() {

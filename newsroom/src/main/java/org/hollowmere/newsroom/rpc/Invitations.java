@@ -9,6 +9,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
@@ -28,7 +29,7 @@ public final class Invitations {
     }
 
     public static Invitation fromLinkOrFile(String text) throws Problem {
-        if (text.strip().toLowerCase(Locale.ROOT).startsWith("hollowmere:")) return fromLink(text);
+        if (Pasted.token(text).toLowerCase(Locale.ROOT).startsWith("hollowmere:")) return fromLink(text);
         try (InputStream file = Files.newInputStream(Path.of(text))) {
             return fromLink(new String(file.readNBytes(MAX_FILE), ISO_8859_1));
         } catch (IOException | InvalidPathException _) {

@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.source;
 
+import java.text.Normalizer;
 import java.util.Locale;
 import org.hollowmere.newsroom.format.Phrase;
 import org.hollowmere.newsroom.text.Text;
@@ -11,7 +12,8 @@ public final class Phrases {
 
     public static Phrase parse(String text) throws Problem {
         try {
-            return Phrase.parse(text);
+            // Text from a page or a PDF can have ligatures, and invisible characters inside its words.
+            return Phrase.parse(Normalizer.normalize(text, Normalizer.Form.NFKC).replaceAll("\\p{Cf}", ""));
         } catch (Phrase.Mistyped e) {
             throw Text.problem("phrase_" + e.mistake.name().toLowerCase(Locale.ROOT), e.number, Phrase.WORDS);
         }

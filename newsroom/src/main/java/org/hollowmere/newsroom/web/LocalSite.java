@@ -21,6 +21,7 @@ import org.hollowmere.client.Json;
 import org.hollowmere.core.wire.Base32;
 import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.node.SocketOwners;
 import org.hollowmere.node.problem.Problem;
 
 /**

@@ -1,6 +1,7 @@
 package org.hollowmere.node.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
 import java.util.Objects;
 
 /** Files that only their owner can read, and that a power cut leaves either whole or as they were. */
@@ -19,6 +21,16 @@ public final class PrivateFiles {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     private PrivateFiles() {}
+
+    /** A folder with all that is in it, if it exists. Links are not followed. */
+    public static void deleteTree(Path folder) throws IOException {
+        if (Files.notExists(folder)) return;
+        try (var files = Files.walk(folder)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) Files.deleteIfExists(file);
+        } catch (UncheckedIOException e) {
+            throw new IOException(e);
+        }
+    }
 
     public static void createDirectories(Path directory) throws IOException {
         if (Files.isDirectory(directory)) return;

@@ -15,6 +15,7 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Base32;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 
@@ -129,7 +130,7 @@ public final class Encoding {
 
     /** Mail programs break long lines, and QR codes are smaller in capitals, so neither matters. */
     public static byte[] unarmour(String prefix, String text) throws Malformed {
-        String plain = text.replaceAll("\\s", "").toLowerCase(Locale.ROOT);
+        String plain = Pasted.token(text).toLowerCase(Locale.ROOT);
         if (!plain.startsWith(prefix)) throw new Malformed("it does not start with " + prefix);
         var in = new WireReader(Base32.decode(plain.substring(prefix.length())));
         byte[] bytes = in.bytes(in.remaining() - Integer.BYTES);

@@ -1,0 +1,124 @@
+package org.hollowmere.daemon.browse;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.node.store.PrivateFiles;
+
+/**
+ * A Chromium with a profile of its own, which is erased afterwards. See journal/bugs/browser-went-round-the-proxy.md for what
+ * each setting stops.
+ */
+public final class Chromium implements AutoCloseable {
+    private static final List<String> PROGRAMS = List.of("chromium", "chromium-browser", "google-chrome");
+    private static final Path MEMORY = Path.of("/dev/shm");
+    private static final String NO_DIRECT_UDP = "disable_non_proxied_udp";
+
+    private static final List<String> FLAGS = List.of(
+            // Or a page could reach this machine's own ports, and its link-local neighbours.
+            "--proxy-bypass-list=<-loopback>",
+            // No name is looked up, and no address but the proxy's is dialled, even if a policy replaces the proxy.
+            "--host-resolver-rules=MAP * ~NOTFOUND , EXCLUDE 127.0.0.1",
+            // Versions differ in which of these they read, and the preference below is a third way to say it.
+            "--webrtc-ip-handling-policy=" + NO_DIRECT_UDP,
+            "--force-webrtc-ip-handling-policy=" + NO_DIRECT_UDP,
+            "--disable-quic",
+            // It looks for screens on the local network.
+            "--disable-features=MediaRouter",
+            // An extension that is installed for all users could choose another proxy.
+            "--disable-extensions",
+            "--disable-background-networking",
+            "--disable-component-update",
+            "--disable-breakpad",
+            "--disable-sync",
+            "--no-pings",
+            "--no-first-run",
+            "--no-default-browser-check",
+            "--password-store=basic",
+            "--lang=en-US");
+
+    /** A content setting of 2 blocks it for every site. */
+    private static final String PREFERENCES = """
+            {"webrtc": {"ip_handling_policy": "%s"},
+             "intl": {"accept_languages": "en-US,en", "selected_languages": "en-US,en"},
+             "net": {"network_prediction_options": 2},
+             "search": {"suggest_enabled": false},
+             "profile": {"default_content_setting_values":
+               {"geolocation": 2, "media_stream_camera": 2, "media_stream_mic": 2, "notifications": 2}}}
+            """.formatted(NO_DIRECT_UDP);
+
+    private final Path profile;
+    private final Process process;
+
+    private Chromium(Path profile, Process process) {
+        this.profile = profile;
+        this.process = process;
+    }
+
+    public static Chromium start(int socksPort, String url) throws Problem {
+        try {
+            String name = "hollowmere-browser";
+            Path profile = Files.isWritable(MEMORY)
+                    ? Files.createTempDirectory(MEMORY, name)
+                    : Files.createTempDirectory(name);
+            Files.writeString(Files.createDirectory(profile.resolve("Default")).resolve("Preferences"), PREFERENCES);
+            for (String program : PROGRAMS) {
+                try {
+                    return new Chromium(
+                            profile, command(program, profile, socksPort, url).start());
+                } catch (IOException _) {
+                    // It is not installed.
+                }
+            }
+            PrivateFiles.deleteTree(profile);
+        } catch (IOException e) {
+            throw Problem.cannot("make a profile for the browser", e, "Check that there is room for temporary files.");
+        }
+        throw new Problem(
+                "Neither Chromium nor Google Chrome is installed.",
+                "Install Chromium. Other browsers are not started, since they have not been tested for leaks.");
+    }
+
+    /** Until its last window is closed. */
+    public void await() throws Problem, InterruptedException {
+        if (process.waitFor() == 0) return;
+        try (var lines = Files.newBufferedReader(profile.resolve("log"), ISO_8859_1)) {
+            String last = lines.lines().reduce("", (_, next) -> next);
+            throw new Problem("The browser has failed. " + last, "It needs a screen, and does not run as root.");
+        } catch (IOException _) {
+            // It was ended by close.
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        List<ProcessHandle> all = Stream.concat(process.descendants(), Stream.of(process.toHandle()))
+                .toList();
+        all.forEach(ProcessHandle::destroyForcibly);
+        process.onExit().join();
+        try {
+            PrivateFiles.deleteTree(profile);
+        } catch (IOException e) {
+            System.err.println("Cannot erase the browser's profile, " + profile + ": " + Problem.describe(e) + ".");
+        }
+    }
+
+    private static ProcessBuilder command(String program, Path profile, int socksPort, String url) {
+        var command = new ArrayList<>(List.of(program, "--user-data-dir=" + profile));
+        command.add("--proxy-server=socks5://127.0.0.1:" + socksPort);
+        command.addAll(FLAGS);
+        command.add(url);
+        var builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(profile.resolve("log").toFile());
+        builder.environment().put("TZ", "UTC");
+        builder.environment().put("LANGUAGE", "en_US");
+        return builder;
+    }
+}

@@ -1,0 +1,60 @@
+package org.hollowmere.daemon.cli;
+
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.hollowmere.core.wire.Pasted;
+import org.hollowmere.daemon.browse.Chromium;
+import org.hollowmere.daemon.browse.ProxyCheck;
+import org.hollowmere.daemon.bytes.HostName;
+import org.hollowmere.node.problem.Problem;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "browse",
+        description = {
+            "Visit .hollow sites in a Chromium that can reach nothing else, and keeps nothing.",
+            "A router with --socks must be running."
+        })
+final class BrowseCommand implements Callable<Integer> {
+    private static final Pattern URL = Pattern.compile("(?i)(https?://)?([a-z0-9.-]+)([:/?#].*)?");
+
+    @Parameters(arity = "0..1", paramLabel = "ADDRESS", description = "An address or a link to begin with.")
+    private String address = "";
+
+    @Option(
+            names = "--socks",
+            paramLabel = "PORT",
+            converter = AppOptions.Port.class,
+            description = "The port of the router's proxy (default: ${DEFAULT-VALUE}).")
+    private int socks = 7480;
+
+    /** For its {@code --config}, which may name the port. */
+    @Mixin
+    DataOption data = new DataOption();
+
+    @Override
+    public Integer call() throws Problem, InterruptedException {
+        String url = address.isEmpty() ? "about:blank" : urlOf(address);
+        ProxyCheck.require(socks);
+        try (Chromium browser = Chromium.start(socks, url)) {
+            Runtime.getRuntime().addShutdownHook(new Thread(browser::close));
+            browser.await();
+        }
+        return 0;
+    }
+
+    /** A link that is whole as it stands is not trimmed, since its path may end in punctuation. */
+    static String urlOf(String text) throws Problem {
+        Matcher url = URL.matcher(text);
+        if (!url.matches()) url = URL.matcher(Pasted.token(text));
+        if (!url.matches() || !HostName.isInside(url.group(2))) {
+            throw new Problem(
+                    "That is not an address or a link in this network.", "Its name ends in .hollow or .b32.i2p.");
+        }
+        return url.group(1) == null ? "http://" + url.group() : url.group();
+    }
+}
