@@ -6,12 +6,13 @@
 
 **How it showed.** By reading. The application socket and the pages were the owner's alone, but any account could visit and publish through a router, or take calls from a session whose ID it guessed. Only notes said so.
 
-**Fix.** Both ports serve the router's own user, and those named with `--allow-user`. The owner of the client's socket comes from the kernel's tables, as for the pages. Nothing is read from a connection before that. A stranger gets the protocol's refusal, and the log says why. Where the system does not tell, the router refuses to open the ports without `--allow-user '*'`.
+**Fix.** Both ports serve the router's own user, and those named with `--allow-user`. The owner of the client's socket comes from the kernel, as for the pages. A stranger gets the protocol's refusal, and the log says why. Where the system does not tell, the router refuses to open the ports without `--allow-user '*'`.
 
-**Cost.** Reading a TCP table took 14 ms on a machine with 128 GB, with one socket open, since the kernel walks its whole hash table. A client on an IPv6 socket needs two. So it is done on another thread, once for all connections that are waiting. `--allow-user '*'` skips it.
-Netlink's `sock_diag` would answer for one socket at once, but needs native calls and kernel modules, and the service's sandbox forbids that address family.
-The service lost `PrivateUsers`, under which all other users look the same.
+**What lost.** The pages read `/proc/net/tcp`, and the first version did the same (the commit "Make the local ports, the browser and a hidden address safe by default"). One reading took 14 ms of CPU on a machine with 128 GB, with one socket open, since the kernel walks its whole hash table.
+That needed a thread, batches and a cache, and SAM opens two connections for each stream, so it would still have cost more than a message does. Netlink's `sock_diag` answers for one socket in 14 µs (1,000 lookups, from Python), on the router's own thread. The pages use it too.
 
-**Datagrams.** A UDP table takes 2 ms, and a sender is then trusted for 5 s. But some clients close their socket after each datagram, which leaves no owner, and a stranger can do the same. So a session's ID of 16 characters or more serves as a password, and a shorter one needs an open socket of an allowed user.
+**Cost.** The service may use `AF_NETLINK`, and has lost `PrivateUsers`, under which all other users look the same. It was not run under systemd. On a Linux without `sock_diag`, the pages are guarded only by their secret path, as on other systems, and open no browser by themselves.
+
+**Datagrams.** Each sender's socket is looked up. But some clients close their socket after each datagram, which leaves no owner, and a stranger can do the same. So a session's ID of 16 characters or more serves as a password, and a shorter one needs an open socket of an allowed user.
 
 **What remains.** An application with a long ID that is fixed, and not random, can have datagrams sent in its name by another user. That user can receive nothing. The console is still open to all users; it shows no address.

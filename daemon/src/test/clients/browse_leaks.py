@@ -50,9 +50,9 @@ done = threading.Event()
 
 class Proxy(socketserver.StreamRequestHandler):
     def handle(self) -> None:
-        self.rfile.read(self.rfile.read(2)[1])
+        self.rfile.read(int.from_bytes(self.rfile.read(2)[1:]))
         self.wfile.write(b"\5\0")
-        by_name = self.rfile.read(4)[3] == 3
+        by_name = self.rfile.read(4)[3:] == b"\3"
         name = self.rfile.read(self.rfile.read(1)[0] + 2)[:-2] if by_name else self.rfile.read(6)
         reply = 0 if name == b"site.hollow" else 2 if by_name else 8
         self.wfile.write(bytes([5, reply, 0, 1, 0, 0, 0, 0, 0, 0]))

@@ -9,7 +9,6 @@ import org.hollowmere.core.stream.Refused;
 import org.hollowmere.daemon.bytes.AllowedUsers;
 import org.hollowmere.daemon.bytes.ByteDestinations;
 import org.hollowmere.daemon.bytes.LocalPorts;
-import org.hollowmere.daemon.bytes.LocalUsers;
 import org.hollowmere.daemon.config.AppSettings;
 import org.hollowmere.daemon.sam.SamBridge;
 import org.hollowmere.daemon.serve.Service;
@@ -37,8 +36,8 @@ final class Apps {
             Crypto crypto)
             throws Problem {
         boolean listens = settings.socksPort() != null || settings.samPort() != null;
-        var ports =
-                new LocalPorts(loop, memory, listens ? AllowedUsers.of(settings.allowedUsers(), loop) : LocalUsers.ALL);
+        var ports = new LocalPorts(
+                loop, memory, listens ? AllowedUsers.of(settings.allowedUsers(), loop) : AllowedUsers.everyone(loop));
         var hosts = new ByteDestinations(
                 loop.destinations(), loop, new SecureRandom(), LocalPorts.MAX_SOCKETS, memory, maxAddresses);
         var sites = new Sites(hosts, ports);

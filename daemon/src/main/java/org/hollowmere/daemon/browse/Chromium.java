@@ -29,8 +29,8 @@ public final class Chromium implements AutoCloseable {
             "--webrtc-ip-handling-policy=" + NO_DIRECT_UDP,
             "--force-webrtc-ip-handling-policy=" + NO_DIRECT_UDP,
             "--disable-quic",
-            // It looks for screens on the local network.
-            "--disable-features=MediaRouter",
+            // Both ask the local network by multicast: for screens, and for the names that a page gives WebRTC.
+            "--disable-features=MediaRouter,WebRtcHideLocalIpsWithMdns",
             // An extension that is installed for all users could choose another proxy.
             "--disable-extensions",
             "--disable-background-networking",

@@ -57,7 +57,8 @@ final class DatagramPort {
             for (int i = 0;
                     i < PACKETS_PER_TURN && channel.receive(packet.clear()) instanceof InetSocketAddress sender;
                     i++) {
-                pass(Arrays.copyOf(packet.array(), packet.position()), sender);
+                pass(Arrays.copyOf(packet.array(), packet.position()), sender, (InetSocketAddress)
+                        channel.getLocalAddress());
             }
         } catch (IOException | SamError _) {
             // Errors cannot be reported on this port. Other waiting datagrams are read in the next iteration.
@@ -65,14 +66,14 @@ final class DatagramPort {
     }
 
     /** A line of {@code 3.x ID DESTINATION [options]}, and then the payload. */
-    private void pass(byte[] bytes, InetSocketAddress sender) throws SamError {
+    private void pass(byte[] bytes, InetSocketAddress sender, InetSocketAddress receiver) throws SamError {
         int newline = SamConnection.endOfLine(bytes);
         if (newline < 0) return;
         var header = new Command(new String(bytes, 0, newline, StandardCharsets.UTF_8));
         String id = header.word(1);
         if (header.word(0).startsWith("3.")
                 && sessions.find(id) instanceof DatagramSubsession from
-                && (id.length() >= SECRET_ID_LENGTH || ports.users().allowSender(sender))) {
+                && (id.length() >= SECRET_ID_LENGTH || ports.users().allowSender(sender, receiver))) {
             from.send(header.word(2), header, Arrays.copyOfRange(bytes, newline + 1, bytes.length));
         }
     }

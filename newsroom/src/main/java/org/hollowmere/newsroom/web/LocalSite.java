@@ -152,7 +152,7 @@ public final class LocalSite implements AutoCloseable {
         }
     }
 
-    private boolean isAllowed(HttpExchange exchange) throws IOException {
+    private boolean isAllowed(HttpExchange exchange) {
         String path = requireNonNullElse(exchange.getRequestURI().getRawPath(), "");
         byte[] start =
                 path.substring(0, Math.min(path.length(), prefix.length())).getBytes(UTF_8);
