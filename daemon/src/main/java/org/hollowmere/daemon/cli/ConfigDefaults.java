@@ -36,6 +36,12 @@ final class ConfigDefaults implements IDefaultValueProvider {
 
     /** A relative path in the file means the same wherever the command is run from. */
     private static String path(String text, Path file, OptionSpec option) {
+        if (text.isBlank()) {
+            throw new ParameterException(
+                    option.command().commandLine(),
+                    "In the configuration file %s, '%s' is empty. Give a path, or remove the line."
+                            .formatted(file, keyOf(option)));
+        }
         Path path = Converters.path(text);
         if (path.toString().startsWith("~") || text.startsWith("$")) {
             throw new ParameterException(

@@ -17,10 +17,10 @@ class AllowedUsersIT {
     private static final int OWNER = 0;
     private static final int FRIEND = 60_001;
     private static final int STRANGER = 60_002;
-    private static final int ROUTER = 7;
+    private static final int ROUTER = 9;
 
     @RegisterExtension
-    static final RealNetwork NETWORK = new RealNetwork(8);
+    static final RealNetwork NETWORK = new RealNetwork(10);
 
     private static int socks;
     private static int sam;

@@ -98,6 +98,7 @@ class PastedInputTest {
         assertThatThrownBy(() -> settings("relay = true\nsocks =" + NO_BREAK_SPACE + "7480\n", UTF_8))
                 .hasMessageContaining("U+00A0, NO-BREAK SPACE");
         assertThatThrownBy(() -> settings("data = “here”", UTF_8)).hasMessageContaining("LEFT DOUBLE QUOTATION MARK");
+        assertThatThrownBy(() -> settings("data = ''", UTF_8)).hasMessageContaining("'data' is empty");
         for (String path : List.of("~alice/hollow", "$HOME/hollow")) {
             assertThatThrownBy(() -> settings("data = '" + path + "'", UTF_8)).hasMessageContaining("only a shell");
         }
