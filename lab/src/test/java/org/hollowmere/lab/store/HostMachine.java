@@ -72,7 +72,8 @@ final class HostMachine {
     void start(SimNetwork network, boolean founding) {
         if (machine.isRunning()) return;
         host = null;
-        SimProcess started = process = machine.launch();
+        SimProcess started = machine.launch();
+        process = started;
         started.start(() -> {
             try {
                 Importer.Migration migration = founding ? Importer::found : Importer.Migration.NONE;
