@@ -26,7 +26,6 @@
  *   ONE_DONOR         a host catches up from one other seat
  *   ANY_RECEIPTS      two receipts need not name each other's runs
  *   ANY_ANSWERS       two answers need not name each other's runs
- *   ANY_VIEW          a donor's reply counts although the two views differ
  *   VIEW_IN_MEMORY    a view is not synced
  *   EMPTY_DONOR       a host that has never caught up on its disk is a donor
  *   SERVING_DONOR     only a serving host is a donor, as in Viewstamped Replication
@@ -38,6 +37,7 @@
 /*
  * Larger searches are run by hand. -DGOSSIP lets views spread at any time. -DTWO_HOSTS begins with the third seat vacant,
  * and replaces nobody until it is filled. -DTWO_HOSTS=2 does not wait for that, and fails: one disk is the only witness.
+ * -DANY_VIEW lets a donor's reply count although the two views differ. With three starts that fails only with -DONE_ROUND.
  */
 #ifndef STARTS
 #define STARTS 3 /* Of any kind, in all. At most 7, or 3 with wrong clocks. */
