@@ -25,3 +25,5 @@ a local path in a field. Each has a test that failed. Seven ordinary files that 
 
 **Attacked.** A later reader ran more cases. The links of footnotes, which are now put back, are inspected too: `file:` and relative paths in them name nobody. But a link to the web is kept, and called clean, even if it names its owner,
 as `https://corp-my.sharepoint.com/personal/jbloggs/a.pdf` does. It is found only if the original gives that name away elsewhere. That is the limit above, but footnotes did not have it while mat2 dropped their links. Such addresses are [now removed](web-links-name-source.md).
+
+**Since then** mat2 and the parser of PDFs [have been replaced](../decisions/newsroom-cleaning.md). The tests keep these cases.

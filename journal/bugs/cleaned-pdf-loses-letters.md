@@ -14,3 +14,5 @@
 
 **Attacked.** On real processes, `tip send` still called three kinds of PDF cleaned that had lost a line which Chromium shows: one whose embedded font is damaged, one that shows text in a missing font with the operator `'`,
 and one that fills the log with a megabyte of other complaints first. Poppler words the first two differently, and only the log's first megabyte was read. All three are now held back, and each has a test that failed before.
+
+**Since then** mat2 and the parser of PDFs [have been replaced](../decisions/newsroom-cleaning.md). The tests keep these cases.

@@ -23,3 +23,5 @@ Sound, video, JPEG and GIF are not compared. mat2 copies or redraws them whole, 
 
 **Attacked.** The comparison ignored spaces and elements, so mat2 could still move an inserted space, hyphen or footnote's mark, and make "100-" of "-100". All that is in a run of text now counts. The links in
 a Word document's footnotes were dropped, and are now put back. Both have tests that failed. Formatting, such as a theme's colours, is still not compared.
+
+**Since then** mat2 and the parser of PDFs [have been replaced](../decisions/newsroom-cleaning.md). The tests keep these cases.

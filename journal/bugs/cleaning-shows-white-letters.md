@@ -13,3 +13,5 @@
 **Cost.** Six manuals came out between 1% smaller and 23% larger. It was tried only with mat2 0.13.3 of Debian. Letters that are nearly white stay as faint, and as recoverable, as in the original.
 
 **Attacked.** Letters in CMYK white, invisible letters, and black ones under a white box each gave the same picture, byte for byte, as the page without them. From the launcher's jar, `tip send` still cleaned PNG, JPEG, TIFF, Word and ZIP files, and a PDF in a ZIP. Nothing was found.
+
+**Since then** mat2 and the parser of PDFs [have been replaced](../decisions/newsroom-cleaning.md). The tests keep these cases.

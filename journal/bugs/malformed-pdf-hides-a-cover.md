@@ -39,3 +39,5 @@ The nine files were held back again on real processes. Of 355 new ones, with 28 
 Its border's style had the width twice, among 40 other entries. Poppler sorts so large a dictionary, and took the first width where the parser took the last.
 Such a style now counts as a border, and that file is held back on real processes. By reading, the states of layers and an object stream's dictionary had the same gap, so they must be regular too. `andWhereAKeyHasTwoValues` failed before, and the real files still pass.
 Only Poppler was compared, and object streams and layers were not drawn. No file is known to pass, but each reader so far has found another way past this parser.
+
+**Since then** mat2 and the parser of PDFs [have been replaced](../decisions/newsroom-cleaning.md). The tests keep these cases.

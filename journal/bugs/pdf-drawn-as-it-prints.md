@@ -18,3 +18,5 @@
 Such files are now held back, as is one with a link whose border is in another object. Their cases in the same test failed before. Only Poppler was used as the viewer.
 
 A third reader sent those three again, and all were held back. A link with a border of 70 points still lost its cover if its style had a wrong `/Type`, which viewers ignore. A style is now known by its width alone. A thin border [could still cover small print](thin-link-border-covers-a-name.md).
+
+**Since then** mat2 and the parser of PDFs [have been replaced](../decisions/newsroom-cleaning.md). The tests keep these cases.

@@ -1,7 +1,7 @@
 # A PDF whose font is not embedded can lose letters without a word
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: DrawnPagesTest
 
 If a PDF does not embed a font, and the source's machine has no font with its letters, the cleaned copy shows boxes or other signs in their place. It is called cleaned, and the journalist cannot get the words back. A source can send such a file with `--keep-metadata`, if it names nobody.
@@ -10,6 +10,6 @@ If a PDF does not embed a font, and the source's machine has no font with its le
 
 **Cause.** Poppler takes a substitute font, draws what that has at each code, and logs nothing.
 
-**Why it stays.** No cure was built. To hold back every PDF with a font that is not embedded would stop many ordinary ones. To compare each page's text with the letters of its substitute fonts might catch the Thai, but not the Wingdings.
+**Fix.** [The pages are now drawn by PDFBox](../decisions/newsroom-cleaning.md), and `SubstituteFonts` draws each letter of an absent font by its meaning, from fonts that come with the program. A letter that those lack, or whose font has signs of its own, holds the file back.
 
-**Test.** `andTextWhoseLettersTheSubstituteFontLacks`.
+**Test.** `andTextWhoseLettersTheSubstituteFontLacks`, and for Thai, Wingdings and Chinese `orWhoseFontIsAbsentAndHasSignsOfItsOwn`.

@@ -24,3 +24,5 @@ A link's border is now 1 point by default, a style is given by its numbers alone
 The first had been a case of `oneThatPrintsAsItLooksIsCleaned`, which now has the same link with a width of 0. Only Poppler was used as the viewer.
 
 A third reader sent a wide border and a style with two widths on real processes, and both were held back. The changes to `CleanedCopyTest` only add to what must be held back. Files that are malformed on purpose [still get past](malformed-pdf-hides-a-cover.md).
+
+**Since then** mat2 and the parser of PDFs [have been replaced](../decisions/newsroom-cleaning.md). The tests keep these cases.

@@ -26,3 +26,5 @@ held back if one is left. The source is told that the addresses were removed, an
 **Attacked.** Fifteen more places kept the name in a file that was called cleaned. The likeliest: Word and Excel store what follows an address's `#` beside the link; Word keeps fields and shapes a second time in base 64; EndNote and Mendeley
 note their user's library; and descriptions had addresses without a scheme. All now go. The removal also did harm: it took any formula with the word "import" or "link" in a string, and emptied a cell whose link had no stored value. The first now stays, and the second is held back.
 Each case has a test, which failed. Of 22 sample files, mostly saved by Word and Excel, and four by LibreOffice, 23 were cleaned and three held back, and LibreOffice read the same words from each cleaned copy. Word and Excel themselves were not tried.
+
+**Since then** mat2 and the parser of PDFs [have been replaced](../decisions/newsroom-cleaning.md). The tests keep these cases.

@@ -13,6 +13,7 @@ import sys
 import threading
 import urllib.parse
 import zipfile
+from pathlib import Path
 
 import cairo
 import docx
@@ -104,6 +105,24 @@ def enter_on_a_choice_does_nothing(page):
     page.press("#attached summary")
 
 
+def choices_outlast_a_reload(page: Page, photo: Path) -> None:
+    """Or the page would send a cleaned copy to a journalist who had asked for the original."""
+    page.press("#attached summary")
+    page.press("[name=original]")
+    served = "fetch(location.href, {}).then((answer) => answer.text()).then(arguments[0])"
+    page.wait(lambda: re.search(r'name="original" value="\d+" checked', page.browser.execute_async_script(served)))
+    page.browser.refresh()
+    page.expect("The original will be sent")
+    page.press("#send")
+    page.expect(f"no longer has “{photo.name}”, so nothing was sent")
+    page.attach(photo)
+    assert len(page.all("#attached > li")) == 1 and page.find("[name=original]").is_selected(), page.text()
+    assert "must be chosen again" not in page.find("#attached").text
+    page.press("#attached button")
+    page.wait(lambda: not page.all("#attached > li"))
+    page.attach(photo)
+
+
 def first_visit(files):
     """The program is killed in mid-upload."""
     with source("--up-kbit", "2000") as page:
@@ -114,6 +133,7 @@ def first_visit(files):
         page.type("#text", TIP)
         page.look("source-write")
         enter_on_a_choice_does_nothing(page)
+        choices_outlast_a_reload(page, files[0])
         page.attach(*files[1:])
         assert page.text().count(AUTHOR) == 3, page.text()
 
@@ -219,7 +239,7 @@ def finish_upload(phrase, files):
         page.wait(lambda: not page.find("#problem").is_displayed() and "One moment" not in page.text())
         others_watch_the_upload(page)
         page.expect("Two of the newsroom’s servers have confirmed it")
-        assert re.search(r"file-1.png .*file-2.pdf .*file-3.xlsx .*file-4.db \(9.0 MB\)", page.text()), page.text()
+        assert re.search(r"file-1.png .*file-2.pdf .*file-3.xlsx .*file-4.bin \(9.0 MB\)", page.text()), page.text()
         assert "You began to send" not in page.text()
         page.look("source-receipt")
         page.quit()
@@ -238,7 +258,7 @@ def lock_while_fetching(page):
         page.wait(lambda: page.browser.title == "(1) Inbox" and "4 files" in page.text())
         page.press(".threads a")
         page.expect("Fetching its files")
-        assert "Save file-3.xlsx" in page.text() and "Save file-4.db" not in page.text(), page.text()
+        assert "Save file-3.xlsx" in page.text() and "Save file-4.bin" not in page.text(), page.text()
         page.look("desk-fetching")
         page.press("#lock")
         page.expect("It had not finished fetching files")
@@ -349,10 +369,10 @@ def answer(files):
         unlock(page)
         page.press(".threads a")
         page.expect(TIP)
-        page.expect("Save file-4.db")
+        page.expect("Save file-4.bin")
         assert page.text().count("kB cleaned") + page.text().count("bytes cleaned") == 3, page.text()
         assert not page.all("img, iframe, embed, object")
-        copies = [saved / f"file-{number}{file.suffix}" for number, file in enumerate(files, 1)]
+        copies = [saved / f"file-{number}.{ending}" for number, ending in enumerate(("png", "pdf", "xlsx", "bin"), 1)]
         for copy in copies:
             page.browser.find_element(By.LINK_TEXT, f"Save {copy.name}").click()
             page.wait(copy.exists)

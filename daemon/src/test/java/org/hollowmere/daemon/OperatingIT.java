@@ -120,6 +120,15 @@ class OperatingIT {
         Run.tool("bash", "-c", script, work, LocalRouter.launcher().resolveSibling("packaging/build"));
         Run.tool("bash", "-c", "dpkg-deb --field \"$0\"/hollowmere_*.deb Version | grep -E '[+][0-9]{14}$'", work);
         Path deb = work.resolve("deb");
+        // The e-mail is held back, which ends the command once the PDF has been drawn.
+        String cleaning = """
+                set -e; cd "$0"; tar/hollowmere newsroom init Courier --dir stick
+                echo '%PDF-1.4
+                1 0 obj <</Type/Catalog/Pages 3 0 R>> endobj 3 0 obj <</Type/Pages/Count 1/Kids[2 0 R]>> endobj
+                2 0 obj <</Type/Page/Parent 3 0 R/MediaBox[0 0 9 9]>> endobj trailer <</Root 1 0 R>>' >a.pdf
+                printf 'To: a@example.org\\nFrom: b@example.org\\n' >a.eml
+                tar/hollowmere tip send stick/invitation a.pdf a.eml --testnet 2>&1 | grep 'pages become pictures'""";
+        Run.tool("bash", "-c", cleaning, work);
         Files.copy(
                 NETWORK.testnet().directory().resolve("bootstrap"),
                 deb.resolve("etc/hollowmere/bootstrap"),

@@ -12,8 +12,9 @@ import org.junit.jupiter.api.Test;
 /** The logic of hosts, desks and sources must be a function of its {@code Platform}, or no seed can replay it. */
 class PlatformRulesTest {
     /** What the lab replaces or does not run: routers, pages, and other programs. */
-    private static final String NOT_SIMULATED = ".*\\.((platform|web)\\..*|ClientRouter|Stream\\w+|BootstrapOptions"
-            + "|HostedNewsroom|\\w+Pages?|JournalistSession|Mat2|MetadataCleaner|Export)(\\$.*)?";
+    private static final String NOT_SIMULATED =
+            ".*\\.((platform|web|cleaning)\\..*|ClientRouter|Stream\\w+|BootstrapOptions"
+                    + "|HostedNewsroom|\\w+Pages?|JournalistSession|CleanerProcess|Export)(\\$.*)?";
 
     private static final Pattern BYPASSES_THE_PLATFORM = Pattern.compile(String.join(
             "|",

@@ -2,12 +2,13 @@ package org.hollowmere.daemon.cli;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.hollowmere.newsroom.attachment.Attachment;
-import org.hollowmere.newsroom.attachment.FileNames;
+import org.hollowmere.newsroom.attachment.FileChanged;
+import org.hollowmere.newsroom.attachment.JoinedFiles;
+import org.hollowmere.newsroom.attachment.LocalFile;
 import org.hollowmere.newsroom.attachment.MetadataCleaner;
 import org.hollowmere.newsroom.attachment.Screening;
 import org.hollowmere.newsroom.text.Text;
@@ -26,35 +27,39 @@ final class FileOptions {
 
     // Tells the reader what each file was called. Off because a file's name can identify its sender. Turn it on when
     // the names matter, and are safe to show. The gain was not measured, and there is no journal entry.
-    @Option(names = "--keep-names", description = "Send the files' own names, and not file-1.jpg and so on.")
+    @Option(
+            names = "--keep-names",
+            description = "Send the files' own names, also inside archives, and not file-1.jpg and so on.")
     private boolean keepNames;
 
     /** Fails if a file is held back. The cleaned copies last until the process ends. */
     List<Attachment> prepare(List<Path> paths, Output output) throws Problem {
+        var originals = new ArrayList<LocalFile>();
+        for (Path path : paths) originals.add(LocalFile.of(path));
+        JoinedFiles.checkLimits(
+                originals.size(),
+                originals.stream().mapToLong(LocalFile::length).sum());
         var attachments = new ArrayList<Attachment>();
         try (var cleaner = new MetadataCleaner()) {
             Runtime.getRuntime().addShutdownHook(new Thread(cleaner::close));
-            for (Path path : paths) {
-                Attachment original = Attachment.of(path);
-                String name = keepNames ? original.name() : FileNames.neutral(original.name(), attachments.size() + 1);
-                attachments.add(
-                        keepMetadata
-                                ? original.named(name)
-                                : screen(path, original, cleaner, output).toSend(original, false, name));
+            for (LocalFile original : originals) {
+                Screening screening = screen(original, cleaner, output);
+                attachments.add(screening.toSend(original, attachments.size() + 1, keepMetadata, keepNames));
             }
         }
         return attachments;
     }
 
-    private static Screening screen(Path path, Attachment file, MetadataCleaner cleaner, Output output) throws Problem {
-        try (InputStream content = Files.newInputStream(path)) {
-            Screening screening = cleaner.screen(file.name(), file.length(), content);
+    private Screening screen(LocalFile file, MetadataCleaner cleaner, Output output) throws Problem {
+        try (InputStream content = file.open()) {
+            if (keepMetadata) return cleaner.identify(file.length(), content);
+            Screening screening = cleaner.screen(file.length(), content);
             String report = (screening.summary() + " " + screening.outcome()).strip();
             if (screening.isHeldBack()) throw Text.problem("held_back_command", file.name(), report);
             output.progress(file.name() + ": " + report);
             return screening;
-        } catch (IOException _) {
-            throw Text.problem("not_a_file", path);
+        } catch (IOException e) {
+            throw FileChanged.problemOf(e);
         }
     }
 }

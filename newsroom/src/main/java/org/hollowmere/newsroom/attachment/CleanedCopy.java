@@ -1,51 +1,63 @@
 package org.hollowmere.newsroom.attachment;
 
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.file.Path;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.hollowmere.newsroom.attachment.cleaning.Report;
 
-/** A file in memory that is kept open after its name has been deleted, so that it goes however the program ends. */
+/** A cleaned file. It is in this process's memory, outside the heap, so it goes however the program ends. */
 public final class CleanedCopy implements Attachment {
-    /** Not a channel, which would be closed when a cancelled upload is interrupted. */
-    private final RandomAccessFile file;
+    private static final int PIECE = 64 << 10;
 
-    private final String name;
-    private final long length;
+    private final Arena arena = Arena.ofShared();
+    private final MemorySegment bytes;
+    private final String ending;
+    private final boolean whole;
 
-    CleanedCopy(Path path) throws IOException {
-        file = new RandomAccessFile(path.toFile(), "r");
-        name = String.valueOf(path.getFileName());
-        length = file.length();
+    /** It is {@code whole} unless it has a part that could not be checked. */
+    CleanedCopy(Report.Listed listed, boolean whole) {
+        bytes = arena.allocate(listed.length());
+        ending = listed.ending();
+        this.whole = whole;
     }
 
     @Override
     public String name() {
-        return name;
+        return FileNames.neutral(1, ending);
     }
 
     @Override
     public boolean isCleaned() {
-        return true;
+        return whole;
     }
 
     @Override
     public long length() {
-        return length;
+        return bytes.byteSize();
     }
 
     @Override
     public synchronized byte[] read(long offset, int count) throws IOException {
-        byte[] bytes = new byte[count];
-        file.seek(offset);
-        file.readFully(bytes);
-        return bytes;
+        if (!arena.scope().isAlive()) throw new IOException("the file is no longer attached");
+        return bytes.asSlice(offset, count).toArray(ValueLayout.JAVA_BYTE);
     }
 
-    void close() {
-        try {
-            file.close();
-        } catch (IOException _) {
-            // It was only read.
+    String ending() {
+        return ending;
+    }
+
+    void fill(DataInputStream from) throws IOException {
+        byte[] piece = new byte[PIECE];
+        for (long at = 0; at < length(); at += PIECE) {
+            int count = (int) Math.min(PIECE, length() - at);
+            from.readFully(piece, 0, count);
+            MemorySegment.copy(piece, 0, bytes, ValueLayout.JAVA_BYTE, at, count);
         }
+    }
+
+    synchronized void close() {
+        if (arena.scope().isAlive()) arena.close();
     }
 }

@@ -23,8 +23,8 @@ public record EncryptedFiles(FilesLink link, Item item, JoinedFiles plaintext) {
                 return files.read(offset, length);
             });
             return new EncryptedFiles(FilesLink.of(key, item), item, files);
-        } catch (IOException _) {
-            throw Text.problem("unreadable");
+        } catch (IOException e) {
+            throw FileChanged.problemOf(e);
         }
     }
 
@@ -49,8 +49,8 @@ public record EncryptedFiles(FilesLink link, Item item, JoinedFiles plaintext) {
             });
             if (!second.isSameAs(first)) throw Text.problem("changed");
             return new EncryptedFiles(FilesLink.of(key, item), item, files);
-        } catch (IOException _) {
-            throw Text.problem("unreadable");
+        } catch (IOException e) {
+            throw FileChanged.problemOf(e);
         }
     }
 
@@ -62,8 +62,8 @@ public record EncryptedFiles(FilesLink link, Item item, JoinedFiles plaintext) {
     public byte[] chunk(int index) throws Problem {
         try {
             return link.key().chunk(item.manifest(), index, plaintext).orElseThrow(() -> Text.problem("changed"));
-        } catch (IOException _) {
-            throw Text.problem("unreadable");
+        } catch (IOException e) {
+            throw FileChanged.problemOf(e);
         }
     }
 }

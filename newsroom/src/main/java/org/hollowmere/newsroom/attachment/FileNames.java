@@ -29,18 +29,26 @@ public final class FileNames {
 
     private static final Pattern ENDING = Pattern.compile("(?i)(\\.tar)?\\.[a-z0-9]{1,5}$");
 
+    private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
+
     private FileNames() {}
 
-    /** Such as "file-2.jpg": all that it keeps of a name is the ending, which tells programs how to open the file. */
-    public static String neutral(String name, int number) {
-        Matcher ending = ENDING.matcher(name);
-        return "file-" + number + (ending.find() ? ending.group().toLowerCase(Locale.ROOT) : "");
+    /** Such as "file-2.jpg". The ending tells programs how to open the file, and is taken from its content. */
+    public static String neutral(int number, String ending) {
+        return "file-" + number + "." + ending;
+    }
+
+    /** As people count: file-2 comes before file-10. */
+    public static int compare(String one, String other) {
+        return withLengthsOfNumbers(one).compareTo(withLengthsOfNumbers(other));
     }
 
     /** For a browser, which keeps a list of what it has saved: the file's name if that is neutral, or else one that is. */
     public static String forSaving(Letter letter, int index) {
         String name = letter.attachments().get(index).name();
-        return name.matches("file-\\d{1,3}(\\.tar)?(\\.[a-z0-9]{1,5})?") ? name : neutral(harmless(name), index + 1);
+        if (name.matches("file-\\d{1,3}(\\.tar)?(\\.[a-z0-9]{1,5})?")) return name;
+        Matcher ending = ENDING.matcher(harmless(name));
+        return "file-" + (index + 1) + (ending.find() ? ending.group().toLowerCase(Locale.ROOT) : "");
     }
 
     public static List<String> harmless(List<String> names) {
@@ -62,6 +70,11 @@ public final class FileNames {
                 UNWANTED.matcher(last).replaceAll("_").replaceAll(" [ -]*", " ").replaceAll("^[ .-]+|[ .]+$", "");
         if (plain.isEmpty()) return "file";
         return storable(shortened(WINDOWS_DEVICE.matcher(plain).matches() ? "_" + plain : plain));
+    }
+
+    private static String withLengthsOfNumbers(String name) {
+        return NUMBER.matcher(name)
+                .replaceAll(number -> (char) ('0' + number.group().length()) + number.group());
     }
 
     private static String shortened(String name) {

@@ -27,14 +27,17 @@ public final class JoinedFiles implements FilesKey.Plaintext {
     public static void checkSendable(String text, List<Attachment> files) throws Problem {
         if (text.isBlank() && files.isEmpty()) throw Text.problem("empty");
         if (text.getBytes(UTF_8).length > Letter.MAX_TEXT_BYTES) throw Text.problem("too_long");
-        if (files.size() > Letter.MAX_ATTACHMENTS
-                || files.stream().mapToLong(Attachment::length).sum() > Manifest.MAX_LENGTH) {
-            throw Text.problem("too_many_files", Letter.MAX_ATTACHMENTS, Text.size(Manifest.MAX_LENGTH));
-        }
+        checkLimits(files.size(), files.stream().mapToLong(Attachment::length).sum());
         for (Attachment file : files) {
             if (file.name().getBytes(UTF_8).length > Letter.MAX_FILE_NAME_BYTES) {
                 throw Text.problem("long_file_name", file.name());
             }
+        }
+    }
+
+    public static void checkLimits(int files, long bytes) throws Problem {
+        if (files > Letter.MAX_ATTACHMENTS || bytes > Manifest.MAX_LENGTH) {
+            throw Text.problem("too_many_files", Letter.MAX_ATTACHMENTS, Text.size(Manifest.MAX_LENGTH));
         }
     }
 
@@ -54,7 +57,7 @@ public final class JoinedFiles implements FilesKey.Plaintext {
         return Text.of(
                 "sent_files",
                 files.stream()
-                        .sorted(Comparator.comparing(Attachment::name))
+                        .sorted(Comparator.comparing(Attachment::name, FileNames::compare))
                         .map(file -> Text.of(
                                 file.isCleaned() ? "sent_file_cleaned" : "sent_file",
                                 file.name(),

@@ -2,13 +2,14 @@ package org.hollowmere.newsroom.web;
 
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.hollowmere.client.Json;
 import org.hollowmere.newsroom.attachment.Attachment;
-import org.hollowmere.newsroom.attachment.FileNames;
-import org.hollowmere.newsroom.attachment.Finding;
 import org.hollowmere.newsroom.attachment.Screening;
+import org.hollowmere.newsroom.attachment.cleaning.Finding;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
 
@@ -17,8 +18,10 @@ import org.hollowmere.node.problem.Problem;
  * The {@code number} in its neutral name is its present place in the list, since a gap would show that one was left out.
  *
  * @param id never used twice, so that an outdated page cannot mean another file by it
+ * @param choices those of {@link #CHOICES} that are ticked, for a page that is loaded again
  */
-record AttachedFile(int id, String name, long length, Screening screening) {
+record AttachedFile(int id, String name, long length, Screening screening, Set<String> choices) {
+    private static final List<String> CHOICES = List.of("original", "own-name");
     private static final int MAX_FIELDS = 100;
 
     /**
@@ -30,10 +33,20 @@ record AttachedFile(int id, String name, long length, Screening screening) {
         if ((original || screening.cleaned().isEmpty()) && !isChosen(form, "held"))
             throw Text.problem("file_lost", name);
         if (screening.isHeldBack() && !original) throw Text.problem("held_back", name);
-        return screening.toSend(
-                browser.file(id, name, length),
-                original,
-                isChosen(form, "own-name") ? name : FileNames.neutral(name, number));
+        return screening.toSend(browser.file(id, name, length), number, original, isChosen(form, "own-name"));
+    }
+
+    AttachedFile withChoicesOf(WebRequest form) throws IOException {
+        var ticked = new HashSet<String>();
+        for (String choice : CHOICES) {
+            if (isChosen(form, choice)) ticked.add(choice);
+        }
+        return new AttachedFile(id, name, length, screening, ticked);
+    }
+
+    /** Consent to send what one version gives away says nothing of another. */
+    Set<String> choicesFor(Screening again) {
+        return again.version().isSameAs(screening.version()) ? choices : Set.of();
     }
 
     /** A page that has been loaded again no longer {@code holds} the files that were picked in it. */
@@ -43,7 +56,11 @@ record AttachedFile(int id, String name, long length, Screening screening) {
         values.putAll(Json.object("holds", holds, "lost", !holds && !cleaned, "cleaned", cleaned));
         values.putAll(Json.object("held_back", screening.isHeldBack(), "outcome", screening.outcome()));
         values.putAll(Json.object("summary", screening.summary(), "examples", screening.examples()));
-        values.put("sent_as", Text.of("screening_sent_as", FileNames.neutral(name, number)));
+        values.put("sent_as", Text.of("screening_sent_as", screening.neutralName(number, false)));
+        values.put("original_sent_as", Text.of("screening_sent_as", screening.neutralName(number, true)));
+        boolean original = choices.contains("original");
+        values.putAll(Json.object("original", original, "own_name", choices.contains("own-name")));
+        values.put("offers_original", original || (holds && (cleaned || screening.isHeldBack())));
         List<String> fields = screening.findings().stream()
                 .filter(finding -> !finding.value().isEmpty())
                 .sorted(Comparator.comparing(Finding::kind))

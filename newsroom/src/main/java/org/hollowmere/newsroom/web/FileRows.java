@@ -21,7 +21,7 @@ public final class FileRows {
             rows.add(Json.object(
                     "file", name, "number", rows.size(), "size", Text.size(file.length()), "cleaned", file.cleaned()));
         }
-        rows.sort(Comparator.comparing(row -> String.valueOf(row.get("file"))));
+        rows.sort(Comparator.comparing(row -> String.valueOf(row.get("file")), FileNames::compare));
         return rows;
     }
 }

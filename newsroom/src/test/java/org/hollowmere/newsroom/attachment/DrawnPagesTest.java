@@ -3,20 +3,35 @@ package org.hollowmere.newsroom.attachment;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.hollowmere.newsroom.attachment.Samples.bytesOf;
+import static org.hollowmere.newsroom.attachment.Samples.colourAt;
+import static org.hollowmere.newsroom.attachment.Samples.drawn;
+import static org.hollowmere.newsroom.attachment.Samples.shell;
 
-import java.io.ByteArrayInputStream;
+import java.awt.image.BufferedImage;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HexFormat;
-import org.hollowmere.newsroom.attachment.Screening.Verdict;
+import org.hollowmere.newsroom.attachment.cleaning.Verdict;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** With the real mat2. The pictures that it makes of a PDF's pages must show what those did, and no more. */
+/** The pictures that are made of a PDF's pages must show what those did, and no more. */
 @Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
 class DrawnPagesTest {
     private static final String HEADING = "BT /H 14 Tf 20 70 Td (Prepared by) Tj ET";
     private static final String HELVETICA = "/Type1/BaseFont/Helvetica";
+
+    @TempDir
+    private Path folder;
 
     @Test
     void whiteLettersLeaveNoTrace() throws IOException {
@@ -67,7 +82,6 @@ class DrawnPagesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/substitute-font-loses-letters.md")
     void andTextWhoseLettersTheSubstituteFontLacks() throws IOException {
         String pdf = pdf(HEADING, "", "", "").replace("/WinAnsiEncoding", "<</Differences[80/uniFDD0]>>");
 
@@ -76,7 +90,123 @@ class DrawnPagesTest {
 
     @Test
     void aFormThatOnlyItsOwnViewerDrawsIsHeldBack() throws IOException {
-        assertThat(verdictOn(pdf(HEADING, "/NeedsRendering true", "", ""))).isEqualTo(Verdict.PRINTS_DIFFERENTLY);
+        assertThat(verdictOn(pdf(HEADING, "/NeedsRendering true", "", ""))).isEqualTo(Verdict.NOT_DRAWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "/TrueType/BaseFont/Wingdings-Regular/Encoding/WinAnsiEncoding",
+                "/TrueType/BaseFont/Tahoma/Encoding<</Differences[80/uni0E01]>>",
+                "/TrueType/BaseFont/Signs/Encoding/WinAnsiEncoding/FontDescriptor<</FontName/Signs/Flags 4>>",
+                "/Type0/BaseFont/SimSun/Encoding/Identity-H/DescendantFonts[<</Type/Font/Subtype/CIDFontType2/BaseFont/SimSun"
+                        + "/CIDSystemInfo<</Registry(Adobe)/Ordering(Identity)/Supplement 0>>>>]"
+            })
+    void orWhoseFontIsAbsentAndHasSignsOfItsOwn(String font) throws IOException {
+        String pdf = pdf("BT /H 14 Tf 20 70 Td (Paid) Tj ET", "", "", "")
+                .replace(HELVETICA + "/Encoding/WinAnsiEncoding", font);
+
+        assertThat(verdictOn(pdf)).isEqualTo(Verdict.LETTERS_MISSING);
+    }
+
+    @Test
+    void lettersOfAnAbsentFontAreDrawnByTheirMeaning() throws IOException {
+        String page = pdf("BT /H 60 Tf 20 30 Td (a) Tj ET", "", "", "");
+        String alpha = page.replace("/WinAnsiEncoding", "<</Differences[97/alpha]>>");
+
+        assertThat(picturesOf(page.replace("/Helvetica", "/Symbol"))).isNotEqualTo(picturesOf(page));
+        BufferedImage symbol = drawn(folder, picturesOf(page.replace("/Helvetica", "/Symbol")));
+        assertThat(Samples.difference(symbol, drawn(folder, picturesOf(alpha)))).isLessThan(0.5);
+        assertThat(Samples.darkShare(symbol)).isBetween(0.005, 0.05);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Times-Bold", "Helvetica-Oblique", "Courier", "ZapfDingbats"})
+    void theStandardFontsLookAsInAViewer(String font) throws IOException {
+        String pdf = pdf(HEADING, "", "", "").replace("/Helvetica/Encoding/WinAnsiEncoding", "/" + font);
+
+        double ink = Samples.darkShare(drawn(folder, pdf.getBytes(ISO_8859_1)));
+        assertThat(Samples.darkShare(drawn(folder, picturesOf(pdf))))
+                .isBetween(ink / 2, ink * 3)
+                .isPositive();
+    }
+
+    @Test
+    void aCoverForTheScreenIsDrawnAndAWatermarkForPaperIsNot() throws IOException {
+        String marks = """
+                6 0 obj <</Subtype/Stamp/Rect[0 0 100 100]/AP<</N 8 0 R>>>> endobj
+                7 0 obj <</Subtype/Stamp/F 36/Rect[100 0 200 100]/AP<</N 8 0 R>>>> endobj
+                8 0 obj <</Subtype/Form/BBox[0 0 1 1]/Length 12>>
+                stream
+                0 0 1 1 re f
+                endstream endobj""";
+
+        BufferedImage page = drawn(folder, picturesOf(pdf(HEADING, "", "/Annots[6 0 R 7 0 R]", marks)));
+
+        assertThat(colourAt(page, 0.25, 0.3)).isEqualTo("black");
+        assertThat(colourAt(page, 0.75, 0.3)).isEqualTo("white");
+    }
+
+    @Test
+    void aTurnedPageStaysTurned() throws IOException {
+        BufferedImage page = drawn(folder, picturesOf(pdf("1 0 0 rg 0 0 100 100 re f", "", "/Rotate 90", "")));
+
+        assertThat(page.getHeight()).isEqualTo(2 * page.getWidth());
+        assertThat(colourAt(page, 0.5, 0.25)).isEqualTo("red");
+        assertThat(colourAt(page, 0.5, 0.75)).isEqualTo("white");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a.jpg, DCTDecode", "a.jp2, JPXDecode"})
+    void aPictureIsDrawnOrHoldsTheFileBack(String file, String filter) throws IOException {
+        shell(folder, "convert-im6 -size 64x64 xc:blue -type TrueColor " + file);
+        String picture = Files.readString(folder.resolve(file), ISO_8859_1);
+
+        assertThat(colourAt(drawn(folder, picturesOf(withPicture(filter, picture))), 0.5, 0.5))
+                .isEqualTo("blue");
+        assertThat(verdictOn(withPicture(filter, "damaged"))).isEqualTo(Verdict.NOT_DRAWN);
+    }
+
+    /** Four by four pixels, all black: a page, and a region that is coded as a fax would be (ITU-T T.88). */
+    @Test
+    void soIsAScanInJbig2() throws IOException {
+        String size = "00000004" + "00000004" + "0".repeat(16);
+        String scan = "00000000300001" + "00000013" + size + "000000" + "00000001260001" + "00000018" + size + "0001"
+                + "26aff8008008";
+        String pdf = withPicture("JBIG2Decode", new String(HexFormat.of().parseHex(scan), ISO_8859_1))
+                .replace(
+                        "/Width 64/Height 64/BitsPerComponent 8/ColorSpace/DeviceRGB",
+                        "/Width 4/Height 4/BitsPerComponent 1/ColorSpace/DeviceGray");
+
+        assertThat(Samples.darkShare(drawn(folder, pdf.getBytes(ISO_8859_1)))).isGreaterThan(0.9);
+        assertThat(Samples.darkShare(drawn(folder, picturesOf(pdf)))).isGreaterThan(0.9);
+    }
+
+    @Test
+    void aPictureOrAPageThatIsAbsentHoldsItBack() throws IOException {
+        assertThat(verdictOn(pdf("/Absent Do", "", "", ""))).isEqualTo(Verdict.NOT_DRAWN);
+        assertThat(screen(pdf(HEADING, "", "", "").replace("[3 0 R]/Count 1", "[3 0 R 9 0 R]/Count 2"))
+                        .isHeldBack())
+                .isTrue();
+    }
+
+    @Test
+    void itsOwnerIsToldThatCommentsAreLeftOut() throws IOException {
+        String comment = "/Annots[<</Subtype/Text/Rect[0 0 20 20]/T(Jo Bloggs)/Contents(Who signed?)>>]";
+        try (Screening screening = screen(pdf(HEADING, "", comment, ""))) {
+            assertThat(screening.examples()).containsExactly("Jo Bloggs");
+            assertThat(screening.outcome()).contains("comments are left out");
+        }
+    }
+
+    private static String withPicture(String filter, String picture) {
+        String object = """
+                6 0 obj <</Subtype/Image/Width 64/Height 64/BitsPerComponent 8/ColorSpace/DeviceRGB/Filter/%s/Length %d>>
+                stream
+                %s
+                endstream endobj""".formatted(filter, picture.length(), picture);
+        return pdf("200 0 0 100 0 0 cm /P Do", "", "", object)
+                .replace("/Resources<<", "/Resources<</XObject<</P 6 0 R>>");
     }
 
     private static String formFilledWith(String value) {
@@ -104,12 +234,9 @@ class DrawnPagesTest {
                 """.formatted(inCatalog, inPage, drawing.length(), drawing, moreObjects);
     }
 
-    /** The copy as far as its last stream. What follows has an id that is new each time. */
-    private static String picturesOf(String pdf) throws IOException {
+    private static byte[] picturesOf(String pdf) throws IOException {
         try (Screening screening = screen(pdf)) {
-            Attachment copy = screening.cleaned().orElseThrow();
-            var text = new String(copy.read(0, (int) copy.length()), ISO_8859_1);
-            return text.substring(0, text.lastIndexOf("endstream"));
+            return bytesOf(screening);
         }
     }
 
@@ -120,8 +247,6 @@ class DrawnPagesTest {
     }
 
     private static Screening screen(String pdf) throws IOException {
-        try (var cleaner = new MetadataCleaner()) {
-            return cleaner.screen("a.pdf", pdf.length(), new ByteArrayInputStream(pdf.getBytes(ISO_8859_1)));
-        }
+        return Samples.screen(pdf.getBytes(ISO_8859_1));
     }
 }

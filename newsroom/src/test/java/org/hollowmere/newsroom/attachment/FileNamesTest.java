@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.hollowmere.testing.Seeds;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,13 @@ class FileNamesTest {
                         "photo_gpj.exe",
                         "memo.pdf .exe",
                         "_NUL.txt");
+    }
+
+    @Test
+    void filesAreListedAsPeopleCount() {
+        assertThat(Stream.of("file-10.a", "file-2.b", "file-1.c", "file-100.a", "a")
+                        .sorted(FileNames::compare))
+                .containsExactly("a", "file-1.c", "file-2.b", "file-10.a", "file-100.a");
     }
 
     @Test

@@ -1,18 +1,11 @@
-package org.hollowmere.newsroom.attachment;
+package org.hollowmere.newsroom.attachment.cleaning;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
-import java.util.zip.ZipOutputStream;
 import javax.xml.stream.XMLEventFactory;
 import javax.xml.stream.XMLEventReader;
 import javax.xml.stream.XMLEventWriter;
@@ -30,9 +23,6 @@ import javax.xml.stream.events.XMLEvent;
 final class LinkRemoval {
     private static final String DEAD_FIELD = "HYPERLINK \"" + Addresses.NOWHERE + "\"";
 
-    /** Excel makes this list of formulas anew, and calls a file damaged if it names one that has gone. */
-    private static final String LIST_OF_FORMULAS = "xl/calcChain.xml";
-
     private final XMLEventFactory events = XMLEventFactory.newDefaultFactory();
     private final LinkSearch search;
 
@@ -40,27 +30,14 @@ final class LinkRemoval {
         this.search = search;
     }
 
-    static void applyTo(Path file) throws IOException {
-        Path rewritten = file.resolveSibling("rewritten");
-        try (var archive = new ZipFile(file.toFile());
-                var out = new ZipOutputStream(Files.newOutputStream(rewritten))) {
-            for (ZipEntry part : archive.stream().toList()) {
-                if (part.getName().equals(LIST_OF_FORMULAS)) continue;
-                out.putNextEntry(new ZipEntry(part.getName()));
-                LinkSearch search = Part.isXml(part.getName()) && part.getSize() > 0
-                        ? LinkSearch.in(archive.getInputStream(part))
-                        : null;
-                if (search != null && search.canMend()) new LinkRemoval(search).copy(archive.getInputStream(part), out);
-                else archive.getInputStream(part).transferTo(out);
-            }
-        } catch (XMLStreamException | IllegalArgumentException e) {
-            throw new IOException("a part is malformed", e);
-        }
-        Files.move(rewritten, file, StandardCopyOption.REPLACE_EXISTING);
+    static byte[] apply(byte[] part, LinkSearch search) throws XMLStreamException {
+        var mended = new ByteArrayOutputStream(part.length);
+        new LinkRemoval(search).copy(part, mended);
+        return mended.toByteArray();
     }
 
-    private void copy(InputStream part, OutputStream out) throws XMLStreamException {
-        XMLEventReader in = XMLInputFactory.newDefaultFactory().createXMLEventReader(Part.readXml(part));
+    private void copy(byte[] part, OutputStream out) throws XMLStreamException {
+        XMLEventReader in = XMLInputFactory.newDefaultFactory().createXMLEventReader(XmlFilter.read(part));
         XMLEventWriter writer =
                 XMLOutputFactory.newDefaultFactory().createXMLEventWriter(new BufferedOutputStream(out), UTF_8.name());
         for (int number = -1; in.hasNext(); ) {

@@ -1,4 +1,4 @@
-package org.hollowmere.newsroom.attachment;
+package org.hollowmere.newsroom.attachment.cleaning;
 
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -28,9 +28,6 @@ final class Addresses {
             + "|(^|\\{)\\s*+(HYPERLINK|INCLUDE(PICTURE|TEXT)?|IMPORT|LINK|DDE(AUTO)?|RD|DATABASE|ADDIN)\\b\\s*+"
             + "(?!(\\\\l\\s*+(\"[^\"]*+\"|\\w++)(\\s++\\\\[a-z])*+|\"" + NOWHERE + "\")[\\s{]*+$)");
 
-    static final Pattern IN_MARKUP =
-            Pattern.compile(WITH_SCHEME + "|\\b(href|src)\\s*=\\s*+[\"']?+(?!#|data:)|\\burl\\([\"']?+(?!#|data:)");
-
     /** PowerPoint's buttons, such as "next slide". */
     private static final String OWN_ACTION = "ppaction://";
 
@@ -49,7 +46,7 @@ final class Addresses {
             // OpenDocument also names its own parts in this way.
             case "href" ->
                 (attribute.getNamespaceURI().equals(XLINK) && !element.equals("a"))
-                        ? OfficeFiles.leavesPackage(value)
+                        ? OfficeDetails.leavesPackage(value)
                         : !value.startsWith("#");
             case "instr" -> inField(value);
             case "formula" -> IN_FORMULA.matcher(value).find();

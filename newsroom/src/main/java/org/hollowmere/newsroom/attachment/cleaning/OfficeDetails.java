@@ -1,20 +1,15 @@
-package org.hollowmere.newsroom.attachment;
+package org.hollowmere.newsroom.attachment.cleaning;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 
-/**
- * Finds people's names and comments in Office Open XML and OpenDocument files, which are ZIP archives of XML. mat2
- * does not show all of them, and leaves some in what it has cleaned: an OpenDocument's comments, the authors of
- * changes to formatting, and folders on the author's computer.
- */
-final class OfficeFiles {
+/** Finds people's names, folders on their computers, comments and tracked changes in the parts of an office file. */
+final class OfficeDetails {
     private static final int MAX_FINDINGS = 200;
     /** A file's address, a drive's letter, or a share on the office's network. Word's fields double each backslash. */
     private static final Pattern LOCAL_PATH =
@@ -27,8 +22,10 @@ final class OfficeFiles {
     /** OpenDocument's other links are to the file's own parts. */
     private static final Pattern LEAVES_PACKAGE = Pattern.compile("(?s)(\\.\\./|/|[\\w+.-]+:).*");
 
-    private static final Set<String> COMMENT_ELEMENTS =
-            Set.of("annotation", "comment", "threadedComment", "cm", "ins", "del", "changed-region");
+    private static final Set<String> COMMENT_ELEMENTS = Set.of("annotation", "comment", "threadedComment", "cm");
+    private static final Set<String> CHANGE_ELEMENTS = Set.of("ins", "del", "changed-region");
+    private static final Set<String> OTHER_ELEMENTS =
+            Set.of("Application", "generator", "created", "modified", "creation-date", "Template");
     private static final Set<String> NAME_ELEMENTS =
             Set.of("creator", "lastModifiedBy", "initial-creator", "printed-by", "author", "Company", "Manager");
     private static final Set<String> NAME_ATTRIBUTES = Set.of(
@@ -43,15 +40,24 @@ final class OfficeFiles {
 
     private final Set<Finding> found = new LinkedHashSet<>();
 
-    private OfficeFiles() {}
+    private boolean hasComments;
 
-    /** Nothing, if the file is not a ZIP archive. It fails if a part of one cannot be read. */
-    static List<Finding> findings(Path file) throws IOException {
-        var scan = new OfficeFiles();
-        Part.walk(file, part -> {
-            if (part.isXml()) scan.read(Part.readXml(part.content()));
-        });
-        return List.copyOf(scan.found);
+    OfficeDetails(Map<String, byte[]> parts) throws XMLStreamException {
+        for (var part : parts.entrySet()) {
+            if (OfficeFiles.isXml(part.getKey(), part.getValue())) read(XmlFilter.read(part.getValue()));
+        }
+    }
+
+    List<Finding> findings() {
+        return List.copyOf(found);
+    }
+
+    boolean hasComments() {
+        return hasComments;
+    }
+
+    boolean namesAnybody() {
+        return found.stream().anyMatch(finding -> finding.kind() == Finding.Kind.NAME);
     }
 
     static boolean leavesPackage(String link) {
@@ -71,6 +77,8 @@ final class OfficeFiles {
                 element = "";
             } else if (xml.isCharacters() && NAME_ELEMENTS.contains(element)) {
                 addName(xml.getText());
+            } else if (xml.isCharacters() && OTHER_ELEMENTS.contains(element)) {
+                add(Finding.of(element, xml.getText()));
             } else if (xml.isCharacters() && element.equals("instrText")) {
                 field.append(xml.getText());
             }
@@ -85,7 +93,9 @@ final class OfficeFiles {
     }
 
     private void startTag(XMLStreamReader xml) {
-        if (COMMENT_ELEMENTS.contains(xml.getLocalName())) add(new Finding(Finding.Kind.COMMENTS, "", ""));
+        boolean comment = COMMENT_ELEMENTS.contains(xml.getLocalName());
+        hasComments |= comment;
+        if (comment || CHANGE_ELEMENTS.contains(xml.getLocalName())) add(new Finding(Finding.Kind.COMMENTS, "", ""));
         for (int i = 0; i < xml.getAttributeCount(); i++) {
             String attribute = xml.getAttributeLocalName(i);
             if (isLocalPath(attribute, xml.getAttributeValue(i))

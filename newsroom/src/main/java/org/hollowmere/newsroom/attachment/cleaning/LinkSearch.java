@@ -1,8 +1,5 @@
-package org.hollowmere.newsroom.attachment;
+package org.hollowmere.newsroom.attachment.cleaning;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -10,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 import javax.xml.namespace.QName;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
@@ -36,9 +32,6 @@ final class LinkSearch {
     static final Set<String> BESIDE_TARGET = Set.of("anchor", "location", "display", "tooltip");
 
     private static final Set<String> CELLS = Set.of("c", "table-cell");
-
-    /** These are not parsed, and so cannot be mended. */
-    private static final Pattern OTHER_MARKUP = Pattern.compile("(?is).*\\.([sx]?html?|svg|css|vml|ncx|opf|torrent)");
 
     /** Elements are numbered in the order of their start tags. */
     record Place(int element, QName attribute) {}
@@ -67,25 +60,14 @@ final class LinkSearch {
 
     private LinkSearch() {}
 
-    /** It fails if a part cannot be read. */
-    static List<Finding> findings(Path file) throws IOException {
-        var all = new LinkSearch();
-        Part.walk(file, part -> {
-            if (part.isXml()) in(part.content()).found.forEach(all::add);
-            else if (OTHER_MARKUP.matcher(part.name()).matches()
-                    && ByteSearch.finds(Addresses.IN_MARKUP, part.content())) all.add("");
-        });
-        return List.copyOf(all.found);
-    }
-
-    static boolean finds(Finding finding) {
-        return finding.kind() == Finding.Kind.LINK || finding.equals(OPAQUE);
-    }
-
-    static LinkSearch in(InputStream part) throws XMLStreamException {
+    static LinkSearch in(byte[] part) throws XMLStreamException {
         var search = new LinkSearch();
-        search.read(Part.readXml(part));
+        search.read(XmlFilter.read(part));
         return search;
+    }
+
+    List<Finding> findings() {
+        return List.copyOf(found);
     }
 
     /** Whether there is something to remove, and the part would show the same without it. */

@@ -1,0 +1,52 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Cleans a ZIP archive member by member, each as if it had been attached by itself. Its folders keep their shape. */
+final class Archives {
+    private final Map<String, Zip.Packed> neutral = new LinkedHashMap<>();
+    private final Map<String, Zip.Packed> named = new LinkedHashMap<>();
+    private final Map<String, String> folders = new HashMap<>();
+
+    private Archives() {}
+
+    static Copy clean(byte[] archive, Cleaning cleaning) throws IOException {
+        cleaning.note("file_archive");
+        var copy = new Archives();
+        Map<String, byte[]> members = Zip.read(archive, cleaning);
+        for (String name : List.copyOf(members.keySet())) {
+            var member = Original.of(requireNonNull(members.remove(name)));
+            if (member.format.family() == Format.Family.FINDER_NOTES) continue;
+            copy.add(name, member, cleaning.cleanMember(name, member));
+        }
+        byte[] bytes = Zip.write(copy.neutral);
+        return new Copy("zip", bytes.length, new ByteArrayInputStream(bytes), Copy.of("zip", Zip.write(copy.named)));
+    }
+
+    private void add(String name, Original member, Copy cleaned) throws IOException {
+        var packed =
+                Zip.Packed.of(cleaned.bytes(), member.format.verdictAsItIs().isPresent());
+        neutral.put(folderOf(name) + "file-" + (neutral.size() + 1) + "." + cleaned.ending(), packed);
+        String own = cleaned.ending().equals(member.ending()) ? name : name + "." + cleaned.ending();
+        Copy inner = cleaned.withOwnNames();
+        if (named.put(own, inner == null ? packed : Zip.Packed.of(inner.bytes(), false)) != null) {
+            throw new IOException("two members would have one name");
+        }
+    }
+
+    private String folderOf(String name) {
+        int end = name.lastIndexOf('/');
+        if (end <= 0) return "";
+        String folder = name.substring(0, end);
+        String parent = folderOf(folder);
+        int number = folders.size() + 1;
+        return folders.computeIfAbsent(folder, _ -> parent + "folder-" + number + "/");
+    }
+}

@@ -1,0 +1,123 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.hollowmere.newsroom.text.Text;
+import org.jspecify.annotations.Nullable;
+
+/** The work on one file and on all that is inside it: it picks each cleaner, bounds them together, and gathers what they say. */
+final class Cleaning {
+    /** The longest array. It is also the most that archives may unpack to, in all. */
+    private static final long MAX_BYTES = Integer.MAX_VALUE - 8;
+
+    private static final int MAX_DEPTH = 3;
+    private static final int MAX_MEMBERS = 20_000;
+
+    final Scratch scratch;
+    private final Set<Finding> findings = new LinkedHashSet<>();
+    private final Set<String> notes = new LinkedHashSet<>();
+    private long unpacked;
+    private int members;
+    private int depth;
+    private boolean partly;
+
+    Cleaning(Scratch scratch) {
+        this.scratch = scratch;
+    }
+
+    static byte[] readAll(InputStream content, long length) throws IOException {
+        if (length > MAX_BYTES) throw new HeldBack(Verdict.TOO_LARGE);
+        byte[] bytes = new byte[(int) length];
+        new DataInputStream(content).readFully(bytes);
+        return bytes;
+    }
+
+    /** It throws {@link HeldBack}, or fails as the format's reader does. */
+    Copy clean(Original file) throws IOException {
+        file.identify();
+        String ending = file.ending();
+        return switch (file.format.family()) {
+            case PICTURE -> Pictures.clean(file.bytes(), ending, true, this);
+            case HEIF -> Pictures.cleanHeif(file.bytes(), this);
+            case RECORDING -> Recordings.clean(file, this);
+            case PDF -> Pdfs.clean(file.bytes(), this);
+            case SVG -> Markup.cleanSvg(file.bytes(), this);
+            case HTML -> Markup.cleanHtml(file.bytes(), this);
+            case ZIP ->
+                ending.equals("zip")
+                        ? Archives.clean(file.bytes(), this)
+                        : OfficeFiles.clean(file.bytes(), ending, this);
+            case MAIL -> {
+                Mail.findings(file.start).forEach(this::add);
+                throw new HeldBack(Verdict.MAIL);
+            }
+            case COMPOUND ->
+                throw new HeldBack(
+                        switch (ending) {
+                            case "msg" -> Verdict.MAIL;
+                            case "cfb" -> Verdict.LOCKED;
+                            default -> Verdict.OTHER_DOCUMENT;
+                        });
+            case OTHER_PICTURE -> throw new HeldBack(Verdict.OTHER_PICTURE);
+            case OTHER_DOCUMENT -> throw new HeldBack(Verdict.OTHER_DOCUMENT);
+            case OTHER_ARCHIVE -> throw new HeldBack(Verdict.OTHER_ARCHIVE);
+            case FINDER_NOTES -> throw new HeldBack(Verdict.NOT_CLEANED);
+            case TEXT -> Copy.of(ending, file.bytes());
+            case UNKNOWN -> {
+                partly = true;
+                yield Copy.of(ending, file.bytes());
+            }
+        };
+    }
+
+    /** If it is held back, so is what holds it, and the reason names it. */
+    Copy cleanMember(String name, Original member) {
+        if (depth == MAX_DEPTH) throw new HeldBack(Verdict.OTHER_ARCHIVE);
+        depth++;
+        try {
+            return clean(member);
+        } catch (IOException | RuntimeException e) {
+            throw HeldBack.by(e).inside(name);
+        } finally {
+            depth--;
+        }
+    }
+
+    /** Before a member is unpacked. */
+    void reserve(long length) {
+        if (length < 0 || length > MAX_BYTES - unpacked || ++members > MAX_MEMBERS)
+            throw new HeldBack(Verdict.TOO_LARGE);
+        unpacked += length;
+    }
+
+    /** Details of little weight cannot crowd out a place or a name. */
+    void add(Finding finding) {
+        int room = finding.kind().compareTo(Finding.Kind.LINK) < 0 ? Report.MAX_FINDINGS : Report.MAX_FINDINGS / 2;
+        if (findings.size() < room) findings.add(finding);
+    }
+
+    void add(String field, @Nullable String value) {
+        if (value != null && !value.isBlank()) add(Finding.of(field, value.strip()));
+    }
+
+    /** Tells the owner, by a key of the texts, how the copy differs in what it shows. */
+    void note(String key) {
+        notes.add(Text.of(key));
+    }
+
+    List<Finding> findings() {
+        return List.copyOf(findings);
+    }
+
+    Verdict verdict() {
+        return partly ? Verdict.PARTLY_CLEANED : Verdict.CLEANED;
+    }
+
+    String outcome() {
+        return (verdict().describe() + " " + String.join(" ", notes)).strip();
+    }
+}

@@ -1,0 +1,202 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import javax.xml.namespace.QName;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
+import org.hollowmere.newsroom.text.Text;
+
+/**
+ * Cleans Office Open XML and OpenDocument files, which are ZIP archives of XML. The copy has only the parts that are known
+ * to be content, each filtered by {@link OfficeXml}. A part that is not known holds the file back. The copy is then
+ * searched again, and is trusted only if it names nobody and has no hidden address.
+ */
+final class OfficeFiles {
+    private static final String TYPES = "[Content_Types].xml";
+    private static final String MANIFEST = "META-INF/manifest.xml";
+
+    private static final Pattern CONTENT =
+            Pattern.compile("(word/(document|styles|numbering|fontTable|footnotes|endnotes|header|footer|settings)"
+                    + "|xl/(workbook|styles|sharedStrings|metadata|(work|chart)sheets/sheet|tables/table)"
+                    + "|ppt/(presentation|tableStyles|(slide(Layout|Master)?|notes(Slide|Master)|handoutMaster)s/\\w+)"
+                    + "|(word|xl|ppt)/(theme/theme(Override)?|charts/(chart|chartEx|colors|style)|drawings/drawing"
+                    + "|diagrams/(data|layout|colors|quickStyle|drawing))"
+                    + "|(Object \\d+/)?(content|styles))\\d*\\.xml");
+
+    /** These stay only if a part that stays still shows them. */
+    private static final Pattern EMBEDDED =
+            Pattern.compile("((word|xl|ppt)/)?(media|embeddings)/.*|(Pictures|Media)/.*");
+
+    /** Any comments have been found before. Excel makes its list of formulas anew. */
+    private static final Pattern NOT_SHOWN = Pattern.compile(
+            "(docProps|docMetadata|customXml|\\[trash]|_xmlsignatures|Thumbnails|Configurations2|ObjectReplacements|Fonts)/.*"
+                    + "|(Object \\d+/)?(meta\\.xml|settings\\.xml|manifest\\.rdf|Configurations2/.*)|layout-cache"
+                    + "|META-INF/\\w*signatures\\.xml"
+                    + "|(word|xl|ppt)/((printerSettings|tags|fonts|glossary|webextensions|persons|changesInfos)/.*"
+                    + "|(comments\\w*|people|webSettings|stylesWithEffects|intelligence\\d*|calcChain|presProps|viewProps"
+                    + "|commentAuthors|authors|revisionInfo)\\.xml)");
+
+    private static final Pattern RELATIONSHIPS = Pattern.compile("(.*/|)_rels/([^/]*)\\.rels");
+
+    private final Map<String, byte[]> original;
+    private final Cleaning cleaning;
+    private final Map<String, byte[]> copy = new TreeMap<>();
+
+    /** The values of the attributes by which each part of the copy refers to something else. */
+    private final Map<String, Set<String>> references = new HashMap<>();
+
+    private OfficeFiles(Map<String, byte[]> original, Cleaning cleaning) {
+        this.original = original;
+        this.cleaning = cleaning;
+    }
+
+    static Copy clean(byte[] file, String ending, Cleaning cleaning) throws IOException {
+        if (!ending.matches("(doc|xls|ppt)x|od[tspg]")) throw new HeldBack(Verdict.OTHER_DOCUMENT);
+        try {
+            return Copy.of(ending, new OfficeFiles(Zip.read(file, cleaning), cleaning).clean());
+        } catch (XMLStreamException e) {
+            throw new IOException("a part is malformed", e);
+        }
+    }
+
+    static boolean isXml(String name, byte[] part) {
+        return part.length > 0 && (name.endsWith(".xml") || name.endsWith(".rels") || name.endsWith(".rdf"));
+    }
+
+    private byte[] clean() throws IOException, XMLStreamException {
+        if (new String(original.getOrDefault(MANIFEST, new byte[0]), UTF_8).contains("encryption-data")) {
+            throw new HeldBack(Verdict.LOCKED);
+        }
+        var details = new OfficeDetails(original);
+        details.findings().forEach(cleaning::add);
+        if (details.hasComments()) throw new HeldBack(Verdict.COMMENTS);
+        cleaning.note("file_office");
+        for (var part : original.entrySet()) {
+            String name = part.getKey();
+            if (CONTENT.matcher(name).matches()) copyContent(name, part.getValue());
+            else if (part.getValue().length > 0 && !isAccountedFor(name))
+                throw new HeldBack(Verdict.UNKNOWN_PART, Text.firstLine(name, 100));
+        }
+        for (String name : original.keySet()) {
+            Matcher list = RELATIONSHIPS.matcher(name);
+            if (list.matches()) copyRelationships(name, list.group(1), list.group(1) + list.group(2));
+        }
+        // OpenDocument refers to a part by its name.
+        for (Set<String> targets : references.values()) targets.forEach(this::copyEmbedded);
+        copyList(TYPES, "PartName");
+        copyList(MANIFEST, "full-path");
+
+        if (new OfficeDetails(copy).namesAnybody() || NameSearch.findsAny(details.findings(), copy)) {
+            throw new HeldBack(Verdict.NAME_REMAINS);
+        }
+        var packed = new LinkedHashMap<String, Zip.Packed>();
+        // OpenDocument requires that it is first, and not compressed.
+        byte[] type = original.get("mimetype");
+        if (type != null) packed.put("mimetype", Zip.Packed.of(type, false));
+        for (var part : copy.entrySet()) packed.put(part.getKey(), Zip.Packed.of(part.getValue(), true));
+        return Zip.write(packed);
+    }
+
+    private static boolean isAccountedFor(String name) {
+        return Set.of(TYPES, MANIFEST, "mimetype").contains(name)
+                || Stream.of(EMBEDDED, NOT_SHOWN, RELATIONSHIPS)
+                        .anyMatch(kind -> kind.matcher(name).matches());
+    }
+
+    private void copyContent(String name, byte[] part) throws IOException, XMLStreamException {
+        var rules = new OfficeXml(name);
+        copy.put(name, XmlFilter.apply(withoutAddresses(part), rules));
+        references.put(name, rules.references());
+    }
+
+    private byte[] withoutAddresses(byte[] part) throws XMLStreamException {
+        LinkSearch search = LinkSearch.in(part);
+        if (search.findings().isEmpty()) return part;
+        search.findings().forEach(cleaning::add);
+        if (search.findings().stream().anyMatch(finding -> finding.kind() == Finding.Kind.LINK))
+            cleaning.note("file_links");
+        byte[] mended = search.canMend() ? LinkRemoval.apply(part, search) : part;
+        if (!LinkSearch.in(mended).findings().isEmpty()) throw new HeldBack(Verdict.LINK_REMAINS);
+        return mended;
+    }
+
+    /** The Open Packaging Conventions' list of what a part refers to (ECMA-376, part 2). The package's own has no owner. */
+    private void copyRelationships(String name, String folder, String owner) throws IOException, XMLStreamException {
+        if (!owner.isEmpty() && !copy.containsKey(owner)) return;
+        Set<String> used = references.getOrDefault(owner, Set.of());
+        copy.put(name, filterList(withoutAddresses(requireNonNull(original.get(name))), entry -> {
+            if ("External".equals(entry.getAttributeValue(null, "TargetMode"))) return true;
+            String target = String.valueOf(entry.getAttributeValue(null, "Target"));
+            if (target.startsWith("#")) return true;
+            String part = resolve(folder, target);
+            if (used.contains(entry.getAttributeValue(null, "Id"))) copyEmbedded(part);
+            return copy.containsKey(part);
+        }));
+    }
+
+    private static String resolve(String folder, String target) {
+        var path = new ArrayDeque<String>();
+        for (String step : (target.startsWith("/") ? target : folder + target).split("/", -1)) {
+            if (step.equals("..")) path.pollLast();
+            else if (!step.isEmpty() && !step.equals(".")) path.add(step);
+        }
+        return URLDecoder.decode(String.join("/", path).replace("+", "%2B"), UTF_8);
+    }
+
+    private void copyEmbedded(String name) {
+        byte[] part = original.get(name);
+        if (part == null || copy.containsKey(name) || !EMBEDDED.matcher(name).matches()) return;
+        try {
+            var file = Original.of(part);
+            Copy cleaned = switch (file.format.family()) {
+                case PICTURE -> Pictures.clean(part, file.ending(), false, cleaning);
+                case RECORDING, SVG, ZIP -> cleaning.cleanMember(name, file);
+                default -> throw new HeldBack(Verdict.UNKNOWN_PART, Text.firstLine(name, 100));
+            };
+            copy.put(name, cleaned.bytes());
+        } catch (IOException e) {
+            throw HeldBack.by(e).inside(name);
+        }
+    }
+
+    /** One of the package's lists of its own parts. */
+    private void copyList(String name, String attribute) throws IOException {
+        byte[] list = original.get(name);
+        if (list == null) return;
+        copy.put(name, filterList(list, entry -> {
+            String listed = entry.getAttributeValue(null, attribute);
+            if (listed == null || listed.equals("/")) return true;
+            return listed.endsWith("/")
+                    ? copy.containsKey(listed + "content.xml")
+                    : copy.containsKey(resolve("", listed));
+        }));
+    }
+
+    private static byte[] filterList(byte[] list, Predicate<XMLStreamReader> stays) throws IOException {
+        return XmlFilter.apply(list, new XmlFilter.Rules() {
+            @Override
+            public XmlFilter.Action element(XMLStreamReader xml, int depth) {
+                return depth == 0 || (depth == 1 && stays.test(xml)) ? XmlFilter.Action.KEEP : XmlFilter.Action.DROP;
+            }
+
+            @Override
+            public String attribute(QName element, QName attribute, String value) {
+                return value;
+            }
+        });
+    }
+}

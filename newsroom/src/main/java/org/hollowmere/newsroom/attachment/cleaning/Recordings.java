@@ -1,0 +1,192 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/**
+ * Cleans video and sound with ffmpeg, by writing a new container that has only the picture and sound tracks. A track is
+ * copied if its codec's own metadata can be left out or cannot exist, and is otherwise encoded again.
+ */
+final class Recordings {
+    /** No playlist or reference can make it read another file, or the network. */
+    private static final List<String> ONLY_THIS_FILE = List.of(
+            "-v",
+            "error",
+            "-protocol_whitelist",
+            "file",
+            "-format_whitelist",
+            "mov,matroska,avi,wav,aiff,asf,ogg,flac,mp3,aac,amr,caf,flv,mpeg,mxf,mpegts");
+
+    /** Slices and parameter sets. The other units are where cameras put captions, places and serial numbers. */
+    private static final Map<String, String> PICTURE_UNITS = Map.of("h264", "1-5|7|8", "hevc", "0-34", "av1", "1-4|6");
+
+    private static final Pattern ENTRY =
+            Pattern.compile("(?m)^(?:format|streams\\.stream\\.(\\d+))\\.([^=]+)=\"?(.*?)\"?$");
+    private static final Pattern STRUCTURE =
+            Pattern.compile("(?i)major_brand|minor_version|compatible_brands|language|vendor_id|duration");
+    private static final Set<String> STILLS = Set.of("mjpeg", "png", "bmp", "gif", "tiff", "webp");
+
+    private enum Container {
+        MP4("mp4", "h264|hevc|av1|vp9|aac|alac|e?ac3|opus", "aac -b:a 160k"),
+        MOV("mov", "h264|hevc|aac|alac|e?ac3|pcm_[sf](16|24|32)[bl]e", "aac -b:a 160k"),
+        M4A("ipod", "aac|alac", "aac -b:a 128k"),
+        WEBM("webm", "vp[89]|av1|opus", "libvorbis -q:a 6"),
+        MKV("matroska", "h264|hevc|av1|vp[89]|aac|e?ac3|opus|flac", "libvorbis -q:a 6"),
+        OGG("ogg", "opus", "libvorbis -q:a 6"),
+        MP3("mp3", "", "libmp3lame -q:a 2"),
+        FLAC("flac", "", "flac"),
+        WAV("wav", "pcm_([sf](16|24|32|64)le|u8|[am]u?law)", "pcm_s24le");
+
+        final String muxer;
+        final Pattern copied;
+        final String soundEncoder;
+
+        Container(String muxer, String copied, String soundEncoder) {
+            this.muxer = muxer;
+            this.copied = Pattern.compile(copied);
+            this.soundEncoder = soundEncoder;
+        }
+    }
+
+    private record Track(int index, Map<String, String> entries) {
+        String get(String key) {
+            return entries.getOrDefault(key, "");
+        }
+
+        String codec() {
+            return get("codec_name");
+        }
+
+        boolean isSound() {
+            return get("codec_type").equals("audio");
+        }
+
+        /** A cover is a picture track too, but does not move. */
+        boolean isPicture() {
+            boolean cover = get("disposition.attached_pic").equals("1")
+                    || get("disposition.timed_thumbnails").equals("1")
+                    || (STILLS.contains(codec()) && get("nb_frames").equals("1"));
+            return get("codec_type").equals("video") && !cover;
+        }
+
+        boolean isReadable() {
+            return !codec().isEmpty() && !codec().equals("unknown");
+        }
+    }
+
+    private Recordings() {}
+
+    static Copy clean(Original file, Cleaning cleaning) throws IOException {
+        Path original = cleaning.scratch.store(file.stream(), file.length);
+        List<Track> all = probe(original, cleaning);
+        List<Track> kept = all.stream()
+                .filter(track -> (track.isPicture() || track.isSound()) && track.isReadable())
+                .toList();
+        // Phones add a second sound track in a codec of their own, but the only picture or sound must not be lost.
+        if (kept.isEmpty() || losesAll(all, kept, Track::isPicture) || losesAll(all, kept, Track::isSound)) {
+            throw new HeldBack(Verdict.NOT_CLEANED);
+        }
+        if (kept.size() < all.size()) {
+            cleaning.add(Finding.of(Finding.Kind.TRACKS, "", ""));
+            cleaning.note("file_recording");
+        }
+        Container container = containerFor(file.ending(), kept);
+        Path copy = cleaning.scratch.newName("");
+        // Otherwise half of a video, such as one that is still being copied from a phone, would pass for a whole one.
+        if (cleaning.scratch.run(command(original, kept, container, copy)).contains("partial file")) {
+            throw new HeldBack(Verdict.NOT_CLEANED);
+        }
+        Files.delete(original);
+        InputStream content = Files.newInputStream(copy);
+        long length = Files.size(copy);
+        Files.delete(copy);
+        return new Copy(container.name().toLowerCase(Locale.ROOT), length, content, null);
+    }
+
+    private static boolean losesAll(List<Track> all, List<Track> kept, Predicate<Track> kind) {
+        return all.stream().anyMatch(kind) && kept.stream().noneMatch(kind);
+    }
+
+    private static List<Track> probe(Path file, Cleaning cleaning) throws IOException {
+        var command = new ArrayList<>(List.of("ffprobe", "-of", "flat", "-show_streams", "-show_format"));
+        command.addAll(ONLY_THIS_FILE);
+        command.add(file.toString());
+        var tracks = new TreeMap<Integer, Track>();
+        for (MatchResult entry :
+                ENTRY.matcher(cleaning.scratch.run(command)).results().toList()) {
+            String key = entry.group(2);
+            if (key.startsWith("tags.") && !STRUCTURE.matcher(key.substring(5)).matches()) {
+                cleaning.add(key.replaceFirst("tags\\.(com_apple_quicktime_|com_android_)?", ""), entry.group(3));
+            } else if (entry.group(1) != null) {
+                tracks.computeIfAbsent(Integer.valueOf(entry.group(1)), index -> new Track(index, new HashMap<>()))
+                        .entries
+                        .put(key, entry.group(3));
+            }
+        }
+        return List.copyOf(tracks.values());
+    }
+
+    /** The original's own, if it is one that every player opens. */
+    private static Container containerFor(String ending, List<Track> tracks) {
+        boolean moving = tracks.stream().anyMatch(Track::isPicture);
+        if (ending.equals("webm") || ending.equals("mkv")) {
+            boolean fits = tracks.stream().allMatch(track -> track.codec().matches("vp[89]|av1|opus|vorbis"));
+            return fits ? Container.WEBM : Container.MKV;
+        }
+        if (moving) return ending.equals("mov") ? Container.MOV : Container.MP4;
+        if (tracks.size() > 1) return Container.M4A;
+        String codec = tracks.getFirst().codec();
+        if (codec.startsWith("pcm_")) return Container.WAV;
+        return switch (codec) {
+            case "mp3" -> Container.MP3;
+            case "flac" -> Container.FLAC;
+            case "opus", "vorbis" -> Container.OGG;
+            default -> Container.M4A;
+        };
+    }
+
+    private static List<String> command(Path original, List<Track> tracks, Container container, Path copy) {
+        var command = new ArrayList<>(List.of("ffmpeg", "-nostdin"));
+        command.addAll(ONLY_THIS_FILE);
+        command.addAll(List.of("-i", original.toString()));
+        for (int n = 0; n < tracks.size(); n++) {
+            Track track = tracks.get(n);
+            boolean copied = container.copied.matcher(track.codec()).matches();
+            command.addAll(List.of("-map", "0:" + track.index, "-c:" + n));
+            if (copied) command.add("copy");
+            else if (track.isSound()) command.addAll(List.of(container.soundEncoder.split(" ")));
+            else
+                command.addAll(List.of(
+                        "libx264",
+                        "-preset",
+                        "veryfast",
+                        "-crf",
+                        "18",
+                        "-pix_fmt:" + n,
+                        "yuv420p",
+                        "-filter:" + n,
+                        "pad=ceil(iw/2)*2:ceil(ih/2)*2"));
+            String units = track.isSound() ? null : PICTURE_UNITS.get(copied ? track.codec() : "h264");
+            if (units != null) command.addAll(List.of("-bsf:" + n, "filter_units=pass_types=" + units));
+            // Apple's players open HEVC only under this name.
+            if (track.codec().equals("hevc") && container != Container.MKV)
+                command.addAll(List.of("-tag:" + n, "hvc1"));
+        }
+        command.addAll(List.of("-map_metadata", "-1", "-map_metadata:s", "-1", "-map_chapters", "-1"));
+        // The same bytes each time, so that an upload can resume.
+        command.addAll(List.of("-fflags", "+bitexact", "-flags", "+bitexact", "-f", container.muxer, copy.toString()));
+        return command;
+    }
+}

@@ -1,0 +1,52 @@
+package org.hollowmere.newsroom.attachment.cleaning;
+
+import java.util.Locale;
+import org.hollowmere.newsroom.text.Text;
+
+/** What became of a file. Each has a text, {@code screening_NAME}, that names the cause and says what to do. */
+public enum Verdict {
+    CLEANED,
+    /** An archive with a member of an unknown kind. */
+    PARTLY_CLEANED,
+    /** Plain text shows all that it has. */
+    NOTHING_FOUND,
+    /** It is of no kind that is known to carry metadata. */
+    UNKNOWN_KIND,
+
+    /** It cannot be read as what it seems to be. */
+    NOT_CLEANED,
+    LOCKED,
+    TOO_LARGE,
+    /** The program that reads its kind is not installed. */
+    NO_CLEANER,
+    /** This system has no folder in memory for that program to work in. */
+    NO_MEMORY_FOLDER,
+    OTHER_PICTURE,
+    OTHER_DOCUMENT,
+    OTHER_ARCHIVE,
+    MAIL,
+    /** They may be the evidence, or may name their owner, and only the owner knows which. */
+    COMMENTS,
+    /** It has a part that is not known to be either content or metadata. */
+    UNKNOWN_PART,
+    /** The cleaned copy still has a home folder, or a name that was among the hidden details. */
+    NAME_REMAINS,
+    /** The cleaned copy still has an address that it does not show. */
+    LINK_REMAINS,
+    /** A PDF with files or recordings inside it, which pictures of its pages would lack. */
+    HAS_FILES,
+    /** A PDF with a mark that viewers draw differently, so that the copy could show what its owner sees covered. */
+    MAY_UNCOVER,
+    LETTERS_MISSING,
+    /** A PDF of which something other than letters could not be drawn. */
+    NOT_DRAWN;
+
+    /** Whether the file may be sent only on its owner's express word. */
+    public boolean isHeldBack() {
+        return compareTo(UNKNOWN_KIND) > 0;
+    }
+
+    public String describe(Object... details) {
+        return Text.of("screening_" + name().toLowerCase(Locale.ROOT), details);
+    }
+}
