@@ -2,7 +2,7 @@
 
     Findings: new
     Status: fixed
-    Test: PageTest
+    Test: PageTest, SilenceTest
 
 **How it showed.** A router that had lost every peer showed "The network is too small", beside "Reachable by others". `status` said the same.
 
@@ -10,4 +10,6 @@
 
 **Fix.** `RouterStatus` says how long ago another router was last heard. After 20 s, which is longer than any link's keepalive, the console and `status` say so and advise checking the connection, whether or not the router still counts itself ready. Reachability is then shown as not known.
 
-**What remains.** In the first 20 s the old words can still appear.
+**Tried on real processes,** with all ten peers of a relay stopped. The new words came after 20 s, and went again at 30 s: it had dialled its own address, as a floodfill does, and heard the answer. Packets from its own address no longer count.
+
+**What remains.** In the first 20 s the old words can still appear. `Links.heardAt` and `answeredAt` still count the router's own answers; whether that misleads their other users was not examined.
