@@ -3,6 +3,8 @@ package org.hollowmere.newsroom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,7 +14,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hollowmere.core.crypto.Address;
+import org.hollowmere.core.crypto.Crypto;
+import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.wire.Id;
+import org.hollowmere.core.wire.Internet;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SourceKeys;
@@ -28,6 +33,9 @@ import org.hollowmere.newsroom.source.SourcePages;
 import org.hollowmere.newsroom.source.SourceSession;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.LocalSite;
+import org.hollowmere.node.UdpSocket;
+import org.hollowmere.node.bridge.BridgeCard;
+import org.hollowmere.node.bridge.BridgeServer;
 import org.hollowmere.store.Polling;
 import org.hollowmere.store.wire.Encoding;
 import org.junit.jupiter.api.Tag;
@@ -134,6 +142,34 @@ class PagesTest {
             assertThat(ask(site, "POST", "call")).isEmpty();
             assertThat(ask(site, "GET", "")).contains("Time left: 59:", Text.of("small_network_warning"));
             assertThat(ask(site, "POST", "call?now=yes")).contains(Text.of("problem_no_hosts"));
+        }
+    }
+
+    /** With UDP these relays would answer too, so a bridge that has stopped shows which way was taken. */
+    @Test
+    void aSourcesPageTakesABridgesCardAndThenUsesNothingElse() throws Exception {
+        var invitation =
+                new Invitation(new NewsroomId(new byte[Id.SIZE]), List.of(new Address(new byte[Id.SIZE])), List.of());
+        var anHour = new RandomDelay(Duration.ofHours(1), Duration.ofHours(1));
+        var crypto = new SodiumCrypto();
+        byte[] secret = new byte[Crypto.KEY];
+        var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        try (var relays = new LoopbackRelays(8);
+                var site = new LocalSite(0, new SourcePages(relays.cards(0, 1, 2), "", anHour))) {
+            String connect = "invitation?invitation=" + invitation.link() + "&bridges=";
+            try (var bridge = new BridgeServer(loopback, null, secret, Internet.TESTNET, 100_000)) {
+                String at = "http://127.0.0.1:" + bridge.address().getPort();
+                String card = BridgeCard.of(
+                                crypto.agreementPublic(secret), at, List.of(UdpSocket.endpointOf(loopback)), "")
+                        .revealText(crypto);
+                assertThat(ask(site, "POST", connect + card.substring(0, 60)))
+                        .contains("cut short", card.substring(0, 60));
+                connect += card;
+                assertThat(ask(site, "POST", connect)).isEmpty();
+                assertThat(ask(site, "GET", "")).contains("Time left");
+            }
+            assertThat(ask(site, "POST", connect))
+                    .contains("connect to a bridge failed", Text.of("source_bridges_warning"));
         }
     }
 

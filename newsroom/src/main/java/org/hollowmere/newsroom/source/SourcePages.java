@@ -21,6 +21,7 @@ import org.hollowmere.newsroom.rpc.WitnessStore;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.newsroom.web.LocalSite;
 import org.hollowmere.newsroom.web.WebRequest;
+import org.hollowmere.node.bridge.Bridges;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class SourcePages implements LocalSite.Pages {
     private final RandomDelay beforeCalling;
     private final WitnessStore witnesses = WitnessStore.inMemory();
     private volatile String invitationText;
+    private volatile String bridgesText = "";
     private volatile @Nullable ClientRouter router;
     private volatile @Nullable Joined waiting;
     private volatile @Nullable Newsroom newsroom;
@@ -131,16 +133,24 @@ public final class SourcePages implements LocalSite.Pages {
         invitationText = request.field("invitation");
         Invitation invitation = Invitations.fromLink(invitationText);
         boolean consented = !request.field("use-its-routers").isEmpty();
+        // The page that asks for that consent has no field for bridges, and must not switch them off.
+        if (!consented) bridgesText = request.field("bridges");
+        BootstrapOptions chosen = bridgesText.isBlank()
+                ? joining
+                : joining.through(Bridges.parse(bridgesText, Text.of("source_bridges_source")));
         waiting = null;
         newsroom = null;
         try {
             if (router != null) router.close();
-            router = ClientRouter.start(consented ? joining.by(invitation.routers()) : joining, new byte[0], witnesses);
+            router = ClientRouter.start(consented ? chosen.by(invitation.routers()) : chosen, new byte[0], witnesses);
             reach(router, invitation);
             request.redirect("");
         } catch (Problem e) {
             if (consented || invitation.routers().isEmpty() || (router != null && router.hasJoined())) throw e;
-            request.page("source/routers", Json.object("invitation", invitationText));
+            request.page(
+                    "source/routers",
+                    Json.object("invitation", invitationText),
+                    joining.cards().isEmpty() ? null : e);
         }
     }
 
@@ -213,7 +223,16 @@ public final class SourcePages implements LocalSite.Pages {
             return;
         }
         if (at == null) {
-            request.page("source/invitation", Json.object("invitation", invitationText), problem);
+            request.page(
+                    "source/invitation",
+                    Json.object(
+                            "invitation",
+                            invitationText,
+                            "bridges",
+                            bridgesText,
+                            "has_bridges",
+                            !bridgesText.isBlank()),
+                    problem);
             return;
         }
         Map<String, Object> values = describe(at);

@@ -50,10 +50,7 @@ public record BridgeCard(byte[] key, URI site, List<Endpoint> addresses, String 
 
     public static BridgeCard parse(String text, Crypto crypto) throws Malformed {
         if (!text.startsWith(PREFIX)) throw new Malformed("a bridge's card starts with " + PREFIX);
-        byte[] bytes = Base32.decode(text.substring(PREFIX.length()));
-        byte[] body = Arrays.copyOf(bytes, Math.max(0, bytes.length - CHECKSUM));
-        if (!Arrays.equals(bytes, withChecksum(body, crypto))) throw new Malformed("it was cut short or miscopied");
-        var in = new WireReader(body);
+        var in = new WireReader(checkedBody(text.substring(PREFIX.length()), crypto));
         if (in.u8() != VERSION) throw new Malformed("it is of a version that this program does not know");
         byte[] key = in.bytes(Crypto.KEY);
         String site = new String(in.blob(), ISO_8859_1);
@@ -116,6 +113,17 @@ public record BridgeCard(byte[] key, URI site, List<Endpoint> addresses, String 
                 && site.getHost().length() <= 253
                 && site.getPort() != 0
                 && site.getPort() <= 0xffff;
+    }
+
+    private static byte[] checkedBody(String base32, Crypto crypto) throws Malformed {
+        try {
+            byte[] bytes = Base32.decode(base32);
+            byte[] body = Arrays.copyOf(bytes, Math.max(0, bytes.length - CHECKSUM));
+            if (Arrays.equals(bytes, withChecksum(body, crypto))) return body;
+        } catch (Malformed _) {
+            // The cause is the same.
+        }
+        throw new Malformed("the card was cut short or miscopied");
     }
 
     static byte[] withChecksum(byte[] body, Crypto crypto) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.SodiumCrypto;
@@ -31,6 +32,7 @@ public final class Bridges {
             "Ask someone who runs a bridge for its card, a line that starts with " + BridgeCard.PREFIX;
 
     private static final String PROXY = "proxy";
+    private static final Pattern REST_OF_CARD = Pattern.compile("[A-Za-z2-7]+");
     private static final int MAX_CARDS = 16;
     private static final int MAX_BYTES = 64 << 10;
 
@@ -65,8 +67,7 @@ public final class Bridges {
         var cards = new ArrayList<BridgeCard>();
         Proxy proxy = null;
         int number = 0;
-        for (String typed : text.lines().toList()) {
-            String line = typed.strip();
+        for (String line : unwrapped(text)) {
             number++;
             if (line.isEmpty() || line.startsWith("#") || lines.contains(line)) continue;
             try {
@@ -93,7 +94,7 @@ public final class Bridges {
 
     /** Whether it could be one of {@link #revealLines}. */
     public static boolean isLine(String line) {
-        return isProxyLine(line) || line.toLowerCase(Locale.ROOT).startsWith(BridgeCard.PREFIX);
+        return isProxyLine(line) || isCardLine(line);
     }
 
     public boolean isEmpty() {
@@ -132,6 +133,22 @@ public final class Bridges {
     @Override
     public int hashCode() {
         return lines.hashCode();
+    }
+
+    /** Mail and chat programs break a card into several lines. Those that are joined to an earlier one are left empty. */
+    private static List<String> unwrapped(String text) {
+        var lines = new ArrayList<>(text.lines().map(String::strip).toList());
+        for (int i = lines.size() - 1; i > 0; i--) {
+            String before = lines.get(i - 1);
+            boolean continues =
+                    isCardLine(before) || REST_OF_CARD.matcher(before).matches();
+            if (continues && REST_OF_CARD.matcher(lines.get(i)).matches()) lines.set(i - 1, before + lines.set(i, ""));
+        }
+        return lines;
+    }
+
+    private static boolean isCardLine(String line) {
+        return line.toLowerCase(Locale.ROOT).startsWith(BridgeCard.PREFIX);
     }
 
     private List<Route> routesTo(BridgeCard card) {

@@ -54,7 +54,8 @@ class BridgesTest {
 
     @Test
     void aFileAsPeopleSaveItGivesTheSameBridges(@TempDir Path folder) throws Exception {
-        String text = "# From Ada\r\n\r\n  " + first.toUpperCase(Locale.ROOT) + " \r\n" + second + "\r\n" + second;
+        String text = "# From Ada\r\n\r\n  " + first.toUpperCase(Locale.ROOT) + " \r\n"
+                + second.replaceAll(".{40}", "$0\r\n") + "\r\n" + second;
         Bridges bridges = Bridges.read(Files.writeString(folder.resolve("bridges"), text));
 
         assertThat(bridges.addresses()).isEqualTo(parse(first + "\n" + second).addresses());
