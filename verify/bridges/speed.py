@@ -19,7 +19,7 @@ from reach import require
 
 P99_RATIO, UPLOAD_SHARE = 1.25, 0.7
 WAIT_SECONDS, UPLOAD_SECONDS = int(os.environ.get("WAIT_SECONDS", 150)), 30
-PAIRS = 3
+PAIRS, CLOCK_ERROR_MS = 3, 500
 labels = itertools.count()
 
 
@@ -115,6 +115,8 @@ async def waits(network: Network) -> str:
 
     async def measure(bridged: bool) -> list[float]:
         async with sender(network, bridged) as (_, application, to):
+            error = (await application.ask("status"))["clock"]["wall_clock_error_ms"]
+            require(abs(error) <= CLOCK_ERROR_MS, f"connecting does not skew the clock, but it is {error} ms off")
             return await application.chat(to, WAIT_SECONDS)
 
     each = await asyncio.gather(*map(measure, [False, True] * PAIRS))

@@ -44,6 +44,13 @@ class ModulesTest {
     void aRouterLoadsHeavyLibrariesOnlyWhereTheyAreUsed() {
         noClasses()
                 .that()
+                .resideOutsideOfPackage("org.hollowmere.node.bridge")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.netty..")
+                .check(ALL);
+        noClasses()
+                .that()
                 .resideInAnyPackage("org.hollowmere.node..", "org.hollowmere.newsroom..", "org.hollowmere.daemon..")
                 .and()
                 .haveNameNotMatching(".*\\.ConfigFile.*")

@@ -1,14 +1,28 @@
 package org.hollowmere.daemon.cli;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
 import org.hollowmere.client.Client;
 import org.hollowmere.client.Event;
+import org.hollowmere.core.crypto.Seed;
+import org.hollowmere.core.crypto.SodiumCrypto;
+import org.hollowmere.core.wire.Internet;
+import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.daemon.Daemon;
 import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.testnet.LocalRouter;
 import org.hollowmere.daemon.testnet.Testnet;
+import org.hollowmere.node.UdpSocket;
+import org.hollowmere.node.bridge.BridgeCard;
+import org.hollowmere.node.bridge.BridgeServer;
+import org.hollowmere.node.bridge.BridgeTransport;
+import org.hollowmere.node.bridge.Bridges;
 import org.hollowmere.node.problem.Problem;
 
 /**
@@ -53,6 +67,27 @@ public final class AotTraining {
                 break;
             }
             Main.run("ping", "--data", data, address);
+        }
+        trainBridge();
+    }
+
+    /** The bridge speaks no TLS, so the first card fails, having loaded most of that. */
+    private static void trainBridge() throws IOException, Problem {
+        var crypto = new SodiumCrypto();
+        byte[] secret = Seed.generate(new SecureRandom()).reveal();
+        var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        try (var bridge = new BridgeServer(loopback, null, secret, Internet.TESTNET, UP_KBIT)) {
+            var cards = new StringJoiner("\n");
+            for (String scheme : List.of("https://", "http://")) {
+                String site = scheme + Converters.text(bridge.address());
+                cards.add(
+                        BridgeCard.of(crypto.agreementPublic(secret), site, List.of(UdpSocket.endpointOf(loopback)), "")
+                                .revealText(crypto));
+            }
+            BridgeTransport.open(Bridges.parse(cards.toString(), "the training run"), false)
+                    .close();
+        } catch (Malformed e) {
+            throw new IOException(e);
         }
     }
 }

@@ -2,9 +2,11 @@ package org.hollowmere.node.bridge;
 
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.hollowmere.core.crypto.Crypto;
@@ -29,7 +31,10 @@ final class Bridge {
     /** For a client to show, by its first record, that its hello was no replay. */
     private static final int CONFIRM_MILLIS = 10_000;
 
-    private static final int HELLOS_PER_SECOND = 500;
+    private static final int HELLOS_PER_SECOND = 200;
+
+    /** Beyond this the oldest is closed, which has had over a second. So replays cannot use up the connections. */
+    static final int MAX_UNCONFIRMED = 512;
 
     /** Linux gives the ports above these to outgoing connections. */
     private static final int FIRST_PORT = 10_000;
@@ -42,6 +47,8 @@ final class Bridge {
     private final byte[] secret;
     private final FairTokenBucket hellos;
     private final FairTokenBucket packets;
+
+    private final SequencedSet<Visit> unconfirmed = new LinkedHashSet<>();
 
     /** By name, oldest first. */
     private final Map<String, Session> sessions = new LinkedHashMap<>();
@@ -129,14 +136,16 @@ final class Bridge {
         private final Hello hello;
         private final long origin;
         private final Lane lane;
-        private final Timer unconfirmed;
+        private final Timer timeout;
         private @Nullable Session session;
 
         Visit(Connection connection, NoiseChannel.Answer answer, Hello hello, long origin) {
             this.hello = hello;
             this.origin = origin;
             lane = new Lane(parts.timers, parts.random, connection, answer.channel(), this);
-            unconfirmed = parts.timers.after(CONFIRM_MILLIS, lane::close);
+            timeout = parts.timers.after(CONFIRM_MILLIS, this::close);
+            if (unconfirmed.size() == MAX_UNCONFIRMED) unconfirmed.getFirst().close();
+            unconfirmed.add(this);
             connection.send(answer.response());
         }
 
@@ -144,7 +153,7 @@ final class Bridge {
         public void onMessage(byte[] message) throws Malformed {
             lane.onMessage(message);
             if (session != null) return;
-            unconfirmed.cancel();
+            stopWaiting();
             try {
                 session = sessionOf(hello, origin);
                 session.add(lane);
@@ -155,9 +164,7 @@ final class Bridge {
 
         @Override
         public void onClosed(String why) {
-            unconfirmed.cancel();
-            if (session == null) lane.close();
-            else session.remove(lane);
+            close();
         }
 
         @Override
@@ -168,6 +175,17 @@ final class Bridge {
         @Override
         public void onParcel(Parcel parcel) {
             if (session != null) session.onParcel(parcel);
+        }
+
+        private void close() {
+            stopWaiting();
+            if (session == null) lane.close();
+            else session.remove(lane);
+        }
+
+        private void stopWaiting() {
+            timeout.cancel();
+            unconfirmed.remove(this);
         }
     }
 }

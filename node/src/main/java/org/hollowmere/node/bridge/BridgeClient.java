@@ -1,5 +1,6 @@
 package org.hollowmere.node.bridge;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -56,7 +57,7 @@ final class BridgeClient implements Lane.Listener {
     @FunctionalInterface
     interface Dialler {
         /** {@code hello} goes with the request to upgrade. The listener is not called before this returns. */
-        Connection dial(Route route, byte[] hello, Connection.Listener listener);
+        Connection dial(Route route, byte[] hello, Connection.Listener listener) throws IOException;
     }
 
     private final Timers timers;
@@ -235,13 +236,16 @@ final class BridgeClient implements Lane.Listener {
         try {
             dials.add(new Dial(route));
         } catch (Malformed _) {
-            onFailure("its card has a key that no bridge can have");
+            onFailure(route, "its card has a key that no bridge can have");
+        } catch (IOException _) {
+            onFailure(route, "this program may open no more sockets");
         }
     }
 
     /** The next route is tried at once, but each round, and each new try of the route in use, waits a little longer. */
-    private void onFailure(String why) {
-        lastFailure = why;
+    private void onFailure(int route, String why) {
+        // Most machines cannot reach a site's IPv6 address, which says less than what happened at its other one.
+        if (route == current || lastFailure == null || !why.equals(Connection.UNREACHABLE)) lastFailure = why;
         failures++;
         nextDialAt = timers.now();
         if (tried % routes.size() == 0) pause();
@@ -277,7 +281,7 @@ final class BridgeClient implements Lane.Listener {
         private final Connection connection;
         private @Nullable Lane lane;
 
-        Dial(int route) throws Malformed {
+        Dial(int route) throws Malformed, IOException {
             this.route = route;
             byte[] key = routes.get(route).card().key();
             // Each bridge gets other tokens, or one could take the client's port at the others.
@@ -303,6 +307,7 @@ final class BridgeClient implements Lane.Listener {
                 fail(why);
                 return;
             }
+            if (!isStalled(lane)) workedAt = timers.now();
             lanes.remove(lane);
             if (nextDialAt <= timers.now()) pause();
             check.noLaterThan(nextDialAt);
@@ -310,7 +315,7 @@ final class BridgeClient implements Lane.Listener {
 
         void fail(String why) {
             cancel();
-            if (dials.remove(this)) onFailure(why);
+            if (dials.remove(this)) onFailure(route, why);
         }
 
         void cancel() {

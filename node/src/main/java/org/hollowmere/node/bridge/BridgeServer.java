@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Bridge} on real sockets. It speaks plain HTTP, to the web server or pluggable transport in front of it. */
 public final class BridgeServer implements AutoCloseable {
-    /** Twice what every session needs. Any more are closed at once. */
-    private static final int MAX_CONNECTIONS = 2 * BridgeClient.LANES * Bridge.MAX_SESSIONS;
+    /** What the bridge may keep, and as many again as are unconfirmed, for requests. Any more are closed at once. */
+    private static final int MAX_CONNECTIONS = Session.MAX_LANES * Bridge.MAX_SESSIONS + 2 * Bridge.MAX_UNCONFIRMED;
 
     private final EventThread thread = new EventThread(() -> {});
     private final Bridge bridge;

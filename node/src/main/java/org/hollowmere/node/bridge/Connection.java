@@ -4,6 +4,8 @@ import org.hollowmere.core.wire.Malformed;
 
 /** One WebSocket, which carries whole messages in order. */
 interface Connection {
+    String UNREACHABLE = "it cannot be reached, or refuses connections";
+
     interface Listener {
         /** If this throws, the connection is closed. */
         void onMessage(byte[] message) throws Malformed;

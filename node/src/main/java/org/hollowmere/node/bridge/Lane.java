@@ -23,7 +23,7 @@ final class Lane {
     private static final int KEEPALIVE_MILLIS = 20_000;
 
     /** Far below what 16 bits can count. */
-    private static final int MAX_IN_FLIGHT = 4_096;
+    private static final int MAX_IN_FLIGHT = 1_024;
 
     /** Without it, two lengths made up a quarter of all records. */
     private static final int MAX_PADDING = 128;

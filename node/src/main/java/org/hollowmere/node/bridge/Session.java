@@ -17,7 +17,7 @@ final class Session implements Lane.Listener {
     static final int PACKETS_PER_SECOND = 2_500;
 
     /** Those in use, and as many that the client has given up and the bridge has not seen closed. */
-    private static final int MAX_LANES = 2 * BridgeClient.LANES;
+    static final int MAX_LANES = 2 * BridgeClient.LANES;
 
     /** A client sends something on each connection at least every 20 s. */
     private static final int SILENT_MILLIS = 45_000;

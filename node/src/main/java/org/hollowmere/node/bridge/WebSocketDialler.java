@@ -15,6 +15,8 @@ import io.netty.handler.proxy.ProxyHandler;
 import io.netty.handler.proxy.Socks5ProxyHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -41,8 +43,8 @@ final class WebSocketDialler implements BridgeClient.Dialler {
 
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // addListener returns the future that it was called on.
-    public Connection dial(Route route, byte[] hello, Connection.Listener listener) {
-        var channel = new NioSocketChannel();
+    public Connection dial(Route route, byte[] hello, Connection.Listener listener) throws IOException {
+        var channel = new NioSocketChannel(SocketChannel.open());
         channel.config()
                 .setTcpNoDelay(true)
                 .setConnectTimeoutMillis(0)

@@ -16,6 +16,7 @@ import io.netty.handler.proxy.ProxyConnectException;
 import io.netty.handler.proxy.ProxyHandler;
 import java.io.IOException;
 import java.net.SocketException;
+import java.nio.channels.UnsupportedAddressTypeException;
 import javax.net.ssl.SSLException;
 import org.hollowmere.core.wire.Malformed;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,12 @@ final class WebSocketEnd extends SimpleChannelInboundHandler<WebSocketFrame> imp
         });
     }
 
+    /** Netty's client answers every ping, even if the other end reads nothing. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (channel.bytesBeforeWritable() > 2L * BACKLOG.high()) channel.close();
+    }
+
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         thread.execute(() -> fail("the connection was closed"));
@@ -109,7 +116,7 @@ final class WebSocketEnd extends SimpleChannelInboundHandler<WebSocketFrame> imp
                 "its site answered, but the bridge behind it is off or full, or something in between forbids WebSockets";
             case SSLException _ -> "no TLS connection could be made";
             case SocketException _ when proxied -> "the proxy cannot be reached";
-            case IOException _ -> "it cannot be reached, or refuses connections";
+            case IOException _, UnsupportedAddressTypeException _ -> UNREACHABLE;
             default -> cause.getCause() == null ? "what answered is not a bridge" : describe(cause.getCause());
         };
     }

@@ -64,6 +64,17 @@ class BridgeClientTest {
     }
 
     @Test
+    void aResetOfIdleConnectionsIsNoTrouble() throws Malformed {
+        user.reach(relay);
+        for (int idle = 3_000; idle < 9_000; idle += 500) {
+            network.run(idle);
+            first.resetConnections();
+            network.run(100);
+            assertThat(user.client.trouble()).isNull();
+        }
+    }
+
+    @Test
     void itMovesToTheNextBridgeBeforeItsLinksFail() throws Malformed {
         user.reach(relay);
         network.run(1_000);

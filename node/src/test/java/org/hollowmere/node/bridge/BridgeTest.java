@@ -133,6 +133,22 @@ class BridgeTest {
     }
 
     @Test
+    void aFloodOfReplaysHoldsOnlySoManyConnections() {
+        connected();
+        byte[] hello = site.wires.getFirst().hello;
+        var replays = new ArrayList<VirtualBridges.Wire>();
+        for (int i = 0; i < 1_500; i++, network.run(5)) {
+            bridge().admit(hello, null).ifPresent(visit -> {
+                replays.add(network.new Wire(hello));
+                var _ = visit.apply(replays.getLast().server);
+            });
+        }
+
+        assertThat(replays.stream().filter(wire -> wire.server.isWritable()).count())
+                .isEqualTo(Bridge.MAX_UNCONFIRMED);
+    }
+
+    @Test
     void oneAddressHasOnlySoManySessions() throws Malformed {
         Endpoint office = network.newEndpoint();
         for (int i = 0; i < 2 * Bridge.SESSIONS_PER_ADDRESS; i++) connected(office, Bytes.random(network.random, 32));
