@@ -50,7 +50,7 @@ A socket's back-pressure cannot replace that estimate: Java has no `TCP_NOTSENT_
 
 ## Measurements
 
-`verify/bridges/run`, on eight cores.
+`verify/bridges/run`. Each figure is one run. The first table is from eight cores of a fairly quiet machine, before the two mendings below.
 
 | | UDP | bridged |
 | --- | --- | --- |
@@ -58,3 +58,28 @@ A socket's back-pressure cannot replace that estimate: Java has no `TCP_NOTSENT_
 | upload, kbit/s (iperf3: 2,588) | | 3,528 |
 | upload at 1 Mbit/s, kbit/s, and p99 beside it | 598, 971 | 498, 605 |
 | five outages of 2.5 s: p99, and failed links | 2,581, 1 | 4,628, 0 |
+
+Three tips were confirmed in 6.1 to 6.9 s, on three cores. Through CONNECT, SOCKS5 and obfs4 they took 7.0, 6.8 and 5.4 s. With no bridge, a source was told after 12.0 s.
+
+**What each part gains.** These ran after the mendings, on four cores of an overloaded machine, so compare within a row and not with the table above.
+
+| variant | p99 over UDP's | upload, of iperf3's | at 1 Mbit/s: kbit/s, and p99 beside it |
+| --- | --- | --- | --- |
+| one connection | 1.21 | 59% | |
+| two | 1.17 | 71% | |
+| three | | | 551, 611 |
+| three, and no window | | 109% | 459, 2,891 |
+
+So the connections gain the upload, and the window gains the waits on a narrow line. Wrong guess: that one connection would miss the target for waits by far. Three take about three shares of a congested line, as a browser's do.
+
+**Two mendings.**
+- The promise checker's plan `bridges` first broke R13 and R14: 61 of 1,995 healthy messages failed, before any fault. Any burst that filled the window counted as a full line, so the rate fell to 240 kbit/s, and streams backed off.
+  The rate now falls only while the window stays a quarter full. The same seed then kept every promise, as did `bridged-restarts`, whose slowest restart took 15.5 s, with every bootstrap peer dead.
+- The next route was tried after 1.5 s, so a bridge that fell silent cost 3.5 s, and links fail after 3. It is now five round trips. After outages the p99 became 3,438 ms beside UDP's 2,731, with 3 failed links beside none.
+
+## Left open
+
+- An outage still costs more than over UDP: a stall takes 1 s to notice, and a new connection three round trips.
+- With connections reset every second or two, and the bridges down for 8 s, three messages of 1 MiB timed out.
+- While a bridge is stopped, nginx logs its users' tries under the site's own rules.
+- The browser that shows a source's pages is another program, and nothing here stops its own DNS queries.

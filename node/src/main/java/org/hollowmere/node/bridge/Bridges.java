@@ -18,6 +18,7 @@ import org.hollowmere.core.crypto.SodiumCrypto;
 import org.hollowmere.core.wire.Endpoint;
 import org.hollowmere.core.wire.Internet;
 import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.Pasted;
 import org.hollowmere.node.problem.Problem;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +138,7 @@ public final class Bridges {
 
     /** Mail and chat programs break a card into several lines. Those that are joined to an earlier one are left empty. */
     private static List<String> unwrapped(String text) {
-        var lines = new ArrayList<>(text.lines().map(String::strip).toList());
+        var lines = new ArrayList<>(text.lines().map(Bridges::cleaned).toList());
         for (int i = lines.size() - 1; i > 0; i--) {
             String before = lines.get(i - 1);
             boolean continues =
@@ -145,6 +146,12 @@ public final class Bridges {
             if (continues && REST_OF_CARD.matcher(lines.get(i)).matches()) lines.set(i - 1, before + lines.set(i, ""));
         }
         return lines;
+    }
+
+    private static String cleaned(String line) {
+        String printable = Pasted.printable(line);
+        if (isProxyLine(printable)) return PROXY + " " + printable.substring(PROXY.length());
+        return printable.startsWith("#") ? printable : Pasted.token(printable);
     }
 
     private static boolean isCardLine(String line) {

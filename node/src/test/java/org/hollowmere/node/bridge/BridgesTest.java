@@ -62,6 +62,16 @@ class BridgesTest {
         assertThat(parse(String.join("\n", bridges.revealLines()))).isEqualTo(bridges);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE"})
+    void soDoesOneWithAByteOrderMarkAndQuotes(String charset, @TempDir Path folder) throws Exception {
+        String proxy = "proxy http://192.0.2.1:3128";
+        String text = "\ufeff“" + first + "”\u00a0\r\n" + proxy + "\r\n";
+
+        assertThat(Bridges.read(Files.write(folder.resolve("bridges"), text.getBytes(charset))))
+                .isEqualTo(parse(first + "\n" + proxy));
+    }
+
     @Test
     void aCardWithAnyLetterChangedOrMissingIsRefused() {
         for (int at = BridgeCard.PREFIX.length(); at < first.length(); at++) {
