@@ -1,7 +1,7 @@
 # An uplink that stalls again and again still draws new guards
 
     Findings: new
-    Status: open
+    Status: fixed
     Test: HiddenServerTest
 
 Each new guard sees an unlisted router's address, and may see its line come back. [An earlier cure](stalls-shift-the-roles.md) was thought to have ended this.
@@ -31,8 +31,19 @@ In virtual time, 20 servers whose packets were held back gained none against 13.
 
 Promise 4 held on real processes. Half of twenty relays were killed five times, and servers were reached in 5 to 17 s, with the fix or without. Servers that lost all four guards, also at a restart or in an outage, were reached within 12 s. Sources and desks were not tried. No test was made weaker.
 
-**Why it is open.** Traces in virtual time show three ways that remain, and no cure was built for them:
+**Why it stayed open.** Traces in virtual time showed three ways that remained:
 
-1. The line goes again before the guards have answered. They are down already, so no new outage is suspected. `norDoesALineThatComesBackOnlyForMoments` cuts the line in this way, and is expected to fail.
+1. The line goes again before the guards have answered. They are down already, so no new outage is suspected. `norDoesALineThatComesBackOnlyForMoments` cuts the line in this way.
 2. One guard has not answered when the second of grace ends. Probably its probe waits on a dial that began in the stall.
 3. The roles shift, and a guard that is up loses its place.
+
+**Fix.** All three had one cause: a single answer, after a silence, was taken as proof that the line had worked all along.
+
+- An outage now ends only when somebody has kept answering for 2.5 s, which is as long as a dial takes to fail. Meanwhile the router dials its guards again every 0.5 s, which cures the second way, and pings
+  whoever answered last. That ping is what the earlier attempt lacked: a router whose guards have all died gets its evidence without showing its address to anybody new. A silence of 2 s starts the count again, which cures the first way.
+- The third way showed on seed 3 of `norDoStallsAndOutagesAmongNineRelays` once the first two were mended, although that seed had passed before. The guess was a relay banned as dead, and the trace had none.
+  A call to a floodfill had been made in the stall and failed just after it, and "somebody has answered since it was asked" was true, so the floodfill's list was forgotten and the roles moved. A call now shows nothing of its target if the line came back while it was open (`Links.hasLineHeldSince`).
+
+**Option that lost.** To draw no guard for 10 s after any outage needs no ping, but adds 9 s to promise 4 where this adds 1.5 s, and only if a guard must be drawn.
+
+**Checked** in virtual time only: `HiddenServerTest` on seeds 0 to 7, where no test of stalls or outages fails. `soTheyDoIfItsListNamesMostRelays` fails on seed 1 with or without the cure. The runs on real processes above were not repeated.

@@ -58,6 +58,7 @@ Written by `scripts/journal-index`.
 - [A relay and a client are assembled apart](relay-and-client.md)
 - [Roles: one rule for small networks](relay-roles.md)
 - [Promise 4 by addition](restart-budget.md)
+- [Room for the streams of a crowd](room-for-crowds.md)
 - [A router's CPU and memory, with the options that ship](router-cpu-and-memory.md)
 - [A router's footprint: one thread, the quick compiler and a shared start-up cache](router-footprint.md)
 - [Backups that a bootstrap peer signs](signed-peer-lists.md)

@@ -4,6 +4,7 @@ Written by `scripts/journal-index`.
 
 - [The review's attacks, repeated on the merged code](attacks-repeated.md)
 - [The tests that changed with the testers' later fixes](changed-tests-after-testers.md)
+- [Tests that changed with the congestion controller and the room for crowds](changed-tests-controller.md)
 - [The daemon's tests that changed after `557cbaf4`](changed-tests-daemon.md)
 - [The desk's changed tests, checked by a second reader](changed-tests-desk.md)
 - [Changed tests of hosts and sources, checked by someone else](changed-tests-hosts.md)

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** All of one router's links. Every UDP packet that the router sends or receives passes through here. */
 public final class Links {
+    /** If nobody has answered for so long while a link was failing, the fault may be our own line's. */
+    public static final long SILENCE_MILLIS = 2_000;
+
     /** For the limit on the uplink, when the operator has set none. */
     public static final int NO_LIMIT = Integer.MAX_VALUE;
 
@@ -235,6 +238,16 @@ public final class Links {
     /** When any neighbour last answered a dial or acknowledged a packet, which shows that our line works both ways. */
     public long answeredAt() {
         return table.answeredAt();
+    }
+
+    /** Whether our line has worked since then, and was not down for part of that time. */
+    public boolean hasLineHeldSince(long time) {
+        return table.answeredAt() > time && table.resumedAt() <= time;
+    }
+
+    /** Tests our line once more, without showing our address to anybody new. */
+    public void pingLastToAnswer() {
+        table.pingLastToAnswer();
     }
 
     /** How long the uplink needs to send all that is ready in this class and above. */

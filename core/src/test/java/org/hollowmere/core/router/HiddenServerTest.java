@@ -233,7 +233,6 @@ class HiddenServerTest {
 
     /** One answer ends the suspicion, and the line is gone again before the guards can answer. */
     @Test
-    @ExpectedToFail("journal/bugs/repeated-stalls-draw-guards.md")
     void norDoesALineThatComesBackOnlyForMoments() {
         var network = new VirtualNetwork(5, 19);
         List<Machine> servers = Stream.generate(() -> hiddenServer(network, network.floodfills))

@@ -82,7 +82,7 @@ public final class ProxiedRpc extends PeerRpc {
     /** Holders of backups may answer while every proxy is dead, and anybody may be heard while the uplink stalls. */
     @Override
     boolean couldCallSince(long time) {
-        return links.answeredAt() > time && proxies.isAnyAnswering();
+        return links.hasLineHeldSince(time) && proxies.isAnyAnswering();
     }
 
     private Caller noting(Contact proxy, Caller caller) {

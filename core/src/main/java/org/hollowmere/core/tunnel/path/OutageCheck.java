@@ -8,14 +8,11 @@ import org.hollowmere.core.time.Timers;
 /**
  * Tells the death of a guard from a failure of our own line. A guard that is drawn during an outage sees the line come
  * back, and can match that with the return of a known address. To hear others is not enough, since only the uplink may
- * have failed.
+ * have failed. Nor is one answer, since the line may go again. So an outage is over only once somebody has kept
+ * answering for as long as a dial to a guard takes to fail.
  */
 final class OutageCheck {
-    /** A link fails only after a longer silence than this. */
-    private static final long SILENCE_MILLIS = 2_000;
-
-    /** For the guards to answer, once somebody else has. */
-    private static final long GRACE_MILLIS = 1_000;
+    private static final long HOLD_MILLIS = 2_500;
 
     /** A line that stalls often may be up for only seconds, and the guards must be probed within those. */
     private static final long CHECK_EVERY_MILLIS = 500;
@@ -24,35 +21,43 @@ final class OutageCheck {
     private final Links links;
     private final Runnable probeGuards;
     private final Timer recheck;
-    private long suspectedAt = Timers.NEVER;
-    private long graceUntil = Long.MIN_VALUE;
+    private boolean suspected;
+    private long backSince = Timers.NEVER;
 
     OutageCheck(Environment env, Links links, Runnable probeGuards) {
         this.env = env;
         this.links = links;
         this.probeGuards = probeGuards;
-        this.recheck = env.timers().timer(this::update);
+        this.recheck = env.timers().timer(this::check);
     }
 
     void onGuardLost() {
-        if (links.answeredAt() <= env.now() - SILENCE_MILLIS) suspectedAt = env.now();
-        update();
-    }
-
-    /** Probes the guards if a suspected outage has ended. */
-    void update() {
-        if (suspectedAt == Timers.NEVER) return;
-        if (links.answeredAt() <= suspectedAt) {
-            recheck.after(CHECK_EVERY_MILLIS);
-            return;
-        }
-        suspectedAt = Timers.NEVER;
-        graceUntil = env.now() + GRACE_MILLIS;
-        probeGuards.run();
+        if (suspected || !isSilent()) return;
+        suspected = true;
+        check();
     }
 
     /** Whether guards may seem down only because our own line is, or has just been. */
     boolean isSuspected() {
-        return suspectedAt != Timers.NEVER || env.now() < graceUntil;
+        return suspected;
+    }
+
+    private void check() {
+        if (isSilent()) {
+            backSince = Timers.NEVER;
+        } else if (backSince != Timers.NEVER && links.answeredAt() >= backSince + HOLD_MILLIS) {
+            suspected = false;
+            backSince = Timers.NEVER;
+            return;
+        } else {
+            backSince = Math.min(backSince, env.now());
+            probeGuards.run();
+            links.pingLastToAnswer();
+        }
+        recheck.after(CHECK_EVERY_MILLIS);
+    }
+
+    private boolean isSilent() {
+        return links.answeredAt() <= env.now() - Links.SILENCE_MILLIS;
     }
 }
