@@ -43,7 +43,9 @@ Promise 4 held on real processes. Half of twenty relays were killed five times, 
   whoever answered last. That ping is what the earlier attempt lacked: a router whose guards have all died gets its evidence without showing its address to anybody new. A silence of 2 s starts the count again, which cures the first way.
 - The third way showed on seed 3 of `norDoStallsAndOutagesAmongNineRelays` once the first two were mended, although that seed had passed before. The guess was a relay banned as dead, and the trace had none.
   A call to a floodfill had been made in the stall and failed just after it, and "somebody has answered since it was asked" was true, so the floodfill's list was forgotten and the roles moved. A call now shows nothing of its target if the line came back while it was open (`Links.hasLineHeldSince`).
+- The longer suspicion then failed `SafeRouteTest`: after a partition took all of a desk's guards, nothing blamed them, so they were drawn as middle hops, six builds failed, and the desk drew a guard above the midpoint.
+  Guards that are still down when the outage is over now count as unreachable.
 
 **Option that lost.** To draw no guard for 10 s after any outage needs no ping, but adds 9 s to promise 4 where this adds 1.5 s, and only if a guard must be drawn.
 
-**Checked** in virtual time only: `HiddenServerTest` on seeds 0 to 7, where no test of stalls or outages fails. `soTheyDoIfItsListNamesMostRelays` fails on seed 1 with or without the cure. The runs on real processes above were not repeated.
+**Checked** in virtual time only: `HiddenServerTest` on seeds 0 to 7 before that last change, and on seed 0 after it, where no test of stalls or outages fails. `soTheyDoIfItsListNamesMostRelays` fails on seed 1 with or without the cure. The runs on real processes above were not repeated.

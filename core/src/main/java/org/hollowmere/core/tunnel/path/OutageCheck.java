@@ -20,14 +20,16 @@ final class OutageCheck {
     private final Environment env;
     private final Links links;
     private final Runnable probeGuards;
+    private final Runnable onOver;
     private final Timer recheck;
     private boolean suspected;
     private long backSince = Timers.NEVER;
 
-    OutageCheck(Environment env, Links links, Runnable probeGuards) {
+    OutageCheck(Environment env, Links links, Runnable probeGuards, Runnable onOver) {
         this.env = env;
         this.links = links;
         this.probeGuards = probeGuards;
+        this.onOver = onOver;
         this.recheck = env.timers().timer(this::check);
     }
 
@@ -48,6 +50,7 @@ final class OutageCheck {
         } else if (backSince != Timers.NEVER && links.answeredAt() >= backSince + HOLD_MILLIS) {
             suspected = false;
             backSince = Timers.NEVER;
+            onOver.run();
             return;
         } else {
             backSince = Math.min(backSince, env.now());

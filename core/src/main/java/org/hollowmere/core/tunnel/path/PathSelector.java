@@ -66,6 +66,10 @@ public final class PathSelector {
         return roles;
     }
 
+    void onUnreachable(Contact relay) {
+        reputation.onUnreachable(relay.id());
+    }
+
     public PathPolicy policy() {
         return policy;
     }
