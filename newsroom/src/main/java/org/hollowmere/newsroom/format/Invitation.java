@@ -1,5 +1,8 @@
 package org.hollowmere.newsroom.format;
 
+import java.util.Set;
+import org.hollowmere.core.wire.WireReader;
+
 import java.util.List;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Id;
@@ -17,6 +20,9 @@ public record Invitation(NewsroomId newsroom, int roster, List<Address> hosts, L
     public static final String PREFIX = "hollowmere:invitation:";
     public static final int MAX_ROUTERS = 8;
 
+    /** Earlier newsrooms had up to five hosts, and their invitations are in print. */
+    private static final int MAX_HOSTS = 5;
+
     /** Invitations are printed, so those of the first version, which name no roster, are still read. */
     private static final int VERSION = 2;
 
@@ -33,9 +39,17 @@ public record Invitation(NewsroomId newsroom, int roster, List<Address> hosts, L
             return new Invitation(
                     new NewsroomId(in.bytes(Id.SIZE)),
                     version == 1 ? 0 : Encoding.number(in),
-                    Roster.readHosts(in),
+                    readHosts(in),
                     Encoding.list(in, MAX_ROUTERS, _ -> Encoding.text(in)));
         });
+    }
+
+    public static List<Address> readHosts(WireReader in) throws Malformed {
+        List<Address> hosts = Encoding.list(in, MAX_HOSTS, _ -> new Address(in.bytes(Id.SIZE)));
+        if (hosts.isEmpty() || Set.copyOf(hosts).size() < hosts.size()) {
+            throw new Malformed("there must be 1 to " + MAX_HOSTS + " different hosts");
+        }
+        return hosts;
     }
 
     public String link() {

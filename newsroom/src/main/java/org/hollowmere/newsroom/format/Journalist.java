@@ -21,7 +21,7 @@ public record Journalist(JournalistId id, String name) {
         return Encoding.armour(PREFIX, Encoding.bytesOf(out -> write(out.u8(NewsroomFormat.VERSION))));
     }
 
-    static Journalist read(WireReader in) throws Malformed {
+    public static Journalist read(WireReader in) throws Malformed {
         return new Journalist(new JournalistId(in.bytes(Id.SIZE)), NewsroomFormat.name(Encoding.text(in)));
     }
 

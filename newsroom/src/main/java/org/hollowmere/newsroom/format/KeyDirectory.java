@@ -1,15 +1,18 @@
 package org.hollowmere.newsroom.format;
 
-import java.util.Comparator;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.wire.Encoding;
+
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.store.platform.Days;
-import org.hollowmere.store.wire.Encoding;
 
 /** A roster with its journalists' prekeys: all that is public about a newsroom. It can be taken from anyone. */
 public record KeyDirectory(Roster roster, List<WeeklyPrekey> prekeys) {
@@ -19,6 +22,16 @@ public record KeyDirectory(Roster roster, List<WeeklyPrekey> prekeys) {
     public static final int MAX_PREKEYS = Roster.MAX_JOURNALISTS * MAX_WEEKS;
 
     private record Place(JournalistId journalist, int week) {}
+
+    /** With the winning prekey of each week, for each of the roster's journalists. */
+    public static KeyDirectory of(Roster roster, Collection<WeeklyPrekey> prekeys) {
+        var best = new LinkedHashMap<Place, WeeklyPrekey>();
+        for (WeeklyPrekey prekey : prekeys) {
+            if (!roster.terms().names(prekey.journalist())) continue;
+            best.merge(new Place(prekey.journalist(), prekey.week()), prekey, BinaryOperator.maxBy(WeeklyPrekey.RANK));
+        }
+        return new KeyDirectory(roster, List.copyOf(best.values()));
+    }
 
     public static KeyDirectory read(WireReader in, NewsroomId newsroom) throws Malformed {
         Roster roster = Roster.read(in, newsroom);
@@ -30,21 +43,10 @@ public record KeyDirectory(Roster roster, List<WeeklyPrekey> prekeys) {
         Encoding.writeList(out, prekeys, WeeklyPrekey::write);
     }
 
-    /** The merged roster, and the highest generation of each of its journalists' prekeys. */
     public KeyDirectory merge(KeyDirectory other) {
-        Roster newest = roster.merge(other.roster);
-        Roster.Terms terms = newest.terms();
-        var best = new LinkedHashMap<Place, WeeklyPrekey>();
-        for (List<WeeklyPrekey> side : List.of(prekeys, other.prekeys)) {
-            for (WeeklyPrekey prekey : side) {
-                if (!terms.names(prekey.journalist())) continue;
-                best.merge(
-                        new Place(prekey.journalist(), prekey.week()),
-                        prekey,
-                        (held, offered) -> offered.generation() > held.generation() ? offered : held);
-            }
-        }
-        return new KeyDirectory(newest, List.copyOf(best.values()));
+        return of(
+                roster.merge(other.roster),
+                Stream.concat(prekeys.stream(), other.prekeys.stream()).toList());
     }
 
     public KeyDirectory weeks(int first, int count) {
@@ -58,7 +60,7 @@ public record KeyDirectory(Roster roster, List<WeeklyPrekey> prekeys) {
     public Optional<WeeklyPrekey> prekey(JournalistId journalist, int week) {
         return prekeys.stream()
                 .filter(prekey -> prekey.journalist().equals(journalist) && prekey.week() == week)
-                .max(Comparator.comparingInt(WeeklyPrekey::generation));
+                .max(WeeklyPrekey.RANK);
     }
 
     /** The journalists that a letter of this day can be sealed to, in the roster's order. */

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Base32;
 import org.hollowmere.core.wire.Id;
+import org.hollowmere.store.group.GroupId;
 import org.hollowmere.store.wire.Suite;
 
 /** A newsroom's root public key. */
@@ -16,6 +17,11 @@ public final class NewsroomId extends Id {
 
     public static NewsroomId of(Seed root) {
         return new NewsroomId(Suite.publicKey(root));
+    }
+
+    /** A newsroom's hosts are a group of the store, under the same key. */
+    public GroupId group() {
+        return new GroupId(reveal());
     }
 
     /** For people to compare with what the newsroom has printed: six groups of four characters. */

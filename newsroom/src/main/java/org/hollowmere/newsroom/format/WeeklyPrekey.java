@@ -1,5 +1,8 @@
 package org.hollowmere.newsroom.format;
 
+import org.hollowmere.core.wire.Bytes;
+import java.util.Comparator;
+
 import org.hollowmere.core.crypto.Crypto;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.Id;
@@ -18,13 +21,15 @@ public record WeeklyPrekey(JournalistId journalist, int week, int generation, En
     /** The current week and eight more, so that a journalist can be away for two months. */
     public static final int WEEKS_AHEAD = 9;
 
+    static final Comparator<WeeklyPrekey> RANK = Comparator.comparingLong(WeeklyPrekey::rank);
+
     public static WeeklyPrekey sign(NewsroomId newsroom, Seed journalist, int week, int generation, EncryptionKey key) {
         var id = JournalistId.of(journalist);
         byte[] signed = new WeeklyPrekey(id, week, generation, key, new byte[0]).signedPart();
         return new WeeklyPrekey(id, week, generation, key, Suite.sign(journalist, "prekey", newsroom.reveal(), signed));
     }
 
-    static WeeklyPrekey read(WireReader in, NewsroomId newsroom) throws Malformed {
+    public static WeeklyPrekey read(WireReader in, NewsroomId newsroom) throws Malformed {
         var prekey = new WeeklyPrekey(
                 new JournalistId(in.bytes(Id.SIZE)),
                 Encoding.number(in),
@@ -35,7 +40,12 @@ public record WeeklyPrekey(JournalistId journalist, int week, int generation, En
         return prekey;
     }
 
-    void write(WireWriter out) {
+    /** Higher for the one that wins. The signature settles a tie alike for everyone. */
+    public long rank() {
+        return ((long) generation << 31) | (Bytes.i64(signature, 0) >>> 33);
+    }
+
+    public void write(WireWriter out) {
         out.bytes(signedPart()).bytes(signature);
     }
 

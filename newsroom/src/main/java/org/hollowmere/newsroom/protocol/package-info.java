@@ -1,4 +1,2 @@
-/**
- * The requests that a host is asked, and its responses. It uses {@code format}.
- */
+/** What a newsroom keeps in the store, and how that is named and listed. It uses {@code format}. */
 package org.hollowmere.newsroom.protocol;
