@@ -1,5 +1,10 @@
 package org.hollowmere.daemon.cli;
 
+import java.nio.file.Files;
+import org.hollowmere.newsroom.admin.Folder;
+import java.util.Optional;
+import org.hollowmere.newsroom.admin.RosterFile;
+
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -10,9 +15,6 @@ import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.JournalistNames;
-import org.hollowmere.newsroom.admin.Publication;
-import org.hollowmere.newsroom.admin.RosterHistory;
-import org.hollowmere.newsroom.admin.Waiver;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.Roster;
@@ -34,7 +36,7 @@ import picocli.CommandLine.ScopeType;
         name = "newsroom",
         description = {
             "Set up a newsroom, and say who its hosts and journalists are.",
-            "Only `publish` needs the network, and only `publish` can do without the root key."
+            "Only `publish` and `fetch` need the network, and only they can do without the root key."
         })
 final class NewsroomCommand {
     @Option(
@@ -50,8 +52,8 @@ final class NewsroomCommand {
             @Option(
                             names = "--hosts",
                             paramLabel = "N",
-                            defaultValue = "2",
-                            description = "How many hosts (default: 2).")
+                            defaultValue = "" + Administration.DEFAULT_HOSTS,
+                            description = "How many hosts (default: ${DEFAULT-VALUE}). With 2, both must be up.")
                     int hosts,
             @Option(
                             names = "--retention-days",
@@ -61,21 +63,21 @@ final class NewsroomCommand {
                     int retentionDays)
             throws Problem {
         Administration admin = Administration.create(folder, name, hosts, checkRetention(retentionDays), today());
-        describe(admin);
+        describe(admin.file());
         System.out.printf("""
 
                 Next:
                   1. Give each host its key file, and start its router with --newsroom-host FILE.
                   2. Give %s to each journalist, for `hollowmere desk init`, and add their cards
-                     with `hollowmere newsroom add-journalist`.
+                     with `hollowmere newsroom add-journalist`. Then run `hollowmere newsroom publish`.
                   3. Once a journalist has opened their desk, put the page from `hollowmere newsroom page` on your
                      site, and print the fingerprint, the invitation or its QR code (%s).
-                """, admin.invitationFile(), admin.qrCodeFile());
+                """, admin.folder().invitation(), admin.folder().qrCode());
     }
 
     @Command(name = "show", description = "Show the roster.")
     void show() throws Problem {
-        describe(Administration.open(folder, today()));
+        describe(Administration.open(folder, today()).file());
     }
 
     @Command(name = "add-journalist", description = "Add the journalist whose card this is.")
@@ -96,7 +98,7 @@ final class NewsroomCommand {
     @Command(
             name = "remove-journalist",
             description =
-                    "Remove a journalist: new tips are not encrypted to them, and sources no longer see their replies.")
+                    "Remove a journalist for good: new tips are not encrypted to them, and sources no longer see their replies.")
     void removeJournalist(@Parameters(paramLabel = "NAME") String name) throws Problem {
         change(admin -> {
             admin.removeJournalist(name);
@@ -108,23 +110,36 @@ final class NewsroomCommand {
         });
     }
 
-    @Command(name = "add-host", description = "Make a key for one more host.")
+    @Command(name = "add-host", description = "Make a key for a third host.")
     void addHost() throws Problem {
+        change(admin -> keyMade(admin, admin.addHost()));
+    }
+
+    @Command(name = "replace-host", description = "Make a key for a new host, which takes this one's place when it starts.")
+    void replaceHost(
+            @Parameters(paramLabel = "NUMBER") String host,
+            // Unseats the host at once, and keeps its successors from copying what it offers. The gain was not measured.
+            // Off because a host that answers may have the last copy of some mail. Turn it on for a host in other hands.
+            // See journal/decisions/newsroom-on-the-store.md.
+            @Option(names = "--seized", description = "It is in other hands, so nothing more is copied from it.") boolean seized,
+            // Lets a second dead host be replaced. The gain was not measured. Off because two empty hosts close the
+            // newsroom until a loss is accepted. Turn it on when the first replacement can never catch up.
+            // See journal/decisions/newsroom-on-the-store.md.
+            @Option(names = "--lost", description = "It is gone for good, so do not wait for an earlier replacement to catch up.") boolean lost)
+            throws Problem {
+        Administration.Leaving how = seized ? Administration.Leaving.SEIZED : lost ? Administration.Leaving.LOST : Administration.Leaving.RETIRED;
         change(admin -> {
-            int number = admin.addHost();
-            signed(admin);
-            System.out.println("Start the new host with --newsroom-host " + admin.hostFile(number) + ".");
+            keyMade(admin, admin.replaceHost(host, how));
+            System.out.println(seized
+                    ? "Publish now, so that the other hosts stop using host " + host + "."
+                    : "If host " + host + " still runs, leave it running until its `status` says that it can be switched off.");
+            System.out.println("Invitations work while one of their hosts remains. `newsroom invite` makes a new one, and `newsroom page` its page.");
         });
     }
 
-    @Command(name = "remove-host", description = "Stop using a host.")
-    void removeHost(@Parameters(paramLabel = "NUMBER") int number) throws Problem {
-        change(admin -> {
-            admin.removeHost(number);
-            signed(admin);
-            System.out.println(
-                    "Invitations work while one of their hosts remains. `newsroom invite` makes a new one, and `newsroom page` its page.");
-        });
+    @Command(name = "remove-host", hidden = true)
+    void removeHost(@Parameters(paramLabel = "NUMBER") String host) throws Problem {
+        throw new Problem("A host is replaced, and never just removed.", "Run `hollowmere newsroom replace-host " + host + "`.");
     }
 
     @Command(name = "renew", description = "Sign the roster again, before it expires.")
@@ -181,96 +196,64 @@ final class NewsroomCommand {
             throw new Problem("That is not a web address.", "Start --download with https://.");
         change(admin -> {
             admin.writePage(download);
-            System.out.println(admin.pageFile());
+            System.out.println(admin.folder().page());
         });
     }
 
-    @Command(name = "publish", description = "Give a signed roster to the hosts.")
+    @Command(name = "publish", description = "Give the roster to the hosts, and add to the file whatever else they have.")
     void publish(
-            @Parameters(paramLabel = "ROSTER", arity = "0..1", description = "The file (default: DIR/roster).")
-                    @Nullable
-                    Path file,
-            // Lets a roster take effect though a host is dead. The gain was not measured. Off because a silent host
-            // may have the last copy of confirmed mail. Turn it on only when that host is known to be gone for good.
-            // See journal/bugs/silent-host-dropped.md.
-            @Option(
-                            names = "--abandon",
-                            description =
-                                    "Take silent hosts to be gone for good. If they are removed, mail that only they have is lost unless they come back.")
-                    boolean abandon,
-            // Removes a seized host, which could otherwise answer and never let the others catch up. The gain was not
-            // measured. Off because a host that answers may have the last copy of confirmed mail. Turn it on only for
-            // a host in other hands.
-            // See journal/bugs/abandon-drops-live-host.md.
-            @Option(
-                            names = "--force",
-                            description =
-                                    "Wait for no host, even one that answers. Mail that only a removed host has is lost.")
-                    boolean force,
-            @Option(
-                            names = "--invitation",
-                            paramLabel = "INVITATION",
-                            description =
-                                    "The newest link, or a file that holds it, if the hosts were replaced after this folder was copied.")
-                    @Nullable
-                    String invitation,
+            @Parameters(paramLabel = "ROSTER", arity = "0..1", description = "The file (default: DIR/roster).") @Nullable Path file,
+            // Reopens a newsroom that has lost two disks. The gain was not measured. Off because a disk that comes back
+            // may have the only copy of confirmed mail. Turn it on when those disks are gone for good.
+            // See journal/decisions/newsroom-on-the-store.md.
+            @Option(names = "--accept-loss", description = "Reopen hosts that wait for lost disks. Desks and sources are warned that mail may be missing.") boolean acceptLoss,
+            // Lets a migration finish though a host is dead. The gain was not measured. Off because a silent host may
+            // know of a removal that this folder lacks. Turn it on when that host is gone for good.
+            // See journal/decisions/newsroom-on-the-store.md.
+            @Option(names = {"--abandon", "--force"}, description = "After `migrate`, do without the hosts that are silent. Otherwise it changes nothing.") boolean abandon,
+            @Option(names = "--invitation", paramLabel = "INVITATION", description = "The newest link, or a file that holds it, if the hosts were replaced after this folder was copied.") @Nullable String invitation,
             @Mixin JoinOptions join)
             throws Problem {
-        Path own = requireNonNullElse(file, folder.resolve("roster"));
-        RosterHistory history = RosterHistory.read(own);
-        Roster roster = history.newest();
-        List<Address> hosts = roster.terms().hosts();
+        Path own = requireNonNullElse(file, new Folder(folder).roster());
+        Invitation known = RosterFile.read(own).invitation(List.of());
+        var options = new Publication.Options(acceptLoss, abandon, Optional.ofNullable(invitation == null ? null : Invitations.fromLinkOrFile(invitation)));
         try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
-            RpcTransport network = router.reach(new Invitation(roster.newsroom(), hosts, List.of()))
-                    .network();
-            Waiver waiver = force ? Waiver.ALL_HOSTS : abandon ? Waiver.SILENT_HOSTS : Waiver.NONE;
-            var publication = new Publication(history, network, waiver, theirs -> offerToAdopt(theirs, own));
-            if (invitation != null) publication.alsoAskHostsOf(Invitations.fromLinkOrFile(invitation));
-            int told = publication.run().size();
-            System.out.printf(
-                    "%d of %d hosts have roster %d.%n",
-                    told, hosts.size(), roster.terms().number());
-            System.out.println("It is out of date from "
-                    + LocalDate.ofEpochDay(roster.terms().expires()) + ".");
-            if (told < hosts.size()) System.out.println("The others will copy it when they are back.");
+            Publication.Result result = Publication.publish(own, router.reach(known).network(), options);
+            Roster.Terms terms = result.file().roster().terms();
+            System.out.printf("%d of %d hosts have roster %d.%n", result.holders().size(), result.file().seatings().size(), terms.number());
+            System.out.println("It is out of date from " + LocalDate.ofEpochDay(terms.expires()) + ".");
+            result.notes().forEach(System.out::println);
         }
     }
 
-    @Command(name = "adopt", description = "Take over the hosts' roster, when another copy of this folder signed it.")
-    void adopt(@Parameters(paramLabel = "ROSTER", description = "The file that `publish` saved.") Path file)
+    @Command(name = "fetch", description = "Get the roster from the hosts, for a folder that has only the root key.")
+    void fetch(
+            @Parameters(paramLabel = "INVITATION", description = "The newest link, or a file that holds it.") String link,
+            @Mixin JoinOptions join)
             throws Problem {
-        change(admin -> {
-            Roster theirs = RosterHistory.read(file).newest();
-            List<Journalist> leftOut = admin.adopt(theirs);
-            signed(admin);
-            for (Journalist each : theirs.terms().journalists()) {
-                if (admin.roster().terms().names(each.id())) continue;
-                System.out.println(each.name() + " is removed, since this folder had removed a journalist of that name."
-                        + " If the other copy added a desk of that name which should stay, add it again.");
-            }
-            for (Journalist each : leftOut) {
-                System.out.println("Only one copy of the folder had added " + each.name()
-                        + ", who is left out. Until they are added again, sources do not see their replies.");
-            }
-            for (int host : admin.hostsLeftOut()) {
-                System.out.println("Host " + host + " is left out, since a roster names at most " + Roster.MAX_HOSTS
-                        + ". Publish with --abandon, and keep it running until it says that it can be switched off.");
-            }
-            System.out.println("Check that list first, and make again any change that is missing.");
-        });
+        Invitation invitation = Invitations.fromLinkOrFile(link);
+        Path file = new Folder(folder).roster();
+        if (Files.exists(file))
+            throw new Problem(file + " exists already.", "`hollowmere newsroom publish` adds to it whatever else the hosts have.");
+        try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
+            describe(Publication.fetch(file, router.reach(invitation).network(), invitation));
+            System.out.println("\nIt is saved as " + file + ", which belongs beside the root key.");
+        }
     }
 
-    private static String offerToAdopt(Roster theirs, Path own) throws Problem {
-        Path file = own.resolveSibling("roster-of-hosts");
-        try {
-            RosterHistory.of(theirs).write(file);
-        } catch (IOException e) {
-            throw Problem.cannot(
-                    "save the hosts' roster, which this folder must adopt, as " + file,
-                    e,
-                    "Publish the newest copy of the roster, or this one from a folder that can be written to.");
+    @Command(name = "migrate", description = "Bring the folder of an earlier version up to date.")
+    void migrate(
+            @Parameters(paramLabel = "ROSTER", arity = "0..1", description = "The hosts' roster, if `publish` has saved it because it differs.") @Nullable Path published)
+            throws Problem {
+        Administration admin = Administration.migrate(folder, Optional.ofNullable(published), today());
+        signed(admin);
+        System.out.println("Check that list first: whoever is in it can read new tips. Upgrade and start every host before you publish.");
+        if (admin.file().newcomer() != 0) {
+            System.out.println("A newsroom needs a second host. Start one with --newsroom-host " + admin.folder().hostKey(admin.file().newcomer()) + ".");
         }
-        return "run `hollowmere newsroom adopt " + file + "`, and check the result.";
+        if (!admin.file().seats().formers().isEmpty()) {
+            System.out.println("Only three hosts stay. Leave the others running until their `status` says that they can be switched off.");
+        }
     }
 
     private void change(Administration.Edit edit) throws Problem {
@@ -287,36 +270,36 @@ final class NewsroomCommand {
                 "Hosts keep mail for 1 to " + Roster.MAX_RETENTION_DAYS + " days.", "Change --retention-days.");
     }
 
-    private static void signed(Administration admin) throws Problem {
-        describe(admin);
+    private void keyMade(Administration admin, int host) {
+        describe(admin.file());
+        System.out.println("\nStart the new host with --newsroom-host " + admin.folder().hostKey(host) + ".");
+        System.out.println("This says when it has caught up: hollowmere newsroom publish " + admin.folder().roster());
+    }
+
+    private void signed(Administration admin) {
+        describe(admin.file());
         if (admin.roster().terms().journalists().size() == 1) {
             System.out.println(
                     "\nWith one journalist, losing their computer loses every tip since their last backup. Add a second, or a second desk of theirs.");
         }
-        System.out.println("\nThis takes effect with: hollowmere newsroom publish " + admin.rosterFile());
+        System.out.println("\nThis takes effect with: hollowmere newsroom publish " + admin.folder().roster());
     }
 
-    private static void describe(Administration admin) throws Problem {
-        Roster.Terms terms = admin.roster().terms();
+    private void describe(RosterFile file) {
+        Roster.Terms terms = file.roster().terms();
         System.out.printf(
                 "%s%n  fingerprint  %s%n  roster       number %d, out of date from %s%n  mail         kept for %d days%n",
                 terms.name(),
-                admin.roster().newsroom().fingerprint(),
+                file.roster().newsroom().fingerprint(),
                 terms.number(),
                 LocalDate.ofEpochDay(terms.expires()),
                 terms.retentionDays());
-        for (int number : admin.hosts().keySet())
-            System.out.printf("  host %-7d %s%n", number, admin.describeHost(number));
+        for (Seating host : file.seatings())
+            System.out.printf("  host %-7s %s%n", file.label(host), new Folder(folder).describeKey(host));
         for (Journalist journalist : terms.journalists())
             System.out.println("  journalist   " + JournalistNames.of(journalist, terms.journalists()));
-        admin.hosts().forEach((number, host) -> {
-            if (!terms.doubtedHosts().contains(host)) return;
-            System.out.println("\nAnother copy of the folder may have removed host " + number
-                    + ", so its receipts do not count. Replace it, with `add-host` and `remove-host`.");
-        });
-        if (terms.hosts().size() == 1) {
-            System.out.println(
-                    "\nWith one host, nobody can read after it restarts until you run `hollowmere newsroom publish` again. Add a second.");
+        if (file.seatings().size() < Seating.SEATS) {
+            System.out.println("\nWith two hosts, nothing is confirmed while either is down. Add a third, with `hollowmere newsroom add-host`.");
         }
     }
 }

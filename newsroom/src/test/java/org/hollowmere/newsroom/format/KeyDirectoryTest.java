@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.format;
 
+import java.util.ArrayList;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +17,7 @@ class KeyDirectoryTest {
 
     @Test
     void aHigherRosterRemovesAJournalistWhicheverComesFirst() throws Exception {
-        var newer = new KeyDirectory(Example.roster(2, Example.ada()), List.of());
+        var newer = new KeyDirectory(Example.withoutBen(), List.of());
         for (KeyDirectory merged :
                 List.of(newer.merge(Example.directory()), Example.directory().merge(newer))) {
             assertThat(merged.recipients(Example.DAY)).containsOnlyKeys(Example.ada());
@@ -42,12 +44,14 @@ class KeyDirectoryTest {
                 WeeklyPrekey.sign(Example.NEWSROOM, Example.HOST, WEEK, 9, own).signature();
         var inAdasName = new WeeklyPrekey(Example.ada().id(), WEEK, 9, own, signature);
         var fromElsewhere = WeeklyPrekey.sign(NewsroomId.of(Example.HOST), Example.ADA, WEEK, 9, own);
-        Roster selfSigned = Roster.sign(Example.HOST, roster.terms());
+        var ownEntries = new ArrayList<RosterEntry>();
+        for (RosterEntry entry : roster.entries()) ownEntries.add(RosterEntry.sign(Example.HOST, entry.statement()));
+        Roster selfSigned = Roster.of(NewsroomId.of(Example.HOST), ownEntries).orElseThrow();
         for (KeyDirectory forged : List.of(
                 new KeyDirectory(roster, List.of(inAdasName)),
                 new KeyDirectory(roster, List.of(fromElsewhere)),
                 new KeyDirectory(selfSigned, List.of()),
-                new KeyDirectory(new Roster(Example.NEWSROOM, roster.terms(), selfSigned.signature()), List.of()))) {
+                new KeyDirectory(Roster.of(Example.NEWSROOM, ownEntries).orElseThrow(), List.of()))) {
             byte[] bytes = Encoding.bytesOf(forged::write);
             assertThatThrownBy(() -> KeyDirectory.read(new WireReader(bytes), Example.NEWSROOM))
                     .isInstanceOf(Malformed.class);

@@ -23,26 +23,11 @@ class VectorsTest {
         KeyDirectory directory = Example.directory();
         Roster roster = directory.roster();
         text("fingerprint", Example.NEWSROOM.fingerprint());
-        text(
-                "invitation",
-                new Invitation(
-                                Example.NEWSROOM,
-                                roster.terms().number(),
-                                roster.terms().hosts(),
-                                List.of())
-                        .link());
+        List<Address> hosts = List.of(Example.address(Example.HOST), Example.address(Example.seed(3)));
+        text("invitation", new Invitation(Example.NEWSROOM, roster.terms().number(), hosts, List.of()).link());
         text("journalist card", Example.ada().card());
         hex("roster", Encoding.bytesOf(roster::write));
-        hex("roster 2", Encoding.bytesOf(withAnAddedHost(roster.terms())::write));
-        hex(
-                "roster 5",
-                Encoding.bytesOf(afterVersion2(withAnAddedHost(roster.terms()).terms())::write));
-        text("key of host 1", HostKey.ofFirstHost(Example.HOST, roster).revealText());
-        text(
-                "key of host 3",
-                HostKey.ofAddedHost(Example.seed(10), withAnAddedHost(roster.terms()), roster)
-                        .revealText());
-        hex("permit", Encoding.bytesOf(Permit.sign(Example.ROOT, roster.terms().number())::write));
+        hex("roster without Ben", Encoding.bytesOf(Example.withoutBen()::write));
         hex("prekey of Ada", Encoding.bytesOf(directory.prekeys().getFirst()::write));
 
         ThreadKeys thread = Example.SOURCE.thread();
@@ -61,7 +46,8 @@ class VectorsTest {
         hex(
                 "tombstone of tip",
                 Encoding.bytesOf(SealedLetter.open(tip, Example.ADAS_KEY).tombstone()::write));
-        hex("receipt for tip", Receipt.sign(Example.HOST, tip.id()).signature());
+        var mark = FetchMark.sign(Example.NEWSROOM, Example.ADA, tip.id(), tip.header().expires(), Example.DAY);
+        hex("fetch mark", Encoding.bytesOf(mark::write));
         var credential = Credential.sign(Example.ADA, Example.address(Example.seed(9)), Example.address(Example.HOST));
         hex("credential of Ada", Encoding.bytesOf(credential::write));
         long nonce = 0;
@@ -72,33 +58,6 @@ class VectorsTest {
 
         Files.writeString(Path.of("target/newsroom-vectors.txt"), vectors);
         assertThat(PUBLISHED).hasContent(vectors.toString());
-    }
-
-    private static Roster withAnAddedHost(Roster.Terms first) throws Malformed {
-        Address host = Example.address(Example.seed(10));
-        var added = new Changes.Change(Changes.Kind.HOST_ADDED, host, 2, Example.DAY * 86_400_000L, 3);
-        List<Address> hosts =
-                Stream.concat(first.hosts().stream(), Stream.of(host)).toList();
-        return Roster.sign(
-                Example.ROOT,
-                first.with(
-                        2,
-                        first.expires(),
-                        hosts,
-                        first.journalists(),
-                        first.changes().and(List.of(added))));
-    }
-
-    private static Roster afterVersion2(Roster.Terms old) throws Malformed {
-        List<Address> hosts = old.hosts();
-        var changes = new Changes(
-                3,
-                List.of(
-                        new Changes.Change(Changes.Kind.HOST_NAMED, hosts.get(0), 1, 0),
-                        new Changes.Change(Changes.Kind.HOST_NAMED, hosts.get(1), 1, 0),
-                        new Changes.Change(Changes.Kind.HOST_NAMED, hosts.get(2), 2, 0),
-                        new Changes.Change(Changes.Kind.HOST_DOUBTED, hosts.get(2), 3, 0)));
-        return Roster.sign(Example.ROOT, old.with(5, old.expires(), hosts, old.journalists(), changes));
     }
 
     private void item(String name, Item item) {

@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.format;
 
+import java.util.ArrayList;
+
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -58,18 +60,22 @@ final class Example {
     }
 
     static Roster roster(int number, Journalist... journalists) throws Malformed {
-        List<Address> hosts = List.of(address(HOST), address(seed(3)));
-        return Roster.sign(
-                ROOT,
-                new Roster.Terms(
-                        number,
-                        DAY + 30,
-                        30,
-                        Roster.FormerRetention.NONE,
-                        "The Courier",
-                        hosts,
-                        List.of(journalists),
-                        Changes.noneSince(number)));
+        var statements = new ArrayList<RosterEntry.Statement>();
+        statements.add(new RosterEntry.Founding("The Courier", 0));
+        statements.add(new RosterEntry.Renewal(number, DAY, DAY + 30, 30, List.of()));
+        for (Journalist each : journalists) statements.add(new RosterEntry.Hiring(0, each));
+        return Roster.of(NEWSROOM, signed(statements.toArray(RosterEntry.Statement[]::new))).orElseThrow();
+    }
+
+    static Roster withoutBen() throws Malformed {
+        var renewal = new RosterEntry.Renewal(2, DAY, DAY + 30, 30, List.of(ben().id()));
+        return roster(1, ada(), ben()).with(signed(new RosterEntry.Dismissal(ben()), renewal));
+    }
+
+    static List<RosterEntry> signed(RosterEntry.Statement... statements) throws Malformed {
+        var entries = new ArrayList<RosterEntry>();
+        for (RosterEntry.Statement each : statements) entries.add(RosterEntry.sign(ROOT, each));
+        return entries;
     }
 
     static Journalist ada() {
