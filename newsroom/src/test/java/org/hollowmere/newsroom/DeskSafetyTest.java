@@ -19,6 +19,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.newsroom.format.DecryptionKey;
+import org.hollowmere.newsroom.format.Erasure;
+import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Journalist;
 import org.hollowmere.newsroom.format.JournalistId;
 import org.hollowmere.newsroom.format.KeyDirectory;
@@ -284,6 +286,65 @@ class DeskSafetyTest {
 
             newsroom.sync(ada);
             assertThat(FakeNewsroom.texts(ada)).isEmpty();
+        }
+    }
+
+    @Test
+    void butAColleagueWhoCanOpenItsEarlierLettersIsAskedToDeleteThem(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            ThreadId thread = source.thread().id();
+            newsroom.send(source, "I am Jane");
+            JournalistStore ben = newsroom.hire("Ben");
+            newsroom.send(source, "erase it all");
+            newsroom.sync(ben);
+            assertThat(newsroom.connect(ben).delete(List.of(thread))).isTrue();
+
+            assertThat(newsroom.sync(ada)).containsExactly(Text.of("warning_deletion_asked", 1, thread.name()));
+            assertThat(FakeNewsroom.texts(ada)).containsExactly("I am Jane");
+            assertThat(newsroom.sync(ben)).containsExactly(Text.of("warning_unopened", 1));
+            assertThat(newsroom.replies(source)).isEmpty();
+
+            assertThat(newsroom.connect(ada).delete(List.of(thread))).isTrue();
+            assertThat(newsroom.visit(source).read().tipsStored()).isZero();
+        }
+    }
+
+    @Test
+    void aRemovedJournalistCannotAskThat(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            JournalistStore ben = newsroom.hire("Ben");
+            newsroom.admin.removeJournalist("Ben");
+            newsroom.publish();
+            SourceKeys source = newsroom.newSource();
+            newsroom.send(source, "tip");
+            HostGroup hosts = newsroom.dial();
+            var erasure = new Erasure(source.thread(), 1, 0);
+            Item item = SealedLetter.erasure(
+                    erasure, ben.profile().key(), hosts.dayForWriting(), hosts.directory(1), new SecureRandom());
+            Upload.store(hosts, item, Upload.ProgressListener.NONE);
+
+            assertThat(newsroom.sync(ada)).isEmpty();
+        }
+    }
+
+    @Test
+    void deletingAThreadASecondTimeBringsNoWarning(@TempDir Path root) throws Exception {
+        try (var newsroom = new FakeNewsroom(root, 2)) {
+            JournalistStore ada = newsroom.hire("Ada");
+            SourceKeys source = newsroom.newSource();
+            SourceSession page = newsroom.visit(source);
+            page.send("first", List.of(), Upload.ProgressListener.NONE);
+            newsroom.sync(ada);
+            assertThat(newsroom.connect(ada).delete(List.of(source.thread().id())))
+                    .isTrue();
+            page.send("second", List.of(), Upload.ProgressListener.NONE);
+            newsroom.sync(ada);
+
+            assertThat(pagesAroundDeletion(ada, "second"))
+                    .noneMatch(shown -> shown.contains(Text.of("desk_delete_incomplete", 1)));
         }
     }
 

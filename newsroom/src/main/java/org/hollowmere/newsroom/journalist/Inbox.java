@@ -21,6 +21,7 @@ import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.format.Erasure;
 import org.hollowmere.newsroom.format.FilesLink;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
@@ -28,6 +29,7 @@ import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.ThreadId;
+import org.hollowmere.newsroom.format.ThreadKeys;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.Repeats.Copies;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
@@ -145,9 +147,13 @@ public final class Inbox {
         return new Contents(index.entriesOf(thread), this::bytesFetched);
     }
 
-    /** Whether the thread has had letters that this desk lacks, and so cannot erase from the hosts. */
+    /**
+     * Whether the hosts may have letters of the thread that this desk cannot erase. Its numbers must show a gap, and some
+     * letter must have failed to open: otherwise those in the gap have been deleted, or have expired.
+     */
     public boolean lacksLettersOf(ThreadId thread) {
-        return contents(thread).isIncomplete();
+        return (unopened().findAny().isPresent() || hasDamagedLetters())
+                && contents(thread).isIncomplete();
     }
 
     private long bytesFetched(Entry tip) {
@@ -227,6 +233,18 @@ public final class Inbox {
             mark(List.of(item), Mark.DELETED_ELSEWHERE, true);
     }
 
+    /** Takes note of a reply that this desk will never show, so that its next one is numbered past it. */
+    synchronized void onReplyMissed(ThreadId thread, int number) throws IOException {
+        if (number >= nextReplyNumber(thread))
+            vault.put(Vault.Kind.MISSED_REPLIES, thread, out -> out.u32(Letter.after(number)));
+    }
+
+    synchronized int nextReplyNumber(ThreadId thread) throws IOException {
+        int pastMissed =
+                vault.get(Vault.Kind.MISSED_REPLIES, thread, Encoding::number).orElse(0);
+        return Math.max(contents(thread).countOf(true), pastMissed);
+    }
+
     /** Whether each of the threads' letters has been read, or counted in a terminal's list. */
     synchronized boolean hasShown(Set<ThreadId> threads) {
         return index.entries()
@@ -243,7 +261,9 @@ public final class Inbox {
         var deferred = new ArrayList<Deferred>();
         vault.forEach(Vault.Kind.DEFERRED, record -> deferred.add(Deferred.read(record)));
         deferred.removeIf(reply -> !threads.contains(reply.thread));
+        List<Erasure> erasures = erasuresOf(threads);
         vault.transaction(() -> {
+            for (Erasure erasure : erasures) outbox.add(erasure);
             for (Deferred reply : deferred) {
                 for (Tombstone tombstone : reply.tombstones) outbox.add(tombstone);
                 vault.delete(Vault.Kind.DEFERRED, reply.id);
@@ -255,12 +275,25 @@ public final class Inbox {
                 vault.delete(Vault.Kind.WORDS, entry.id());
                 outbox.onSent(entry.id());
                 vault.delete(Vault.Kind.LABELS, entry.thread());
+                vault.delete(Vault.Kind.MISSED_REPLIES, entry.thread());
             }
             if (hasDamagedLetters()) eraseDamagedLetters(threads);
         });
         index.remove(threads);
         eraseUnlinkedFiles(
                 entries.stream().map(Entry::files).filter(Objects::nonNull).toList());
+    }
+
+    private List<Erasure> erasuresOf(Set<ThreadId> threads) throws IOException {
+        var erasures = new ArrayList<Erasure>();
+        for (ThreadId thread : threads) {
+            if (!lacksLettersOf(thread)) continue;
+            Contents contents = contents(thread);
+            ThreadKeys keys =
+                    letter(contents.entries().getFirst().id()).letter().thread();
+            erasures.add(new Erasure(keys, contents.countOf(false), contents.countOf(true)));
+        }
+        return erasures;
     }
 
     /** While a letter is damaged, any file may be its own, so only those among {@code candidates} are erased. */
@@ -319,6 +352,16 @@ public final class Inbox {
         if (hasSeen(item.id())) return;
         var mark = new Seen(item.header().expires(), Integer.MAX_VALUE, Opening.FAILED);
         save(item.id(), mark);
+        seen.put(item.id(), mark);
+    }
+
+    /** Takes an item that is no letter for people, together with what it changes. */
+    synchronized void addUnshown(Item item, Database.Changes changes) throws IOException {
+        var mark = new Seen(item.header().expires(), Integer.MAX_VALUE);
+        vault.transaction(() -> {
+            save(item.id(), mark);
+            changes.make();
+        });
         seen.put(item.id(), mark);
     }
 
