@@ -31,7 +31,7 @@ import org.hollowmere.daemon.config.Settings;
 import org.hollowmere.daemon.console.Console;
 import org.hollowmere.daemon.mail.Mailboxes;
 import org.hollowmere.daemon.serve.Sites;
-import org.hollowmere.newsroom.host.HostStatus;
+import org.hollowmere.newsroom.host.NewsroomStatus;
 import org.hollowmere.newsroom.host.HostedNewsroom;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.host.Notifier;
@@ -187,7 +187,7 @@ public final class Daemon implements AutoCloseable {
         return Optional.of(host);
     }
 
-    private void openConsole(int port, Settings settings, Supplier<Optional<HostStatus>> host) throws Problem {
+    private void openConsole(int port, Settings settings, Supplier<Optional<NewsroomStatus>> host) throws Problem {
         try {
             parts.push(
                     new Console(port, settings, loop, () -> mailboxes.problems().size(), host));

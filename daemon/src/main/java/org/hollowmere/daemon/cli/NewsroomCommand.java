@@ -207,16 +207,14 @@ final class NewsroomCommand {
             // may have the only copy of confirmed mail. Turn it on when those disks are gone for good.
             // See journal/decisions/newsroom-on-the-store.md.
             @Option(names = "--accept-loss", description = "Reopen hosts that wait for lost disks. Desks and sources are warned that mail may be missing.") boolean acceptLoss,
-            // Lets a migration finish though a host is dead. The gain was not measured. Off because a silent host may
-            // know of a removal that this folder lacks. Turn it on when that host is gone for good.
-            // See journal/decisions/newsroom-on-the-store.md.
-            @Option(names = {"--abandon", "--force"}, description = "After `migrate`, do without the hosts that are silent. Otherwise it changes nothing.") boolean abandon,
+            // Scripts may still give these. Publishing waits for no host now, so they change nothing.
+            @Option(names = {"--abandon", "--force"}, hidden = true) boolean unused,
             @Option(names = "--invitation", paramLabel = "INVITATION", description = "The newest link, or a file that holds it, if the hosts were replaced after this folder was copied.") @Nullable String invitation,
             @Mixin JoinOptions join)
             throws Problem {
         Path own = requireNonNullElse(file, new Folder(folder).roster());
         Invitation known = RosterFile.read(own).invitation(List.of());
-        var options = new Publication.Options(acceptLoss, abandon, Optional.ofNullable(invitation == null ? null : Invitations.fromLinkOrFile(invitation)));
+        var options = new Publication.Options(acceptLoss, Optional.ofNullable(invitation == null ? null : Invitations.fromLinkOrFile(invitation)));
         try (ClientRouter router = ClientRouter.start(join.joining(), new byte[0])) {
             Publication.Result result = Publication.publish(own, router.reach(known).network(), options);
             Roster.Terms terms = result.file().roster().terms();

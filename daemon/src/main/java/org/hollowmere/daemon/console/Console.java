@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 import org.hollowmere.core.router.RouterStatus;
 import org.hollowmere.daemon.bytes.LocalPorts;
 import org.hollowmere.daemon.config.Settings;
-import org.hollowmere.newsroom.host.HostStatus;
+import org.hollowmere.newsroom.host.NewsroomStatus;
 import org.hollowmere.node.Deadline;
 import org.hollowmere.node.RouterLoop;
 
@@ -55,7 +55,7 @@ public final class Console implements AutoCloseable {
 
     private final RouterLoop loop;
     private final IntSupplier mailboxesOffline;
-    private final Supplier<Optional<HostStatus>> host;
+    private final Supplier<Optional<NewsroomStatus>> host;
     private final Page page;
     private final HttpServer server;
     private volatile SampleHistory history;
@@ -66,7 +66,7 @@ public final class Console implements AutoCloseable {
             Settings settings,
             RouterLoop loop,
             IntSupplier mailboxesOffline,
-            Supplier<Optional<HostStatus>> host)
+            Supplier<Optional<NewsroomStatus>> host)
             throws IOException {
         this.host = host;
         this.loop = loop;

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import org.hollowmere.core.netdb.membership.Reachability;
 import org.hollowmere.core.router.RouterStatus;
-import org.hollowmere.newsroom.host.HostStatus;
+import org.hollowmere.newsroom.host.NewsroomStatus;
 
 /** A sample in Prometheus's text format. Nothing has a label, so no series can follow one peer or destination. */
 final class Metrics {
@@ -23,7 +23,7 @@ final class Metrics {
 
     private Metrics() {}
 
-    static byte[] render(Sample sample, Optional<HostStatus> host, long now) throws IOException {
+    static byte[] render(Sample sample, Optional<NewsroomStatus> host, long now) throws IOException {
         RouterStatus status = sample.status();
         long unready = status.destinations().stream().filter(it -> !it.ready()).count();
         var metrics = new ArrayList<>(List.of(
@@ -66,7 +66,7 @@ final class Metrics {
     }
 
     /** None of these counts stored items, since a monitoring system would then record when each tip came. */
-    private static List<MetricSnapshot> ofHost(HostStatus host) {
+    private static List<MetricSnapshot> ofHost(NewsroomStatus host) {
         return List.of(
                 flag(
                         "newsroom_caught_up",

@@ -75,7 +75,12 @@ public final class Administration {
         RosterFile file = firstFile(root, List.of(new Founding(Names.tidy(name), 0), renewal), keys.getFirst().view().seatings());
         var administration = new Administration(folder, root, file, today);
         folder.create(root, () -> {
-            for (int i = 0; i < hosts; i++) folder.writeHostKey(i + 1, keys.get(i));
+            // The third takes its seat when it starts, as a replacement does, so two can begin without it.
+            View firstTwo = View.of(GroupId.of(root), file.seatings().subList(0, 2));
+            for (int i = 0; i < hosts; i++) {
+                SeatKey key = keys.get(i);
+                folder.writeHostKey(i + 1, i < 2 ? new SeatKey(key.purpose(), key.seed(), firstTwo) : key);
+            }
             administration.save(file);
             administration.invite(List.of());
         });

@@ -19,6 +19,10 @@ public final class NewsroomId extends Id {
         return new NewsroomId(Suite.publicKey(root));
     }
 
+    public static NewsroomId of(GroupId group) {
+        return new NewsroomId(group.reveal());
+    }
+
     /** A newsroom's hosts are a group of the store, under the same key. */
     public GroupId group() {
         return new GroupId(reveal());

@@ -58,7 +58,7 @@ public final class Notifier {
         });
     }
 
-    void onTime(long unixMillis, HostStatus status) {
+    void onTime(long unixMillis, NewsroomStatus status) {
         if (Instant.ofEpochMilli(unixMillis).atZone(ZoneOffset.UTC).getHour() != hour) return;
         String today = Integer.toString(Days.of(unixMillis));
         try {

@@ -1,7 +1,10 @@
 package org.hollowmere.newsroom.host;
 
-import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.store.disk.Holdings;
+import java.io.IOException;
 import org.hollowmere.newsroom.format.ProofOfWork;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.record.Tag;
 
 /** How full a host is. A tenth of its quota is for letters alone, so that text gets through when files do not. */
 record Usage(Space files, Space letters) {
@@ -9,9 +12,6 @@ record Usage(Space files, Space letters) {
 
     /** Of a disk that is smaller than the quota, files leave this much for letters. */
     private static final long DISK_FOR_LETTERS = 256 << 20;
-
-    /** Letters leave this much, which SQLite needs in order to delete. */
-    private static final long DISK_FOR_JOURNAL = 8 << 20;
 
     record Space(long used, long limit) {
         boolean fits(long bytes) {
@@ -27,16 +27,19 @@ record Usage(Space files, Space letters) {
         }
     }
 
-    static Usage of(long quota, long fileBytes, long letterBytes, long freeDisk) {
+    static Usage of(long quota, Holdings holdings) throws IOException {
+        long fileBytes = holdings.bytesOf(Records.FILES);
+        long letterBytes = holdings.bytesOf(Records.LETTERS);
+        long freeDisk = holdings.freeDisk();
         long forLetters = quota / LETTERS_SHARE;
-        long filesOnDisk = fileBytes + freeDisk - DISK_FOR_JOURNAL - Math.min(forLetters, DISK_FOR_LETTERS);
+        long filesOnDisk = fileBytes + freeDisk - Math.min(forLetters, DISK_FOR_LETTERS);
         return new Usage(
                 new Space(fileBytes, Math.min(quota - forLetters, filesOnDisk)),
-                new Space(letterBytes, Math.min(forLetters, letterBytes + freeDisk - DISK_FOR_JOURNAL)));
+                new Space(letterBytes, Math.min(forLetters, letterBytes + freeDisk)));
     }
 
-    Space of(Item.Kind kind) {
-        return kind == Item.Kind.FILES ? files : letters;
+    Space of(Tag account) {
+        return account.equals(Records.FILES) ? files : letters;
     }
 
     int percent() {

@@ -1,5 +1,5 @@
 /**
- * A host: its store, what it takes in and at what price, and copying from the other hosts. It uses {@code rpc} and
- * {@code sql}, and can open no letter.
+ * A host: what it lets into the store, at what price and for how long, and what it tells its operator. It can open no
+ * letter.
  */
 package org.hollowmere.newsroom.host;

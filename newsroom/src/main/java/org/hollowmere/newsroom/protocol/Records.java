@@ -42,6 +42,10 @@ public record Records(NewsroomId newsroom) implements Format {
         return new RecordId(item.reveal());
     }
 
+    public static RecordId idOfMark(JournalistId journalist, ItemId letter) {
+        return new RecordId(Suite.hash("fetch mark", journalist.reveal(), letter.reveal()));
+    }
+
     public static ItemId itemOf(RecordId record) {
         return new ItemId(record.reveal());
     }
@@ -84,8 +88,12 @@ public record Records(NewsroomId newsroom) implements Format {
     @Override
     public Entry verify(byte[] bytes) throws Malformed {
         NewsroomRecord record = NewsroomRecord.parse(bytes, newsroom);
-        if (paid(record) < 1) throw new Malformed("a proof of work is too weak");
+        checkProof(record);
         return entryOf(record);
+    }
+
+    public void checkProof(NewsroomRecord record) throws Malformed {
+        if (paid(record) < 1) throw new Malformed("a proof of work is too weak");
     }
 
     /** Of an entry that {@link #verify} or {@link #entryOf} has made. */
@@ -117,14 +125,14 @@ public record Records(NewsroomId newsroom) implements Format {
                 Item.Header header = item.header();
                 Tag account = header.kind() == Item.Kind.FILES ? FILES : LETTERS;
                 long size = item.size() - item.manifest().sealedLength();
-                yield new Entry(idOf(item.id()), 0, kind, boxOf(header), header.expires(), account, size, chunksOf(item.manifest()), bytes);
+                yield new Entry(idOf(item.id()), 0, kind, boxOf(header), header.expires(), account, size, chunksOf(item.manifest()), Optional.empty(), bytes);
             }
             case NewsroomRecord.Deletion(var _, Tombstone tombstone) -> {
                 Item.Header header = tombstone.header();
                 yield Entry.of(idOf(tombstone.item(newsroom)), Entry.TOMBSTONE, kind, boxOf(header), header.expires(), LETTERS, bytes);
             }
             case NewsroomRecord.Fetched(var _, FetchMark mark) -> {
-                var id = new RecordId(Suite.hash("fetch mark", mark.journalist().reveal(), mark.letter().reveal()));
+                RecordId id = idOfMark(mark.journalist(), mark.letter());
                 yield Entry.of(id, mark.expires(), kind, new Tag(mark.letter().reveal()), mark.expires(), DIRECTORY, bytes);
             }
         };

@@ -38,7 +38,7 @@ class NotifierTest {
         return Duration.ofDays(DAY + day).plusHours(hour).plusMinutes(minute).toMillis();
     }
 
-    private static HostStatus expiringIn(OptionalInt days) {
-        return new HostStatus(true, 0, 30, 0, days);
+    private static NewsroomStatus expiringIn(OptionalInt days) {
+        return new NewsroomStatus(true, 0, 30, 0, days);
     }
 }

@@ -7,7 +7,7 @@ import java.util.OptionalInt;
  *
  * @param daysToFirstUnseenExpiry empty if a desk has fetched every letter here, with its files
  */
-public record HostStatus(
+public record NewsroomStatus(
         boolean caughtUp, int percentFull, int rosterDaysLeft, int warnings, OptionalInt daysToFirstUnseenExpiry) {
     static final int EXPIRY_WARNING_DAYS = 7;
 

@@ -1,0 +1,230 @@
+package org.hollowmere.newsroom.admin;
+
+import org.hollowmere.core.crypto.Address;
+import java.util.ArrayList;
+import org.hollowmere.store.client.Assurance;
+import java.util.Comparator;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.record.Entry;
+import java.nio.file.Files;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.GroupClient;
+import java.io.IOException;
+import org.hollowmere.newsroom.format.Invitation;
+import org.hollowmere.newsroom.format.KeyDirectory;
+import java.util.List;
+import java.time.LocalDate;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.upgrade.OldHosts;
+import java.util.Optional;
+import org.hollowmere.store.client.Page;
+import java.nio.file.Path;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.node.store.PrivateFiles;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Quorum;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.store.rpc.RpcTransport;
+import java.util.Set;
+import org.hollowmere.store.protocol.Standing;
+import java.util.stream.Stream;
+import org.hollowmere.newsroom.text.Text;
+import org.hollowmere.store.rpc.Timeouts;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.group.View;
+import org.hollowmere.newsroom.format.WeeklyPrekey;
+import static java.util.Objects.requireNonNull;
+
+import org.hollowmere.newsroom.format.RosterEntry.Founding;
+
+/** Brings a {@link RosterFile} and the hosts up to date with each other. It needs no root key. */
+public final class Publication implements AutoCloseable {
+    /**
+     * @param acceptLoss whether hosts that wait for lost disks are opened without them
+     * @param newer an invitation whose hosts are asked too, since an old copy of the folder may know none of the present ones
+     */
+    public record Options(boolean acceptLoss, Optional<Invitation> newer) {
+        public static final Options NONE = new Options(false, Optional.empty());
+    }
+
+    /**
+     * @param holders the hosts that have all of the file's roster
+     * @param notes what else the administrator should know
+     */
+    public record Result(RosterFile file, Set<Address> holders, List<String> notes) {}
+
+    /** @param quorum the hosts that have shown all that they have */
+    private record Reading(List<RosterEntry> entries, Quorum quorum) {}
+
+    private static final byte[] NO_CREDENTIAL = {};
+
+    private final Records records;
+    private final GroupClient group;
+    private final Timeouts timeouts;
+
+    private Publication(RpcTransport network, NewsroomId newsroom, List<Address> hosts) {
+        records = new Records(newsroom);
+        group = new GroupClient(network, records, View.empty(newsroom.group()), hosts);
+        timeouts = network.timeouts();
+    }
+
+    public static Result publish(Path path, RpcTransport network, Options options) throws Problem {
+        RosterFile file = RosterFile.read(path);
+        var hosts = new ArrayList<>(file.seats().hosts());
+        hosts.addAll(file.seats().formers());
+        for (Invitation newer : options.newer.stream().toList()) {
+            if (!newer.newsroom().equals(file.roster().newsroom()))
+                throw new Problem("That invitation is another newsroom's.", "Give the newest one of this newsroom.");
+            hosts.addAll(newer.hosts());
+        }
+        try (var publication = new Publication(network, file.roster().newsroom(), hosts)) {
+            return publication.publish(path, file, options.acceptLoss);
+        } catch (IOException _) {
+            throw Text.problem("no_network");
+        }
+    }
+
+    /** Saves the hosts' roster, for a folder that has only the root key. */
+    public static RosterFile fetch(Path path, RpcTransport network, Invitation invitation) throws Problem {
+        RosterFile file;
+        try (var publication = new Publication(network, invitation.newsroom(), invitation.hosts())) {
+            Reading theirs = publication.read();
+            if (!theirs.quorum.assurance().isAtLeast(Assurance.TWO_HOSTS)) throw Opening.whyClosed(theirs.quorum);
+            Roster roster = Roster.of(invitation.newsroom(), theirs.entries)
+                    .orElseThrow(() -> new Problem("The hosts have no roster.", "Publish the file `roster` from the newsroom's folder."));
+            file = new RosterFile(roster, publication.group.view().seatings(), Optional.empty(), 0, 0);
+        } catch (IOException _) {
+            throw Text.problem("no_network");
+        }
+        try {
+            PrivateFiles.createDirectories(requireNonNull(path.toAbsolutePath().getParent()));
+            file.write(path);
+            return file;
+        } catch (IOException e) {
+            throw Problem.cannot("write " + path, e, "Choose another --dir.");
+        }
+    }
+
+    @Override
+    public void close() {
+        group.close();
+    }
+
+    private Result publish(Path path, RosterFile file, boolean acceptLoss) throws Problem, IOException {
+        Today today = group.network().today();
+        Roster own = file.roster();
+        checkDates(own.renewal(), today.network());
+        long origin = own.all(Founding.class).findFirst().orElseThrow().origin();
+        OldHosts handover = origin != 0 && file.foundsUntil() > 0
+                ? OldHosts.collect(group.network(), file.seats(), origin, path.resolveSibling("roster-of-hosts"))
+                : OldHosts.NONE;
+        new Opening(group, file).run(today.network() < file.foundsUntil() && handover.isWhole(), acceptLoss);
+
+        Reading theirs = read();
+        boolean isVouchedFor = theirs.quorum.assurance().isAtLeast(Assurance.TWO_HOSTS)
+                || theirs.quorum.standings().values().stream().anyMatch(host -> host.state() == Standing.State.SERVING);
+        if (!isVouchedFor) throw afterGivingDismissals(own, Opening.whyClosed(theirs.quorum));
+        Optional<Roster> published = Roster.of(own.newsroom(), theirs.entries);
+        if (published.filter(it -> !it.all(Founding.class).toList().containsAll(own.all(Founding.class).toList())).isPresent()) {
+            throw afterGivingDismissals(own, new Problem(
+                    "Another copy of the folder has been migrated, from another roster.",
+                    "Move " + path + " away, and run `hollowmere newsroom fetch`."));
+        }
+        var union = new Union(own, published, today.earliest());
+        Quorum took = write(recordsOf(union.roster(), handover.prekeys(), today));
+        if (took.standings().isEmpty()) {
+            Problem why = Opening.whyClosed(took);
+            throw new Problem(why.what() + " Roster " + union.roster().terms().number() + " was sent to the hosts, and may be in effect all the same.", why.hint());
+        }
+
+        var hosts = new HostReport(file, group.view(), took);
+        var updated = new RosterFile(union.roster(), hosts.seatings(), file.warrant(), took.standings().size() > 1 ? 0 : file.foundsUntil(), hosts.newcomer());
+        var notes = new ArrayList<>(union.notes());
+        notes.addAll(hosts.notes());
+        notes.addAll(save(path, file, updated));
+        union.checkRenewed(notes);
+        return new Result(updated, took.standings().keySet(), notes);
+    }
+
+    private static void checkDates(RosterEntry.Renewal renewal, int today) throws Problem {
+        String hint = "By the network's clock it is " + LocalDate.ofEpochDay(today) + ". Check the date on the computer that signs, and run `hollowmere newsroom renew` there.";
+        if (renewal.expires() <= today) {
+            throw new Problem("This roster has been out of date since " + LocalDate.ofEpochDay(renewal.expires()) + ", so it was not published: nobody could have written.", hint);
+        }
+        if (renewal.signedOn() > today + 1) {
+            throw new Problem("The date was ahead when this roster was signed, on " + LocalDate.ofEpochDay(renewal.signedOn()) + ", so it was not published.", hint);
+        }
+    }
+
+    private Reading read() throws IOException {
+        var entries = new ArrayList<RosterEntry>();
+        Page last = group.readToEnd(Records.directory(0, 0), NO_CREDENTIAL, Cursor.START, _ -> true, Patience.all(timeouts.response()), page -> {
+            for (Found found : page.found()) {
+                if (records.open(found.entry()) instanceof NewsroomRecord.OfRoster(var entry)) entries.add(entry);
+            }
+        });
+        return new Reading(entries, last.complete());
+    }
+
+    /** They can undo nothing, so they never wait. */
+    private Problem afterGivingDismissals(Roster roster, Problem problem) throws IOException {
+        List<Entry> dismissals = roster.entries().stream()
+                .filter(entry -> entry.statement() instanceof RosterEntry.Dismissal)
+                .map(entry -> records.entryOf(new NewsroomRecord.OfRoster(entry)))
+                .toList();
+        int holders = dismissals.isEmpty() ? 0 : write(dismissals, new Patience(Assurance.ALL, Assurance.ONE_HOST, timeouts.straggler())).standings().size();
+        String given = holders == 0 ? " The roster was not published." : " Only the removals of journalists were published, to " + holders + " of the hosts.";
+        return new Problem(problem.what() + given, problem.hint());
+    }
+
+    /** Renewals come last, so that a host never has a roster that lacks its journalists. */
+    private List<Entry> recordsOf(Roster roster, List<WeeklyPrekey> prekeys, Today today) {
+        Stream<NewsroomRecord> keys = KeyDirectory.of(roster, prekeys).weeks(Days.week(today.network()), WeeklyPrekey.WEEKS_AHEAD).prekeys().stream()
+                .map(prekey -> new NewsroomRecord.Prekey(roster.hiringOf(prekey.journalist()).orElseThrow(), prekey));
+        Stream<NewsroomRecord> entries = roster.entries().stream()
+                .sorted(Comparator.comparing(entry -> entry.statement() instanceof RosterEntry.Renewal))
+                .map(NewsroomRecord.OfRoster::new);
+        return Stream.concat(keys, entries).map(records::entryOf).toList();
+    }
+
+    private Quorum write(List<Entry> entries) throws IOException {
+        return write(entries, new Patience(Assurance.ALL, Assurance.ONE_HOST, timeouts.response()));
+    }
+
+    /** Returns the hosts that have them all. */
+    private Quorum write(List<Entry> entries, Patience patience) throws IOException {
+        int end = 0;
+        for (long bytes = 0; end < Math.min(entries.size(), Entry.MAX_BATCH); end++) {
+            bytes += entries.get(end).bytes().length;
+            if (bytes > Entry.MAX_BYTES) break;
+        }
+        List<Entry> batch = entries.subList(0, end);
+        Quorum first = group.write(batch, NO_CREDENTIAL, patience).took(batch);
+        if (end == entries.size()) return first;
+        return write(entries.subList(end, entries.size()), patience)
+                .without(host -> first.standings().containsKey(host) ? Optional.empty() : Optional.of(first.whyNot()));
+    }
+
+    /** A command that signs may have changed the file meanwhile. What it signed is worth more than what can be fetched again. */
+    private static List<String> save(Path path, RosterFile before, RosterFile after) {
+        Folder.Step replace = () -> {
+            try {
+                if (RosterFile.read(path).roster().equals(before.roster())) after.write(path);
+            } catch (IOException e) {
+                throw Problem.cannot("write " + path, e, "");
+            }
+        };
+        try {
+            Path folder = requireNonNull(path.toAbsolutePath().getParent());
+            if (Files.exists(folder.resolve("lock"))) new Folder(folder).whileLocked(replace);
+            else replace.run();
+            return List.of();
+        } catch (Problem e) {
+            return List.of("The file does not have what the hosts have said. " + e.what());
+        }
+    }
+}

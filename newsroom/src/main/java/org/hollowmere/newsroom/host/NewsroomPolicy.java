@@ -1,0 +1,221 @@
+package org.hollowmere.newsroom.host;
+
+import org.hollowmere.core.crypto.Address;
+import java.util.ArrayList;
+import org.hollowmere.core.wire.Bytes;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.newsroom.format.FetchMark;
+import org.hollowmere.store.disk.Holdings;
+import java.io.IOException;
+import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.JournalistId;
+import org.hollowmere.newsroom.format.KeyDirectory;
+import java.util.List;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.newsroom.format.NewsroomId;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import java.util.Optional;
+import org.hollowmere.store.disk.Policy;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.record.Refusal;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.record.Selection;
+import java.util.Set;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.newsroom.format.Tombstone;
+import org.hollowmere.newsroom.format.WeeklyPrekey;
+
+import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
+import org.hollowmere.store.protocol.HostStatus;
+
+/** What a newsroom's host takes in, shows and keeps. */
+public final class NewsroomPolicy implements Policy {
+    private static final Set<Kind> PUBLIC = Set.of(Kind.ROSTER_ENTRY, Kind.PREKEY);
+    private static final Set<Kind> IN_BOXES = Set.of(Kind.LETTER, Kind.PROVISIONAL_LETTER, Kind.NOTE, Kind.DELETION);
+
+    /** Fetch marks may take this part of the quota, besides {@link #DIRECTORY_BYTES}. Each is a tenth of its letter. */
+    private static final int MARKS_SHARE = 10;
+
+    private static final long DIRECTORY_BYTES = 2 << 20;
+
+    private final Records records;
+    private final Address address;
+    private final long quota;
+    private final Runnable onChange;
+    private final HeldRoster roster;
+    private final UnfetchedMail unfetched;
+    private final Prices prices;
+
+    /** @param onChange is told when the operator may have something new to hear */
+    public NewsroomPolicy(SeatKey key, long quota, Runnable onChange) {
+        this.quota = quota;
+        this.onChange = onChange;
+        records = new Records(NewsroomId.of(key.view().group()));
+        address = key.address();
+        roster = new HeldRoster(records.newsroom());
+        unfetched = new UnfetchedMail(records, roster);
+        prices = new Prices(quota, onChange);
+    }
+
+    @Override
+    public Entry verify(byte[] bytes) throws Malformed {
+        return records.entryOf(NewsroomRecord.parse(bytes, records.newsroom()));
+    }
+
+    @Override
+    public void verifyCopy(Entry entry) throws Malformed {
+        NewsroomRecord record = records.open(entry);
+        records.checkProof(record);
+        heedDismissal(record);
+    }
+
+    @Override
+    public Admission admit(Entry entry, byte[] credential, Today today) {
+        NewsroomRecord record = records.open(entry);
+        heedDismissal(record);
+        return switch (record) {
+            case NewsroomRecord.OfRoster(RosterEntry signed) -> admit(signed, today);
+            case NewsroomRecord.Prekey(var _, WeeklyPrekey prekey) ->
+                admitFrom(prekey.journalist(), entry, today, (KeyDirectory.MAX_WEEKS + 1) * Days.PER_WEEK, Admission.GRANTED);
+            case NewsroomRecord.Fetched(var _, FetchMark mark) ->
+                admitFrom(mark.journalist(), entry, today, Roster.MAX_RETENTION_DAYS + FetchMark.EXTRA_DAYS + 2, this::roomForMark);
+            case NewsroomRecord.Mail mail -> admit(mail, entry, today);
+            case NewsroomRecord.Deletion deletion -> admit(deletion, entry, today);
+        };
+    }
+
+    /** It pays the present price, or files that were announced early would fill the host cheaply. */
+    @Override
+    public Admission admitChunk(Entry entry, int index, byte[] credential, Today today) {
+        if (!(records.open(entry) instanceof NewsroomRecord.Mail mail)) return Admission.refusing(Refusal.Reason.INVALID);
+        int paid = records.paid(credential.length == Long.BYTES ? new NewsroomRecord.Mail(Bytes.i64(credential, 0), mail.item()) : mail);
+        return holdings -> prices.charge(holdings, entry.account(), entry.chunks().length(index), paid);
+    }
+
+    @Override
+    public Optional<Selection> mayList(Address caller, Selection selection, byte[] credential, boolean serving) {
+        if (selection.kinds().isEmpty()) return Optional.empty();
+        if (isOnlyOf(PUBLIC, selection) || (isOnlyOf(IN_BOXES, selection) && !selection.boxes().isEmpty())) return Optional.of(selection);
+        if (!roster.admitDesk(caller, address, credential)) return Optional.empty();
+        // Until the host serves, its roster may still name someone who has left, and who can open a provisional letter.
+        List<Integer> kinds = selection.kinds().stream().filter(kind -> serving || kind != Kind.PROVISIONAL_LETTER.ordinal()).toList();
+        return Optional.of(new Selection(kinds, selection.boxes(), selection.inline()));
+    }
+
+    @Override
+    public boolean keeps(Entry entry, Holdings holdings, Today today) throws IOException {
+        boolean hasRoom = Usage.of(quota, holdings).of(entry.account()).percent() < HostStatus.NEARLY_FULL_PERCENT;
+        return switch (records.open(entry)) {
+            case NewsroomRecord.OfRoster(RosterEntry signed) -> needs(signed, today);
+            case NewsroomRecord.Mail(var _, Item item) ->
+                switch (item.header().kind()) {
+                    case LETTER -> hasRoom && !unfetched.isFetched(entry.id(), holdings);
+                    case FILES -> hasRoom && unfetched.mayLinkTo(item.header());
+                    case NOTE -> false;
+                };
+            // It must last as long as another host may keep what it deletes.
+            case NewsroomRecord.Deletion(var _, Tombstone tombstone) -> unfetched.mayLinkTo(tombstone.header());
+            case NewsroomRecord.Prekey _, NewsroomRecord.Fetched _ -> false;
+        };
+    }
+
+    @Override
+    public void onOpened(Holdings holdings) throws IOException {
+        var entries = new ArrayList<RosterEntry>();
+        for (Listed line : holdings.list(Records.select(List.of(), Kind.ROSTER_ENTRY), 0, Integer.MAX_VALUE)) {
+            if (holdings.get(line.id()).map(records::open).orElse(null) instanceof NewsroomRecord.OfRoster(var entry)) entries.add(entry);
+        }
+        roster.add(entries);
+        onChange.run();
+    }
+
+    @Override
+    public void onStored(Entry entry, Holdings holdings) {
+        switch (records.open(entry)) {
+            case NewsroomRecord.OfRoster(RosterEntry signed) -> roster.add(List.of(signed));
+            case NewsroomRecord.Mail(var _, Item item) when item.header().kind() == Item.Kind.LETTER -> unfetched.add(item.header());
+            default -> {}
+        }
+        onChange.run();
+    }
+
+    @Override
+    public boolean isMember(Address caller) {
+        return roster.isDesk(caller);
+    }
+
+    @Override
+    public int percentFull(Holdings holdings, long quota) throws IOException {
+        return Usage.of(quota, holdings).percent();
+    }
+
+    Optional<Roster> roster() {
+        return roster.get();
+    }
+
+    UnfetchedMail unfetched() {
+        return unfetched;
+    }
+
+    Prices prices() {
+        return prices;
+    }
+
+    /** It holds at once, so that a host which cannot write still heeds it. */
+    private void heedDismissal(NewsroomRecord record) {
+        if (record instanceof NewsroomRecord.OfRoster(var entry) && entry.statement() instanceof RosterEntry.Dismissal) roster.add(List.of(entry));
+    }
+
+    private Admission admit(RosterEntry entry, Today today) {
+        boolean isSecondFounding = entry.statement() instanceof RosterEntry.Founding
+                && roster.get().filter(held -> !held.entries().contains(entry)).isPresent();
+        if (isSecondFounding) return Admission.refusing(Refusal.Reason.NOT_ALLOWED);
+        return needs(entry, today) ? Admission.GRANTED : Admission.refusing(Refusal.Reason.WRONG_DATE);
+    }
+
+    private boolean needs(RosterEntry entry, Today today) {
+        return roster.get().map(held -> held.needs(entry, today.earliest())).orElse(true);
+    }
+
+    private Admission admitFrom(JournalistId journalist, Entry entry, Today today, int longestDays, Admission otherwise) {
+        if (roster.isDismissed(journalist)) return Admission.refusing(Refusal.Reason.NOT_ALLOWED);
+        boolean hasGoodDate = !today.hasExpired(entry.expires()) && entry.expires() - today.latest() <= longestDays;
+        return hasGoodDate ? otherwise : Admission.refusing(Refusal.Reason.WRONG_DATE);
+    }
+
+    private Optional<Refusal> roomForMark(Holdings holdings) {
+        boolean hasRoom = holdings.bytesOf(Records.DIRECTORY) < quota / MARKS_SHARE + DIRECTORY_BYTES;
+        return hasRoom ? Optional.empty() : Optional.of(Refusal.of(Refusal.Reason.QUOTA));
+    }
+
+    private Admission admit(NewsroomRecord.Mail mail, Entry entry, Today today) {
+        Roster held = roster.get().orElse(null);
+        if (held == null) return Admission.refusing(Refusal.Reason.CATCHING_UP);
+        Item.Header header = mail.item().header();
+        // One clock that is ahead must not let in items that no reader will take for months.
+        if (today.hasExpired(header.expires()) || header.day() - 1 > today.earliest() || header.expires() > held.latestExpiryOfItem(header.day())) {
+            return Admission.refusing(Refusal.Reason.WRONG_DATE);
+        }
+        int paid = records.paid(mail);
+        return holdings -> prices.charge(holdings, entry.account(), mail.item().size(), paid);
+    }
+
+    /** That of an item which is not held is kept too, since the item may be on its way from another host. */
+    private Admission admit(NewsroomRecord.Deletion deletion, Entry entry, Today today) {
+        if (today.isInFuture(deletion.tombstone().header().day())) return Admission.refusing(Refusal.Reason.WRONG_DATE);
+        int paid = records.paid(deletion);
+        return holdings -> {
+            if (holdings.holding(entry.id()).isAbsent()) return prices.charge(holdings, entry.account(), 0, paid);
+            // The other hosts copy no record that lacks the base effort.
+            return paid < 1 ? Optional.of(new Refusal(Refusal.Reason.PRICE, 1)) : Optional.empty();
+        };
+    }
+
+    private static boolean isOnlyOf(Set<Kind> kinds, Selection selection) {
+        return kinds.stream().map(Kind::ordinal).toList().containsAll(selection.kinds());
+    }
+}

@@ -1,0 +1,82 @@
+package org.hollowmere.newsroom.host;
+
+import org.hollowmere.store.disk.Holdings;
+import java.io.IOException;
+import org.hollowmere.newsroom.format.Item;
+import org.hollowmere.newsroom.format.Journalist;
+import java.util.List;
+import org.hollowmere.store.record.Listed;
+import java.util.Map;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import java.util.OptionalLong;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.newsroom.format.ResumeNote;
+import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.host.StoreHost;
+import java.util.TreeMap;
+
+import org.hollowmere.newsroom.protocol.NewsroomRecord.Kind;
+
+/** The letters on a host that no present journalist's desk has fetched. It remembers only their days. */
+final class UnfetchedMail {
+    private static final Selection LETTERS = Records.select(List.of(), Kind.LETTER, Kind.PROVISIONAL_LETTER);
+
+    /** So that requests get the disk in between. */
+    private static final int LETTERS_AT_ONCE = 32;
+
+    private final Records records;
+    private final HeldRoster roster;
+
+    /** The earliest expiry of each day's, as of the last count and with those that have come since. */
+    private TreeMap<Integer, Integer> expiries = new TreeMap<>();
+
+    private TreeMap<Integer, Integer> counting = new TreeMap<>();
+    private boolean isCounted;
+
+    UnfetchedMail(Records records, HeldRoster roster) {
+        this.records = records;
+        this.roster = roster;
+    }
+
+    boolean isFetched(RecordId letter, Holdings holdings) throws IOException {
+        for (Journalist each : roster.journalists()) {
+            if (!holdings.holding(Records.idOfMark(each.id(), Records.itemOf(letter))).isAbsent()) return true;
+        }
+        return false;
+    }
+
+    synchronized void add(Item.Header letter) {
+        for (var days : List.of(expiries, counting)) days.merge(letter.day(), letter.expires(), Math::min);
+    }
+
+    /** A host cannot see which files are a letter's, but they are dated at most a day after it, or as long before as a note lasts. */
+    synchronized boolean mayLinkTo(Item.Header files) {
+        return !isCounted || !expiries.subMap(files.day() - 1, true, files.day() + ResumeNote.LIFETIME_DAYS, true).isEmpty();
+    }
+
+    /** Reads every letter that has no mark, and returns the earliest expiry of each day's. One thread at a time. */
+    Map<Integer, Integer> count(StoreHost host) throws IOException {
+        synchronized (this) {
+            counting = new TreeMap<>();
+        }
+        for (OptionalLong at = OptionalLong.of(0); at.isPresent(); ) {
+            long after = at.getAsLong();
+            at = host.read(holdings -> countSome(holdings, after));
+        }
+        synchronized (this) {
+            expiries = counting;
+            isCounted = true;
+            return Map.copyOf(expiries);
+        }
+    }
+
+    private OptionalLong countSome(Holdings holdings, long after) throws IOException {
+        List<Listed> letters = holdings.list(LETTERS, after, LETTERS_AT_ONCE);
+        for (Listed line : letters) {
+            if (isFetched(line.id(), holdings)) continue;
+            if (holdings.get(line.id()).map(records::open).orElse(null) instanceof NewsroomRecord.Mail mail) add(mail.item().header());
+        }
+        return letters.isEmpty() ? OptionalLong.empty() : OptionalLong.of(letters.getLast().position());
+    }
+}
