@@ -1,5 +1,24 @@
 package org.hollowmere.newsroom;
 
+import org.hollowmere.testing.Disks;
+import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.disk.Importer;
+import org.hollowmere.newsroom.rpc.Invitations;
+import org.hollowmere.store.record.Listed;
+import org.hollowmere.newsroom.host.NewsroomPolicy;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.upgrade.OldHostKey;
+import java.util.Optional;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.group.SeatKey;
+import org.hollowmere.store.record.Selection;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.host.StoreHost;
+import org.hollowmere.store.group.View;
+
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
@@ -23,21 +42,15 @@ import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
 import org.hollowmere.newsroom.attachment.Attachment;
-import org.hollowmere.newsroom.format.HostKey;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
-import org.hollowmere.newsroom.host.HostStore;
 import org.hollowmere.newsroom.host.NewsroomHost;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
 import org.hollowmere.newsroom.journalist.ThreadSummary;
-import org.hollowmere.newsroom.protocol.Cursor;
-import org.hollowmere.newsroom.protocol.Freshness;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.rpc.BootstrapOptions;
 import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
@@ -52,11 +65,15 @@ final class FakeNewsroom implements AutoCloseable {
     static final String PASSPHRASE = "correct horse battery staple";
 
     final FakeTransports network = new FakeTransports();
-    final Administration admin;
     final Invitation invitation;
+    final Records records;
+
+    /** Its date is that of the start. It is opened anew whenever {@link #publish} has written to its file. */
+    Administration admin;
 
     private final Path root;
     private final long quota;
+    private final int firstDay;
     private final Map<Integer, NewsroomHost> running = new ConcurrentHashMap<>();
     private final List<JournalistStore> desks = new ArrayList<>();
 
@@ -76,29 +93,59 @@ final class FakeNewsroom implements AutoCloseable {
         }
     }
 
+    /** Two or three hosts, which serve and have the roster when this returns. */
     FakeNewsroom(Path root, int hosts, long quota) throws Exception {
         this.root = root;
         this.quota = quota;
-        admin = Administration.create(root.resolve("admin"), "The Courier", hosts, 30, Days.of(network.now()));
+        firstDay = Days.of(network.now());
+        admin = Administration.create(root.resolve("admin"), "The Courier", hosts, 30, firstDay);
         invitation = admin.invite(List.of());
-        for (int number = 1; number <= hosts; number++) start(number);
-        if (hosts > 1) awaitCaughtUp();
+        records = new Records(invitation.newsroom());
+        // Quicker than a founding over the network.
+        for (int number = 1; number <= hosts; number++) {
+            var key = new SeatKey(NewsroomRecord.PURPOSE, key(number).seed(), admin.file().seats());
+            try (var disk = new Importer(disk(number), key, new NewsroomPolicy(key, quota, () -> {}))) {
+                disk.found();
+            }
+            start(number, key, disk(number), quota);
+        }
+        awaitCaughtUp();
+        publish();
     }
 
     FakeNewsroom(Path root, int hosts) throws Exception {
         this(root, hosts, 1L << 30);
     }
 
+    /** For folders that are there already. No host runs yet, and the clocks show that day. */
+    private FakeNewsroom(Path root, Invitation invitation, Administration admin, int day) {
+        this.root = root;
+        this.invitation = invitation;
+        this.admin = admin;
+        quota = 1L << 30;
+        firstDay = day;
+        records = new Records(invitation.newsroom());
+        network.daysAhead = day - Days.of(network.now());
+    }
+
+    static FakeNewsroom notStarted(Path root, Administration admin, int day) throws Problem {
+        return new FakeNewsroom(root, Invitations.fromLinkOrFile(admin.folder().invitation().toString()), admin, day);
+    }
+
     Path disk(int host) {
         return root.resolve("host-" + host);
     }
 
-    HostKey key(int host) throws IOException, Malformed {
-        return HostKey.parse(Files.readString(admin.hostFile(host)));
+    SeatKey key(int host) throws IOException, Malformed {
+        return OldHostKey.parseAny(Files.readString(admin.folder().hostKey(host)));
     }
 
     NewsroomHost host(int number) {
         return requireNonNull(running.get(number));
+    }
+
+    Standing.State state(int number) {
+        return host(number).store().standing().state();
     }
 
     void start(int number) throws IOException, Malformed {
@@ -106,17 +153,13 @@ final class FakeNewsroom implements AutoCloseable {
     }
 
     void start(int number, long quota) throws IOException, Malformed {
-        HostKey key = key(number);
-        var host = new NewsroomHost(key, new HostStore(disk(number), invitation.newsroom()), quota);
-        running.put(number, host);
-        network.services.put(key.address(), host);
-        host.start(network.join(key.address()));
+        start(number, key(number), disk(number), quota);
     }
 
     /** The same key on another machine, with an empty disk. It can call, but the first machine still gets all calls. */
     NewsroomHost startDuplicate(int number) throws IOException, Malformed {
-        HostKey key = key(number);
-        var host = new NewsroomHost(key, new HostStore(root.resolve("duplicate"), invitation.newsroom()), quota);
+        SeatKey key = key(number);
+        var host = new NewsroomHost(root.resolve("duplicate"), key, quota);
         host.start(network.join(key.address()));
         return host;
     }
@@ -133,13 +176,41 @@ final class FakeNewsroom implements AutoCloseable {
         requireNonNull(running.remove(number)).close();
     }
 
-    /** Puts something between a host and all who call it. */
+    /** Starts it again with an empty disk. */
+    void loseDisk(int number) throws IOException, Malformed {
+        if (running.containsKey(number)) stop(number);
+        Disks.wipe(disk(number));
+        start(number);
+    }
+
+    /** Signs a successor, starts it, and returns its number. */
+    int replace(int number, Administration.Leaving how) throws Exception {
+        int successor = admin.replaceHost(Integer.toString(number), how);
+        start(successor);
+        return successor;
+    }
+
+    /** Fails every call to or from that host, until the network's tap is changed. */
+    void cutOff(int number) throws IOException, Malformed {
+        Address address = key(number).address();
+        network.tap = (from, to, _) -> {
+            if (from.equals(address) || to.equals(address)) throw new IOException("it is cut off");
+        };
+    }
+
+    /** Puts something between a host and all who call it. It has the host's key. */
     void tamper(int number, BiFunction<Request, Response, Response> change) throws IOException, Malformed {
+        tamperWithEnvelopes(number, (request, honest) -> new Response.Envelope(honest.standing(), change.apply(request, honest.response())));
+    }
+
+    /** The same, for what the host says of itself too. */
+    void tamperWithEnvelopes(int number, BiFunction<Request, Response.Envelope, Response.Envelope> change) throws IOException, Malformed {
         NewsroomHost host = host(number);
-        network.services.put(key(number).address(), (caller, request) -> {
+        SeatKey key = key(number);
+        network.services.put(key.address(), (caller, request) -> {
             try {
-                Response honest = Response.parse(host.answer(caller, request), invitation.newsroom());
-                return change.apply(parse(request), honest).toBytes();
+                var honest = Response.Envelope.parse(host.answer(caller, request), key.view(), key.address());
+                return change.apply(parse(request), honest).toBytes(key.seed());
             } catch (Malformed e) {
                 throw new AssertionError(e);
             }
@@ -148,35 +219,49 @@ final class FakeNewsroom implements AutoCloseable {
 
     Request parse(byte[] request) {
         try {
-            return Request.parse(request, invitation.newsroom());
+            return Request.Envelope.parse(request, View.empty(invitation.newsroom().group())).request();
         } catch (Malformed e) {
             throw new AssertionError(e);
         }
     }
 
-    /** Until every running host has all that the others have, chunks included. */
+    /** Until the running hosts that have seats hold the same, chunks included. If every seat's host runs, they must serve too. */
     void awaitCaughtUp() throws Exception {
         Polling.await("the hosts to agree", () -> {
-            var logs = new HashSet<Set<Object>>();
-            for (int number : running.keySet()) {
-                if (!(askAsPeer(number) instanceof Response.Listing page)) return false;
-                if (running.size() == admin.hosts().size() && page.freshness() != Freshness.CAUGHT_UP) return false;
-                var log = new HashSet<Object>(page.entries());
-                page.deletions()
-                        .forEach(deletion -> log.add(deletion.tombstone().item(invitation.newsroom())));
-                log.add(page.directoryDigest());
-                logs.add(log);
+            List<StoreHost> hosts = running.values().stream().map(NewsroomHost::store).toList();
+            View view = hosts.stream().map(host -> host.standing().view()).reduce(View::merge).orElseThrow();
+            List<StoreHost> seated = hosts.stream().filter(host -> view.runOf(host.address()).isPresent()).toList();
+            var disks = new HashSet<Set<List<Object>>>();
+            for (StoreHost host : seated) {
+                Standing standing = host.standing();
+                if (standing.state() == Standing.State.STARTING || !standing.view().equals(view)) return false;
+                if (seated.size() == view.runs().size() && standing.state() != Standing.State.SERVING) return false;
+                try {
+                    disks.add(Set.copyOf(holdingsOf(host, Selection.EVERYTHING).stream().map(it -> List.<Object>of(it.id(), it.version(), it.chunks())).toList()));
+                } catch (IOException _) {
+                    return false; // It has found damage.
+                }
             }
-            return logs.size() == 1;
+            return disks.size() == 1;
         });
     }
 
-    List<Response.Listing.Entry> itemsAt(int number) throws Exception {
-        return listingAt(number).entries();
+    void awaitState(int number, Standing.State state) throws Exception {
+        Polling.await("host " + number + " to be " + state, () -> state(number) == state);
     }
 
-    Response.Listing listingAt(int number) throws Exception {
-        return (Response.Listing) askAsPeer(number);
+    /** Its letters, files and notes, in the order in which it stored them. */
+    List<Holding> itemsAt(int number) throws IOException {
+        return recordsAt(number, NewsroomRecord.Kind.LETTER, NewsroomRecord.Kind.PROVISIONAL_LETTER, NewsroomRecord.Kind.FILES, NewsroomRecord.Kind.NOTE);
+    }
+
+    List<Holding> recordsAt(int number, NewsroomRecord.Kind... kinds) throws IOException {
+        return holdingsOf(host(number).store(), Records.select(List.of(), kinds));
+    }
+
+    /** A caller that knows only the invitation, and speaks the store's own protocol. */
+    GroupClient client() {
+        return new GroupClient(network.join(), records, View.empty(invitation.newsroom().group()), invitation.hosts());
     }
 
     HostGroup dial() {
@@ -199,15 +284,22 @@ final class FakeNewsroom implements AutoCloseable {
         return desks.getLast();
     }
 
-    void publish() throws Problem {
-        Publication.give(admin.roster(), dial());
-        if (admin.roster().terms().hosts().size() == 1) vouch();
+    Publication.Result publish() throws Problem {
+        return publish(Publication.Options.NONE);
     }
 
-    /** Tells the only host that its roster is the newest, as {@code publish} does. */
-    void vouch() throws Problem {
-        var request = new Request.CatchUp(admin.history().permits().getFirst());
-        var _ = dial().ask(admin.roster().terms().hosts(), host -> host.ask(request, Response.Done.class));
+    Publication.Result publish(Publication.Options options) throws Problem {
+        try {
+            return Publication.publish(admin.folder().roster(), network.join(), options);
+        } finally {
+            admin = Administration.open(admin.folder().path(), firstDay);
+        }
+    }
+
+    /** As the administrator must after two disks are lost. */
+    void acceptLoss() throws Exception {
+        publish(new Publication.Options(true, Optional.empty()));
+        awaitCaughtUp();
     }
 
     HostSync connect(JournalistStore desk) throws Problem {
@@ -280,13 +372,18 @@ final class FakeNewsroom implements AutoCloseable {
         for (int number : running.keySet()) stop(number);
     }
 
-    private Response askAsPeer(int number) throws Exception {
-        Address self = key(number).address();
-        Address peer = admin.roster().terms().hosts().stream()
-                .filter(address -> !address.equals(self))
-                .findFirst()
-                .orElseThrow();
-        return Response.parse(
-                host(number).answer(peer, new Request.ListAll(Cursor.START).toBytes()), invitation.newsroom());
+    private void start(int number, SeatKey key, Path disk, long quota) throws IOException {
+        var host = new NewsroomHost(disk, key, quota);
+        running.put(number, host);
+        network.services.put(key.address(), host);
+        host.start(network.join(key.address()));
+    }
+
+    private static List<Holding> holdingsOf(StoreHost host, Selection selection) throws IOException {
+        return host.read(disk -> {
+            var holdings = new ArrayList<Holding>();
+            for (Listed line : disk.list(selection, 0, Integer.MAX_VALUE)) holdings.add(disk.holding(line.id()));
+            return holdings;
+        });
     }
 }

@@ -1,5 +1,11 @@
 package org.hollowmere.daemon.testnet;
 
+import org.hollowmere.newsroom.admin.Folder;
+import org.hollowmere.newsroom.upgrade.OldFolder;
+import java.util.Optional;
+import org.hollowmere.newsroom.admin.RosterFile;
+import org.hollowmere.store.group.Seating;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,7 +15,6 @@ import java.util.List;
 import org.hollowmere.core.router.RouterConfig;
 import org.hollowmere.newsroom.admin.Administration;
 import org.hollowmere.newsroom.admin.Publication;
-import org.hollowmere.newsroom.admin.RosterHistory;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.journalist.HostSync;
 import org.hollowmere.newsroom.journalist.JournalistStore;
@@ -23,11 +28,11 @@ import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.rpc.Timeouts;
 
-/** A newsroom on a {@link Testnet}: hosts on its last two routers, an invitation, and one journalist's desk. */
+/** A newsroom on a {@link Testnet}: hosts on its last three routers, an invitation, and one journalist's desk. */
 public record TestnetNewsroom(Testnet network) {
     public static final String PASSPHRASE = "testnet";
 
-    private static final int HOSTS = 2;
+    private static final int HOSTS = Administration.DEFAULT_HOSTS;
 
     public Path administration() {
         return network.directory().resolve("newsroom");
@@ -53,7 +58,9 @@ public record TestnetNewsroom(Testnet network) {
         Administration admin = isNew
                 ? Administration.create(
                         administration(), "The Testnet Courier", HOSTS, Administration.DEFAULT_RETENTION_DAYS, today)
-                : Administration.open(administration(), today);
+                : OldFolder.isUnmigrated(administration())
+                        ? Administration.migrate(administration(), Optional.empty(), today)
+                        : Administration.open(administration(), today);
         if (isNew) {
             admin.addJournalist(
                     JournalistStore.create(desk(), PASSPHRASE, "Ada Lindqvist", admin.invite(List.of()), joining()));
@@ -64,29 +71,31 @@ public record TestnetNewsroom(Testnet network) {
         try {
             List<LocalRouter> routers = network.routers();
             for (LocalRouter router : routers) Files.deleteIfExists(router.hostKey());
-            for (int i = 0; i < HOSTS; i++) {
-                Path key = routers.get(routers.size() - HOSTS + i).hostKey();
-                PrivateFiles.replace(key, Files.readAllBytes(admin.hostFile(i + 1)));
+            // A newsroom that was made with two hosts keeps them, on the same routers.
+            List<Seating> hosts = admin.file().seatings();
+            for (int i = 0; i < hosts.size(); i++) {
+                Path key = routers.get(routers.size() - hosts.size() + i).hostKey();
+                PrivateFiles.replace(key, Files.readAllBytes(admin.folder().hostKey(hosts.get(i).number())));
             }
-            Files.copy(admin.invitationFile(), invitation(), StandardCopyOption.REPLACE_EXISTING);
+            Files.copy(admin.folder().invitation(), invitation(), StandardCopyOption.REPLACE_EXISTING);
         } catch (IOException e) {
             throw Problem.cannot("set up a newsroom in " + network.directory(), e, "Choose another --dir.");
         }
     }
 
     /**
-     * Once the routers are up: publishes the roster and the journalist's prekeys, at both hosts. If that fails, it
+     * Once the routers are up: publishes the roster and the journalist's prekeys, at every host. If that fails, it
      * stops them.
      */
     public void open() throws Problem {
-        Roster roster = RosterHistory.read(administration().resolve("roster")).newest();
+        Path roster = new Folder(administration()).roster();
         try (ClientRouter router = ClientRouter.start(joining(), new byte[0]);
                 JournalistStore desk = JournalistStore.unlock(desk(), PASSPHRASE)) {
             desk.join(joining());
             HostGroup hosts = router.reach(desk.profile().invitation());
             List<String> notReady = List.of(Text.of("warning_incomplete"), Text.of("warning_catching_up"));
             long startedAt = System.nanoTime();
-            while (Publication.give(roster, hosts).size() < HOSTS
+            while (Publication.publish(roster, hosts.network(), Publication.Options.NONE).holders().size() < RosterFile.read(roster).seatings().size()
                     || !Collections.disjoint(new HostSync(desk, hosts).sync(), notReady)) {
                 if (Futures.hasPassed(Timeouts.DEFAULT.response(), startedAt)) throw Text.problem("no_hosts");
             }
