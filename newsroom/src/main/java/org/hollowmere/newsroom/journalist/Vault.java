@@ -66,7 +66,10 @@ final class Vault implements Closeable {
         CHECKPOINT,
         WARNINGS,
         DEFERRED,
-        WITNESSES
+        WITNESSES,
+        MISSED_REPLIES,
+        ERASURE_TO_SEND,
+        ERASURE_RECEIVED
     }
 
     @FunctionalInterface
