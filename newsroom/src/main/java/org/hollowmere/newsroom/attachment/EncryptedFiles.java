@@ -11,6 +11,7 @@ import org.hollowmere.newsroom.rpc.HostGroup;
 import org.hollowmere.newsroom.rpc.Upload;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Assurance;
 import org.hollowmere.store.platform.Platform;
 
 /** A letter's files under one key, ready to be uploaded. Only their hashes are kept; each chunk is encrypted again to be sent. */
@@ -54,8 +55,8 @@ public record EncryptedFiles(FilesLink link, Item item, JoinedFiles plaintext) {
         }
     }
 
-    /** Returns how many hosts gave a receipt: at least one. */
-    public int upload(HostGroup hosts, Upload.ProgressListener listener) throws Problem {
+    /** At least one host has them when it returns. */
+    public Assurance upload(HostGroup hosts, Upload.ProgressListener listener) throws Problem {
         return Upload.store(hosts, item, this::chunk, listener);
     }
 

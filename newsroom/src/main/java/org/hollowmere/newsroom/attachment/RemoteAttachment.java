@@ -48,7 +48,7 @@ public final class RemoteAttachment {
         try {
             if (new Download(hosts).run(host -> file.tryAt(host, hosts.newsroom(), out), () -> file.position))
                 return true;
-            if (file.lacking.containsAll(hosts.addresses())) return false;
+            if (file.lacking.containsAll(hosts.client().hosts())) return false;
             throw Text.problem("file_not_fetched");
         } catch (UncheckedIOException e) {
             throw requireNonNull(e.getCause());
@@ -58,9 +58,9 @@ public final class RemoteAttachment {
     private void tryAt(HostClient host, NewsroomId newsroom, OutputStream out) throws IOException {
         try {
             copyFrom(host, newsroom, out);
-        } catch (HostClient.Refusal refusal) {
-            if (refusal.why.meansAbsent()) lacking.add(host.address());
-            throw refusal;
+        } catch (HostClient.Absent absent) {
+            lacking.add(host.address());
+            throw absent;
         }
     }
 

@@ -9,11 +9,11 @@ import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.wire.Suite;
 
-/** Lets a journalist list a host's letters. It is good only between the two addresses that it was made for. */
+/** Lets a journalist list a newsroom's letters. It is good only from the address that it was made for, so no host can use it. */
 public record Credential(JournalistId journalist, byte[] signature) {
-    public static Credential sign(Seed journalist, Address caller, Address host) {
+    public static Credential sign(Seed journalist, Address caller, NewsroomId newsroom) {
         return new Credential(
-                JournalistId.of(journalist), Suite.sign(journalist, "credential", caller.reveal(), host.reveal()));
+                JournalistId.of(journalist), Suite.sign(journalist, "credential", caller.reveal(), newsroom.reveal()));
     }
 
     public static Credential read(WireReader in) throws Malformed {
@@ -24,7 +24,7 @@ public record Credential(JournalistId journalist, byte[] signature) {
         out.bytes(journalist.reveal()).bytes(signature);
     }
 
-    public void verify(Address caller, Address host) throws Malformed {
-        Suite.verify(journalist.reveal(), signature, "credential", caller.reveal(), host.reveal());
+    public void verify(Address caller, NewsroomId newsroom) throws Malformed {
+        Suite.verify(journalist.reveal(), signature, "credential", caller.reveal(), newsroom.reveal());
     }
 }

@@ -26,10 +26,9 @@ public final class SealedLetter {
     private static final int MAX_SLOTS = Roster.MAX_JOURNALISTS + 1;
     private static final int MEMO = Memo.SIZE + Crypto.TAG;
 
-    /** A tip's last slot has its postscript, and then its {@link SeenTips}, where earlier versions do not look for them. */
+    /** A tip's last slot is random, up to its {@link SeenTips}. */
     private static final int SEEN_AT = EncryptionKey.SLOT - SeenTips.MAX_BYTES - Crypto.TAG;
 
-    private static final int MAX_POSTSCRIPT = SEEN_AT - Crypto.TAG;
     private static final int MIN_BODY = 4096;
 
     static final int MIN_PAYLOAD = MEMO + Crypto.KEY + Short.BYTES + MIN_BODY + Crypto.TAG;
@@ -69,25 +68,20 @@ public final class SealedLetter {
     /** The source cannot open it again, but can read its {@link #memo}. */
     public static Item tip(
             Letter letter, SourceKeys source, KeyDirectory directory, boolean provisional, RandomGenerator random) {
-        return tip(letter, source, directory, provisional, new byte[0], SeenTips.UNKNOWN, random);
+        return tip(letter, source, directory, provisional, SeenTips.UNKNOWN, random);
     }
 
-    /** They can also read its {@link #postscript}. Unless that is empty, it and {@code seen} take one more reader's slot. */
+    /** It has one more slot than it has readers, as a reply does. */
     public static Item tip(
             Letter letter,
             SourceKeys source,
             KeyDirectory directory,
             boolean provisional,
-            byte[] postscript,
             SeenTips seen,
             RandomGenerator random) {
-        assert postscript.length <= MAX_POSTSCRIPT;
         byte[] memo = Encoding.bytesOf(Memo.of(letter, source.newsroom())::write);
-        BiFunction<Item.Header, byte[], Own> own = (header, contentKey) -> new Own(
-                Suite.seal(source.ownKey(header), 0, memo),
-                postscript.length == 0
-                        ? List.of()
-                        : List.of(lastSlot(postscript, source.ownKey(header), seen, contentKey)));
+        BiFunction<Item.Header, byte[], Own> own = (header, contentKey) ->
+                new Own(Suite.seal(source.ownKey(header), 0, memo), List.of(lastSlot(seen, contentKey, random)));
         return seal(letter, source.signer(), source.boxKey(letter.day()), provisional, directory, own, random);
     }
 
@@ -113,19 +107,6 @@ public final class SealedLetter {
     public static Memo memo(Item tip, SourceKeys source) throws Malformed {
         byte[] sealed = new WireReader(tip.payload()).bytes(MEMO);
         return Encoding.whole(Suite.open(source.ownKey(tip.header()), 0, sealed), Memo::read);
-    }
-
-    /** With zeros after it. It fails if the tip has none. */
-    public static byte[] postscript(Item tip, SourceKeys source) throws Malformed {
-        List<byte[]> slots = Preamble.read(new WireReader(tip.payload())).slots;
-        if (slots.isEmpty()) throw new Malformed("it has no slots");
-        byte[] key = source.ownKey(tip.header());
-        try {
-            return Suite.open(key, 1, Arrays.copyOf(slots.getLast(), SEEN_AT));
-        } catch (Malformed _) {
-            // Earlier versions gave it the whole slot.
-            return Suite.open(key, 1, slots.getLast());
-        }
     }
 
     public static Opened open(Item item, DecryptionKey key) throws Malformed {
@@ -194,10 +175,10 @@ public final class SealedLetter {
         return Item.inBox(roster.newsroom(), header, payload.toBytes(), boxKey);
     }
 
-    private static byte[] lastSlot(byte[] postscript, byte[] ownKey, SeenTips seen, byte[] contentKey) {
+    private static byte[] lastSlot(SeenTips seen, byte[] contentKey, RandomGenerator random) {
         byte[] list = Arrays.copyOf(Encoding.bytesOf(seen::write), SeenTips.MAX_BYTES);
         return new WireWriter()
-                .bytes(Suite.seal(ownKey, 1, Arrays.copyOf(postscript, MAX_POSTSCRIPT)))
+                .bytes(Bytes.random(random, SEEN_AT))
                 .bytes(Suite.seal(seenKey(contentKey), 0, list))
                 .toBytes();
     }

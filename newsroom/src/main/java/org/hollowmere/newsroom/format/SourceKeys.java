@@ -1,5 +1,6 @@
 package org.hollowmere.newsroom.format;
 
+import java.util.OptionalInt;
 import org.hollowmere.core.crypto.Seed;
 import org.hollowmere.core.wire.WireWriter;
 import org.hollowmere.store.wire.Suite;
@@ -22,6 +23,12 @@ public record SourceKeys(NewsroomId newsroom, Seed secret) {
     /** Where the source's tips and notes of that day go. Journalists cannot derive it, so one who has left cannot list it. */
     public MailboxTag box(int day) {
         return MailboxTag.of(boxKey(day));
+    }
+
+    /** The number of the tip that was deleted. Empty for any other tombstone, and for a tip by an earlier version. */
+    public OptionalInt numberOfTip(Tombstone tombstone) {
+        return DeleteToken.numberIn(
+                tombstone.deleteToken(), boxKey(tombstone.header().day()));
     }
 
     Seed boxKey(int day) {

@@ -13,7 +13,11 @@ import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 record ColleaguesErasures(JournalistStore desk) {
     /** It is stored, since its letters may come only with a later fetch. */
     void add(Item item, Erasure erasure) throws IOException {
-        desk.inbox().addUnshown(item, () -> desk.vault().put(Vault.Kind.ERASURE_RECEIVED, item.id(), erasure::write));
+        desk.inbox()
+                .seen()
+                .put(
+                        Map.of(item.id(), SeenItems.Seen.of(item.header(), SeenItems.State.OPENED)),
+                        () -> desk.vault().put(Vault.Kind.ERASURE_RECEIVED, item.id(), erasure::write));
     }
 
     void afterFetch(boolean fetchedAll) throws IOException {

@@ -12,11 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.hollowmere.core.wire.Id;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
@@ -32,6 +30,8 @@ import org.hollowmere.newsroom.format.ThreadId;
 import org.hollowmere.newsroom.format.ThreadKeys;
 import org.hollowmere.newsroom.format.Tombstone;
 import org.hollowmere.newsroom.journalist.Repeats.Copies;
+import org.hollowmere.newsroom.journalist.SeenItems.Seen;
+import org.hollowmere.newsroom.journalist.SeenItems.State;
 import org.hollowmere.newsroom.journalist.StoredLetter.Mark;
 import org.hollowmere.newsroom.journalist.ThreadIndex.Entry;
 import org.hollowmere.store.sql.Database;
@@ -39,30 +39,6 @@ import org.hollowmere.store.wire.Encoding;
 
 /** A journalist's threads, and which items have been dealt with. Only an index is in memory. */
 public final class Inbox {
-    private enum Opening {
-        OPENED,
-        FAILED,
-        /** By an earlier version. */
-        NOT_RECORDED
-    }
-
-    /** An item is not fetched again before it {@code expires}, unless a roster after {@code lastRoster} comes. */
-    private record Seen(int expires, int lastRoster, Opening opening) {
-        Seen(int expires, int lastRoster) {
-            this(expires, lastRoster, Opening.OPENED);
-        }
-
-        static Seen read(WireReader in) throws Malformed {
-            int expires = Encoding.number(in);
-            int lastRoster = Encoding.number(in);
-            if (in.remaining() == 0) return new Seen(expires, lastRoster, Opening.NOT_RECORDED);
-            return new Seen(expires, lastRoster, in.flag() ? Opening.FAILED : Opening.OPENED);
-        }
-
-        void write(WireWriter out) {
-            out.u32(expires).u32(lastRoster).flag(opening == Opening.FAILED);
-        }
-    }
 
     /** What it takes to delete a letter that is not shown, such as a former colleague's reply, together with its thread. */
     private record Deferred(ItemId id, ThreadId thread, List<Tombstone> tombstones) {
@@ -76,33 +52,28 @@ public final class Inbox {
         }
     }
 
-    /** No item has this id. What is {@link #seen} under it is the latest expiry of those that have been forgotten. */
-    private static final ItemId FORGOTTEN = new ItemId(new byte[Id.SIZE]);
-
     private final Vault vault;
     private final AttachmentStore attachments;
     private final Outbox outbox;
     private final ThreadIndex index = new ThreadIndex();
 
-    /** Each item that has been dealt with, until it expires. A host cannot replay it, even after it is deleted. */
-    private final Map<ItemId, Seen> seen = new ConcurrentHashMap<>();
+    private final SeenItems seen;
 
     Inbox(Vault vault, NewsroomId newsroom, AttachmentStore attachments) throws IOException {
         this.vault = vault;
         this.attachments = attachments;
         outbox = new Outbox(vault, newsroom);
         vault.forEach(Vault.Kind.LETTER, record -> index.put(Entry.of(StoredLetter.read(record))));
-        vault.forEach(Vault.Kind.SEEN, record -> seen.put(ItemId.read(record), Seen.read(record)));
+        seen = new SeenItems(vault);
         vault.forEach(
                 Vault.Kind.LABELS, record -> index.label(new ThreadId(record.bytes(Id.SIZE)), Labels.read(record)));
         // Damage to a record's kind or tag hides whose it was, but a letter's words come and go with it.
-        for (ItemId id : seen.keySet()) {
+        for (ItemId id : seen.all().keySet()) {
             if (index.get(id).isEmpty()
                     && vault.get(Vault.Kind.WORDS, id, WireReader::rest).isPresent())
                 vault.onMissing(Vault.Kind.LETTER, id);
         }
-        // So that the hosts' copies can take their place.
-        seen.keySet().removeIf(id -> vault.isDamaged(Vault.Kind.LETTER, id));
+        seen.overlook(id -> vault.isDamaged(Vault.Kind.LETTER, id));
         eraseUnlinkedFiles(List.of());
     }
 
@@ -152,8 +123,7 @@ public final class Inbox {
      * letter must have failed to open: otherwise those in the gap have been deleted, or have expired.
      */
     public boolean lacksLettersOf(ThreadId thread) {
-        return (unopened().findAny().isPresent() || hasDamagedLetters())
-                && contents(thread).isIncomplete();
+        return (seen.hasUnopened() || hasDamagedLetters()) && contents(thread).isIncomplete();
     }
 
     private long bytesFetched(Entry tip) {
@@ -337,53 +307,13 @@ public final class Inbox {
         return outbox;
     }
 
-    boolean hasSeen(ItemId item) {
-        return seen.containsKey(item);
-    }
-
-    /** Whether an item of this expiry may have been dealt with, although {@link #hasSeen} no longer says so. */
-    boolean mayHaveForgotten(int expires) {
-        Seen latest = seen.get(FORGOTTEN);
-        return latest != null && expires <= latest.expires;
-    }
-
-    /** Passes over an item that is junk, or is only for colleagues. A desk cannot tell which. */
-    synchronized void addUnopened(Item item) throws IOException {
-        if (hasSeen(item.id())) return;
-        var mark = new Seen(item.header().expires(), Integer.MAX_VALUE, Opening.FAILED);
-        save(item.id(), mark);
-        seen.put(item.id(), mark);
-    }
-
-    /** Takes an item that is no letter for people, together with what it changes. */
-    synchronized void addUnshown(Item item, Database.Changes changes) throws IOException {
-        var mark = new Seen(item.header().expires(), Integer.MAX_VALUE);
-        vault.transaction(() -> {
-            save(item.id(), mark);
-            changes.make();
-        });
-        seen.put(item.id(), mark);
-    }
-
-    /** So that they are fetched again, and tried with other keys. */
-    synchronized void forgetUnopened() throws IOException {
-        forget(unopened().toList());
+    SeenItems seen() {
+        return seen;
     }
 
     /** Whether it may as well have failed to open as have been deleted since. */
     synchronized boolean mayBeUnopened(ItemId item) {
-        Seen mark = seen.get(item);
-        return mark != null
-                && mark.opening == Opening.NOT_RECORDED
-                && index.get(item).isEmpty();
-    }
-
-    /** So that it is taken as if it were new. */
-    synchronized void forget(List<ItemId> ids) throws IOException {
-        vault.transaction(() -> {
-            for (ItemId id : ids) vault.delete(Vault.Kind.SEEN, id);
-        });
-        ids.forEach(seen::remove);
+        return seen.isIn(State.NOT_RECORDED, item) && index.get(item).isEmpty();
     }
 
     void add(Item item, StoredLetter arrived) throws IOException {
@@ -406,57 +336,27 @@ public final class Inbox {
 
     private synchronized void add(Item item, StoredLetter arrived, Database.Changes alongside) throws IOException {
         ItemId id = item.id();
-        var mark = new Seen(item.header().expires(), Integer.MAX_VALUE);
-        if (hasSeen(id)) return;
+        if (index.get(id).isPresent()) return;
         StoredLetter letter = arrived.withArrival(index.nextArrival());
-        vault.transaction(() -> {
-            save(id, mark);
+        seen.put(Map.of(id, Seen.of(item.header(), State.OPENED)), () -> {
             vault.put(Vault.Kind.LETTER, id, letter::write);
             saveWords(id, letter.letter());
             alongside.make();
         });
-        seen.put(id, mark);
+
         index.put(Entry.of(letter));
     }
 
     /** Passes over a reply whose author is not in this roster, until there is a newer one. */
     synchronized void defer(Item reply, SealedLetter.Opened opened, int roster) throws IOException {
-        if (hasSeen(reply.id())) return;
-        var mark = new Seen(reply.header().expires(), roster);
+
         FilesLink files = opened.letter().files();
         List<Tombstone> tombstones =
                 files == null ? List.of(opened.tombstone()) : List.of(opened.tombstone(), files.tombstone());
         var deferred = new Deferred(reply.id(), opened.letter().thread().id(), tombstones);
-        vault.transaction(() -> {
-            save(reply.id(), mark);
-            vault.put(Vault.Kind.DEFERRED, reply.id(), deferred::write);
-        });
-        seen.put(reply.id(), mark);
-    }
-
-    /** Forgets the items that have expired, and those that were deferred under an older roster. */
-    synchronized void forgetExpired(int today, int roster) throws IOException {
-        List<ItemId> expired = seen.entrySet().stream()
-                .filter(item -> item.getValue().expires < today || item.getValue().lastRoster < roster)
-                .map(Map.Entry::getKey)
-                .filter(id -> !id.equals(FORGOTTEN))
-                .toList();
-        if (expired.isEmpty()) return;
-        int latest = seen.entrySet().stream()
-                .filter(item -> item.getValue().expires < today || item.getKey().equals(FORGOTTEN))
-                .mapToInt(item -> item.getValue().expires)
-                .max()
-                .orElse(0);
-        var forgotten = new Seen(latest, Integer.MAX_VALUE);
-        vault.transaction(() -> {
-            save(FORGOTTEN, forgotten);
-            for (ItemId id : expired) {
-                vault.delete(Vault.Kind.SEEN, id);
-                vault.delete(Vault.Kind.DEFERRED, id);
-            }
-        });
-        seen.put(FORGOTTEN, forgotten);
-        expired.forEach(seen::remove);
+        seen.put(
+                Map.of(reply.id(), new Seen(reply.header().expires(), roster, State.OPENED)),
+                () -> vault.put(Vault.Kind.DEFERRED, reply.id(), deferred::write));
     }
 
     synchronized List<Entry> entries() {
@@ -467,7 +367,7 @@ public final class Inbox {
         return index.entries().map(Entry::files).filter(Objects::nonNull).toList();
     }
 
-    /** The letters whose files have not expired, and are not all here, nor are a repeat's. */
+    /** The letters whose files are not all here, nor are a repeat's. Expired files count until they are known to be gone. */
     List<Entry> lackingFiles(int today) {
         return copiesLackingFiles(today).stream().flatMap(List::stream).toList();
     }
@@ -484,23 +384,11 @@ public final class Inbox {
                 .map(Copies::entries)
                 .filter(copies -> copies.stream().noneMatch(entry -> attachments.has(requireNonNull(entry.files()))))
                 .map(copies -> copies.stream()
-                        .filter(entry -> requireNonNull(entry.files()).key().expires() > today)
+                        .filter(entry -> !entry.has(Mark.FILES_LOST)
+                                || requireNonNull(entry.files()).key().expires() > today)
                         .toList())
                 .filter(copies -> !copies.isEmpty())
                 .toList();
-    }
-
-    /** What has been dealt with and is not here: items that did not open, and tips that lack files. */
-    List<ItemId> lacking(int today) {
-        Stream<ItemId> withoutFiles =
-                lackingFiles(today).stream().filter(entry -> !entry.reply()).map(Entry::id);
-        return Stream.concat(unopened(), withoutFiles).toList();
-    }
-
-    private Stream<ItemId> unopened() {
-        return seen.entrySet().stream()
-                .filter(item -> item.getValue().opening == Opening.FAILED)
-                .map(Map.Entry::getKey);
     }
 
     /**
@@ -526,9 +414,5 @@ public final class Inbox {
 
     private void save(ThreadId thread, Labels changed) throws IOException {
         vault.put(Vault.Kind.LABELS, thread, out -> changed.write(out.bytes(thread.reveal())));
-    }
-
-    private void save(ItemId id, Seen mark) throws IOException {
-        vault.put(Vault.Kind.SEEN, id, out -> mark.write(out.bytes(id.reveal())));
     }
 }

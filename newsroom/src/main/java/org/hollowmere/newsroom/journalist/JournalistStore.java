@@ -74,6 +74,7 @@ public final class JournalistStore implements AutoCloseable {
             try (Vault vault = Vault.create(draft, passphrase)) {
                 vault.put(Vault.Kind.PROFILE, null, profile::write);
                 Keyring.create(vault);
+                KnownNewsroom.create(vault);
             }
             publish(draft, folder);
             return profile.journalist();

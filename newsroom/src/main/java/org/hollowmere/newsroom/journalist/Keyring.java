@@ -32,7 +32,7 @@ import org.hollowmere.store.wire.Encoding;
  * so a backup or an old disk can make every later one, and nothing can make an earlier one again.
  */
 final class Keyring {
-    /** It is erased on {@code eraseOn}, when no host can have a letter that was sealed to it. */
+    /** It may be erased from {@code eraseOn}, when every letter that was sealed to it has expired. */
     private record Entry(Seed seed, int week, int eraseOn) {
         static Entry read(WireReader in) throws Malformed {
             return new Entry(new Seed(in.bytes(Seed.SIZE)), Encoding.number(in), Encoding.number(in));
@@ -94,11 +94,6 @@ final class Keyring {
     static void create(Vault vault) throws IOException {
         vault.put(Vault.Kind.CHAIN, null, new Chain(randomSeed(), 0)::write);
         vault.put(Vault.Kind.GENERATION, null, out -> out.u32(0));
-    }
-
-    /** A backup has no generation, and {@link #renew} then stores one. */
-    boolean isJustRestored() throws IOException {
-        return vault.get(Vault.Kind.GENERATION, null, Encoding::number).isEmpty();
     }
 
     synchronized Optional<SealedLetter.Opened> open(Item item) {
@@ -182,10 +177,10 @@ final class Keyring {
         return own != null && prekey.key().sameAs(own.key().publicKey());
     }
 
-    /** Also those of past weeks, which another copy may have published, if under any retention their letters could be left. */
+    /** Also those of past weeks, which another copy may have published, if their letters could still be waiting. */
     private void makeKeysBefore(int end, Roster roster, Today today) throws IOException {
         if (chain.week >= end) return;
-        int oldest = Days.week(today.earliest() - Roster.MAX_RETENTION_DAYS - 1);
+        int oldest = Days.week(today.earliest() - Roster.MAX_RETENTION_DAYS - Retention.MAX_OVERDUE_DAYS - 1);
         var made = new ArrayList<Entry>();
         Chain step = chain;
         for (; step.week < end; step = step.next()) {

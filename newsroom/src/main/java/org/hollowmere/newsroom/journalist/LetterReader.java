@@ -1,15 +1,14 @@
 package org.hollowmere.newsroom.journalist;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.List;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.hollowmere.core.crypto.Address;
 import org.hollowmere.core.wire.Malformed;
 import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.core.wire.WireWriter;
-import org.hollowmere.newsroom.format.Changes;
 import org.hollowmere.newsroom.format.Credential;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
@@ -19,15 +18,22 @@ import org.hollowmere.newsroom.format.Letter;
 import org.hollowmere.newsroom.format.Roster;
 import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.Tombstone;
-import org.hollowmere.newsroom.protocol.Cursor;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.rpc.LogFetcher;
+import org.hollowmere.newsroom.journalist.SeenItems.Seen;
+import org.hollowmere.newsroom.journalist.SeenItems.State;
+import org.hollowmere.newsroom.protocol.Records;
+import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.newsroom.rpc.MailReader;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.store.client.Page;
+import org.hollowmere.store.client.Quorum;
 import org.hollowmere.store.platform.Today;
 import org.hollowmere.store.wire.Encoding;
 
-/** Takes letters from the hosts into an {@link Inbox}, for one check, and remembers how far each host's log was read. */
-final class LetterReader implements LogFetcher.Reader {
-    /** Under a newer roster the logs are read again, since it may vouch for replies that were passed over. */
+/** Takes letters from the hosts into an {@link Inbox}, for one check, and remembers how far their logs were read. */
+final class LetterReader implements MailReader {
+    /** Under another roster the logs are read again, since it may vouch for replies that were passed over. */
     private record SavedCursor(int roster, Cursor cursor) {
         static SavedCursor read(WireReader in) throws Malformed {
             return new SavedCursor(Encoding.number(in), Cursor.read(in));
@@ -39,154 +45,134 @@ final class LetterReader implements LogFetcher.Reader {
     }
 
     private final JournalistStore desk;
-    private final List<Keyring> keyrings;
+    private final Optional<Keyring> borrowed;
     private final Inbox inbox;
-    private final Address self;
+    private final SeenItems seen;
     private final Roster roster;
     private final Today today;
     private final MissingReplies missingReplies;
     private final ColleaguesErasures erasures;
+    private final Map<ItemId, Tombstone> tombstones = new LinkedHashMap<>();
 
-    LetterReader(JournalistStore desk, List<Keyring> keyrings, Address self, Roster roster, Today today) {
+    /** Whether a letter has been left for another time, because of its date. */
+    private boolean hasPostponed;
+
+    /** @param borrowed another desk's keys, with which whatever did not open is tried again */
+    LetterReader(JournalistStore desk, Optional<Keyring> borrowed, Roster roster, Today today) {
         this.desk = desk;
-        this.keyrings = keyrings;
-        this.self = self;
+        this.borrowed = borrowed;
         this.roster = roster;
         this.today = today;
         inbox = desk.inbox();
+        seen = inbox.seen();
         missingReplies = new MissingReplies(inbox);
         erasures = new ColleaguesErasures(desk);
     }
 
-    /** How far the desk has dealt with a host's log, under whichever roster. */
-    static Cursor readUpTo(Vault vault, Address host) throws IOException {
-        return vault.get(Vault.Kind.CURSOR, host, SavedCursor::read)
+    /** The last page's {@link Page#complete} are the hosts of which the desk now has everything. */
+    Page fetch(HostGroup hosts) throws Problem, IOException {
+        seen.forgetDeferred(roster.size());
+        Cursor from = desk.vault()
+                .get(Vault.Kind.LOG_CURSOR, null, SavedCursor::read)
+                .filter(saved -> saved.roster == roster.size() && borrowed.isEmpty() && !inbox.hasDamagedLetters())
                 .map(SavedCursor::cursor)
                 .orElse(Cursor.START);
-    }
-
-    /** The next check reads that host's log from its beginning. */
-    static void rewind(Vault vault, Address host) throws IOException {
-        vault.delete(Vault.Kind.CURSOR, host);
-    }
-
-    @Override
-    public Request list(Address host, Cursor after) {
-        return new Request.ListLetters(after, Credential.sign(desk.profile().key(), self, host));
-    }
-
-    /** What may not have opened is worth another try only with another desk's keys. */
-    @Override
-    public boolean wants(ItemId item) {
-        return !inbox.hasSeen(item) || (keyrings.size() > 1 && inbox.mayBeUnopened(item));
+        byte[] credential = Encoding.bytesOf(
+                Credential.sign(desk.profile().key(), hosts.network().address(), hosts.newsroom())::write);
+        Page last = read(hosts, Records.letters(), credential, from);
+        if (hasPostponed) last = new Page(last.found(), from, last.answered(), new Quorum(Map.of(), Map.of()), true);
+        takeTombstones();
+        erasures.afterFetch(last.complete().assurance() == Assurance.ALL);
+        if (!last.next().equals(from))
+            desk.vault().put(Vault.Kind.LOG_CURSOR, null, new SavedCursor(roster.size(), last.next())::write);
+        return last;
     }
 
     @Override
-    public boolean accept(Item item) {
-        if (today.isInFuture(item.header().day())) return false;
-        // Once an item has expired we forget having seen it, so from then on it must not be taken.
-        if (today.hasExpired(item.header().expires())) return true;
-        // Both clocks have been past its expiry, and one has gone back.
-        int expires = item.header().expires();
-        if (expires <= today.latest() && inbox.mayHaveForgotten(expires)) return false;
-        try {
+    public boolean wants(ItemId item, boolean isTombstone) {
+        return isTombstone ? !seen.isIn(State.DELETED, item) : !seen.has(item) || isWorthAnotherTry(item);
+    }
+
+    @Override
+    public void accept(Item item) throws IOException {
+        Item.Header header = item.header();
+        if (tombstones.containsKey(item.id()) || !wants(item.id(), false)) return;
+        boolean mayBeReplayed =
+                !seen.has(item.id()) && header.expires() <= today.latest() && seen.mayHaveForgotten(header.expires());
+        if (mayBeReplayed && today.hasExpired(header.expires())) {
+            // This desk had it, and the hosts have lost the mark that said so.
+            seen.put(Map.of(item.id(), Seen.of(header, State.OPENED)));
+        } else if (mayBeReplayed || today.isInFuture(header.day())) {
+            // In the first case both clocks have been past its expiry, and one has gone back.
+            hasPostponed = true;
+        } else {
             receive(item);
-            return true;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /** A reply that its reader has deleted needs no second receipt, and can get none. */
-    @Override
-    public void onDeleted(ItemId item) {
-        try {
-            if (inbox.hasSeen(item) && inbox.outbox().isUnconfirmed(item))
-                inbox.outbox().onSent(item);
-            inbox.onDeletedElsewhere(item);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 
     @Override
-    public void onTombstones(List<Tombstone> tombstones) {
-        List<Tombstone> neverFetched = tombstones.stream()
-                .filter(tombstone -> !inbox.hasSeen(tombstone.item(roster.newsroom())))
-                .filter(tombstone -> isOfRecentLetter(tombstone.header()))
-                .toList();
-        try {
-            // So that no thread is deleted meanwhile.
-            synchronized (inbox) {
-                missingReplies.markThreadsOf(neverFetched);
-                missingReplies.markRemovedAuthors();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    public void accept(Tombstone tombstone) {
+        tombstones.put(tombstone.item(roster.newsroom()), tombstone);
     }
 
-    @Override
-    public Cursor cursorAt(Address host) {
-        if (inbox.hasDamagedLetters()) return Cursor.START;
-        try {
-            return desk.vault()
-                    .get(Vault.Kind.CURSOR, host, SavedCursor::read)
-                    .filter(saved -> saved.roster == roster.terms().number())
-                    .map(SavedCursor::cursor)
-                    .orElse(Cursor.START);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    private boolean isWorthAnotherTry(ItemId item) {
+        return borrowed.isPresent() && (seen.isIn(State.UNOPENED, item) || inbox.mayBeUnopened(item));
     }
 
-    @Override
-    public void onReadUpTo(Address host, Cursor cursor) {
-        if (cursor.equals(cursorAt(host))) return;
-        try {
-            desk.vault()
-                    .put(Vault.Kind.CURSOR, host, new SavedCursor(roster.terms().number(), cursor)::write);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    /** After the letters, since a tombstone may be of a reply in a thread that has only just come. */
+    private void takeTombstones() throws IOException {
+        tombstones
+                .values()
+                .removeIf(tombstone -> today.isInFuture(tombstone.header().day()));
+        // So that no thread is deleted meanwhile.
+        synchronized (inbox) {
+            missingReplies.markThreadsOf(tombstones.entrySet().stream()
+                    .filter(each -> !seen.has(each.getKey())
+                            && isOfRecentLetter(each.getValue().header()))
+                    .map(Map.Entry::getValue)
+                    .toList());
+            missingReplies.markRemovedAuthors();
         }
-    }
-
-    void afterFetch(boolean fetchedAll) throws IOException {
-        erasures.afterFetch(fetchedAll);
+        var deleted = new HashMap<ItemId, Seen>();
+        for (Map.Entry<ItemId, Tombstone> each : tombstones.entrySet()) {
+            // A reply that its reader has deleted needs no second receipt, and can get none.
+            if (seen.has(each.getKey()) && inbox.outbox().isUnconfirmed(each.getKey()))
+                inbox.outbox().onSent(each.getKey());
+            inbox.onDeletedElsewhere(each.getKey());
+            deleted.put(each.getKey(), Seen.of(each.getValue().header(), State.DELETED));
+        }
+        seen.put(deleted);
     }
 
     private boolean isOfRecentLetter(Item.Header header) {
         return header.kind() == Item.Kind.LETTER
-                && !inbox.mayHaveForgotten(header.expires())
-                && header.day() >= roster.oldestStoredDay(today.network())
-                && !today.isInFuture(header.day());
+                && !seen.mayHaveForgotten(header.expires())
+                && header.day() >= roster.oldestStoredDay(today.network());
     }
 
     private void receive(Item item) throws IOException {
+        Optional<SealedLetter.Opened> own = desk.keyring().open(item);
         // If the desk's own keys open it, it was deleted, and must stay so.
-        if (inbox.mayBeUnopened(item.id()) && desk.keyring().open(item).isEmpty()) inbox.forget(List.of(item.id()));
-        SealedLetter.Opened opened = keyrings.stream()
-                .flatMap(keyring -> keyring.open(item).stream())
-                .findFirst()
-                .orElse(null);
+        if (own.isPresent() && inbox.mayBeUnopened(item.id())) return;
+        SealedLetter.Opened opened =
+                own.or(() -> borrowed.flatMap(keys -> keys.open(item))).orElse(null);
         if (opened == null) {
             desk.warnings().raise(StoredWarnings.Topic.UNOPENED);
-            inbox.addUnopened(item);
+            seen.put(Map.of(item.id(), Seen.of(item.header(), State.UNOPENED)));
             return;
         }
         Letter letter = opened.letter();
-        Optional<String> name = letter.isReply() ? roster.authorOf(letter).map(Journalist::name) : Optional.of("");
         JournalistId author = letter.journalist();
-        if (name.isEmpty()
-                && opened.erasure().isEmpty()
-                && author != null
-                && roster.terms().changes().has(Changes.Kind.JOURNALIST_REMOVED, author))
-            missingReplies.onRemovedAuthor(letter);
-        // Anyone can write a reply that no roster vouches for. Fetched at every check, they would crowd out tips.
-        if (name.isEmpty()) inbox.defer(item, opened, roster.terms().number());
-        else if (opened.erasure().isPresent())
+        Optional<String> name =
+                author == null ? Optional.of("") : roster.authorOf(letter).map(Journalist::name);
+        if (name.isEmpty()) {
+            if (author != null && roster.isDismissed(author) && opened.erasure().isEmpty())
+                missingReplies.onRemovedAuthor(letter);
+            // Anyone can write a reply that no roster vouches for. Fetched at every check, they would crowd out tips.
+            inbox.defer(item, opened, roster.size());
+        } else if (opened.erasure().isPresent()) {
             erasures.add(item, opened.erasure().get());
-        else
+        } else {
             inbox.add(
                     item,
                     new StoredLetter(
@@ -196,5 +182,6 @@ final class LetterReader implements LogFetcher.Reader {
                             opened.tombstone(),
                             letter,
                             opened.seen()));
+        }
     }
 }

@@ -69,8 +69,16 @@ final class Vault implements Closeable {
         WITNESSES,
         MISSED_REPLIES,
         ERASURE_TO_SEND,
-        ERASURE_RECEIVED
+        ERASURE_RECEIVED,
+        ROSTER_ENTRIES,
+        VIEW,
+        LOG_CURSOR,
+        UNBROKEN_SINCE,
+        PUBLISHED
     }
+
+    /** Only earlier versions wrote these. They go at the first check. */
+    static final Set<Kind> OBSOLETE = Set.of(Kind.ROSTER, Kind.CURSOR, Kind.CHECKPOINT);
 
     @FunctionalInterface
     interface Visitor {
@@ -247,6 +255,11 @@ final class Vault implements Closeable {
     synchronized void deleteTagged(Kind kind, byte[] tag) throws IOException {
         database.update("DELETE FROM records WHERE kind = ? AND tag = ?", kind.name(), tag);
         damaged.remove(new Place(kind, tag));
+    }
+
+    synchronized void deleteAll(Kind kind) throws IOException {
+        if (hasAny(kind)) database.update("DELETE FROM records WHERE kind = ?", kind.name());
+        damaged.removeIf(place -> place.kind == kind);
     }
 
     /** Erases what a record holds, and leaves a damaged one in its place. */

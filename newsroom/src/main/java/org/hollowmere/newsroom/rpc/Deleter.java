@@ -1,78 +1,96 @@
 package org.hollowmere.newsroom.rpc;
 
-import java.io.IOException;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
-import org.hollowmere.core.crypto.Address;
-import org.hollowmere.newsroom.format.NewsroomId;
+import java.util.stream.Gatherers;
+import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.ProofOfWork;
 import org.hollowmere.newsroom.format.Tombstone;
-import org.hollowmere.newsroom.protocol.Deletion;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.platform.Futures;
+import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.record.Entry;
 
-/** Gives tombstones to hosts, with a proof of work to a host that does not hold the item and so asks for one. */
-final class Deleter implements AutoCloseable {
-    private static final Duration POLL = Duration.ofMillis(20);
+/** Gives tombstones to the hosts that lack them, each with the proof of work that they ask for. */
+record Deleter(HostGroup hosts) {
+    /** A host verifies so many proofs within a second. */
+    private static final int BATCH = 128;
 
-    private record Confirmation(Address host, int tombstone) {}
-
-    private final NewsroomId newsroom;
-    private final List<Tombstone> tombstones;
-    private final Set<Confirmation> confirmed = ConcurrentHashMap.newKeySet();
-    private volatile boolean closed;
-
-    Deleter(NewsroomId newsroom, List<Tombstone> tombstones) {
-        this.newsroom = newsroom;
-        this.tombstones = tombstones;
-    }
-
-    /** Says whether the host has taken them all. */
-    boolean deleteAt(HostClient host) throws IOException {
-        var prices = new TreeMap<Integer, Integer>();
-        host.askEach(tombstones, tombstone -> new Request.Delete(new Deletion(0, tombstone)), (i, response) -> {
-            if (response instanceof Response.Price(int times)) prices.put(i, times);
-            else record(host, i, response);
-        });
-        for (Map.Entry<Integer, Integer> price : prices.entrySet()) {
-            Tombstone tombstone = tombstones.get(price.getKey());
-            var deletion = new Deletion(prove(tombstone, price.getValue()), tombstone);
-            record(host, price.getKey(), host.ask(new Request.Delete(deletion)));
-        }
-        return confirmedBy(List.of(host.address())).size() == tombstones.size();
-    }
-
-    List<Tombstone> confirmedBy(List<Address> hosts) {
-        return IntStream.range(0, tombstones.size())
-                .filter(i -> hosts.stream().allMatch(host -> confirmed.contains(new Confirmation(host, i))))
-                .mapToObj(tombstones::get)
-                .toList();
-    }
-
-    /** Ends the search for proofs, which a hostile host could otherwise keep going. */
-    @Override
-    public void close() {
-        closed = true;
-    }
-
-    private void record(HostClient host, int tombstone, Response response) {
-        if (response instanceof Response.Done) confirmed.add(new Confirmation(host.address(), tombstone));
-    }
-
-    private long prove(Tombstone tombstone, int price) throws IOException {
-        try (var search = new ProofSearch(tombstone.item(newsroom), ProofOfWork.EFFORT_PER_ITEM)) {
-            for (; !closed; Futures.sleep(POLL)) {
-                Optional<ProofSearch.Proof> proof = search.paying(price);
-                if (proof.isPresent()) return proof.get().nonce();
+    /** Returns those that every host has. */
+    List<Tombstone> delete(List<Tombstone> tombstones) {
+        var confirmed = new ArrayList<Tombstone>();
+        try {
+            for (List<Tombstone> batch :
+                    tombstones.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
+                // Asking first saves the work, at each check for as long as a third host is down.
+                Receipts receipts = hosts.check(batch.stream().map(this::itemOf).toList());
+                List<Tombstone> due = batch;
+                // The second round is for hosts that have named a price.
+                for (int round = 0; ; round++) {
+                    Map<Tombstone, Integer> prices = sort(due, receipts, confirmed);
+                    if (round > 0) prices.values().removeIf(price -> price == 1);
+                    if (round == 2 || prices.isEmpty()) break;
+                    List<Entry> entries = prove(prices);
+                    due = List.copyOf(prices.keySet());
+                    receipts = HostGroup.call(() -> hosts.client()
+                            .write(
+                                    entries,
+                                    new byte[0],
+                                    new Patience(Assurance.ALL, Assurance.ONE_HOST, hosts.limit())));
+                }
             }
-            throw new IOException("nobody is waiting any more");
+        } catch (Problem _) {
+            // The rest are not confirmed.
         }
+        return confirmed;
+    }
+
+    /** Adds to {@code confirmed}, and returns the price of each tombstone that an answering host lacks. */
+    private Map<Tombstone, Integer> sort(List<Tombstone> asked, Receipts receipts, List<Tombstone> confirmed)
+            throws Problem {
+        var prices = new LinkedHashMap<Tombstone, Integer>();
+        Today today = hosts.today();
+        for (int i = 0; i < asked.size(); i++) {
+            // A host keeps no tombstone of an expired item that it does not have.
+            boolean needless = today.hasExpired(asked.get(i).header().expires())
+                    && receipts.answered().assurance() == Assurance.ALL;
+            Quorum done = receipts.where(i, holding -> holding.isDeleted() || (needless && holding.isAbsent()));
+            if (done.failures().isEmpty() && done.assurance().isAtLeast(Assurance.TWO_HOSTS))
+                confirmed.add(asked.get(i));
+            else if (done.standings().size() < receipts.holdings().size())
+                prices.put(
+                        asked.get(i),
+                        done.failures().values().stream()
+                                .mapToInt(ProofSearch::priceIn)
+                                .max()
+                                .orElse(1));
+        }
+        return prices;
+    }
+
+    /** A hostile host can name any price for each, so the higher ones get only so long in all. */
+    private List<Entry> prove(Map<Tombstone, Integer> prices) throws Problem {
+        var entries = new ArrayList<Entry>();
+        long startedAt = Platform.current().nanoTime();
+        for (Map.Entry<Tombstone, Integer> each : prices.entrySet()) {
+            try (var search = new ProofSearch(itemOf(each.getKey()), ProofOfWork.EFFORT_PER_ITEM)) {
+                long proof = HostGroup.call(
+                        () -> search.await(each.getValue(), hosts.limit().minus(Futures.since(startedAt))));
+                entries.add(hosts.records().entryOf(new NewsroomRecord.Deletion(proof, each.getKey())));
+            }
+        }
+        return entries;
+    }
+
+    private ItemId itemOf(Tombstone tombstone) {
+        return tombstone.item(hosts.newsroom());
     }
 }

@@ -1,24 +1,20 @@
 package org.hollowmere.newsroom.rpc;
 
-import java.util.List;
-import java.util.Map;
-import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.KeyDirectory;
-import org.hollowmere.newsroom.protocol.Freshness;
-import org.hollowmere.newsroom.protocol.Response;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Quorum;
 
 /**
- * The newest directory that the hosts have shown, and how far their answers bear it out.
+ * A directory, and the hosts that gave it, of which at least two match.
  *
  * @param week the first whose prekeys were asked for
- * @param answers by hosts of its roster
  */
-public record DirectoryView(KeyDirectory directory, int week, Map<Address, Response.Published> answers) {
-    /** Whether no honest host can have a newer roster that all of them have confirmed. */
+public record DirectoryView(KeyDirectory directory, int week, Quorum quorum) {
+    /** Whether one of the hosts serves, and so has every dismissal and deletion that all have confirmed. */
     public boolean isConclusive() {
-        return HostGroup.isConclusive(hosts(), answers, Response.Published::freshness);
+        return HostGroup.anyServes(quorum);
     }
 
     public DirectoryView requireConclusive() throws Problem {
@@ -26,30 +22,12 @@ public record DirectoryView(KeyDirectory directory, int week, Map<Address, Respo
         return this;
     }
 
-    /**
-     * Whether the readers of a letter of this week are known too. That a journalist has no prekey needs an answer from
-     * every host, or from one that has caught up with every host: two that have lost their disks can vouch for each
-     * other before they learn of a third.
-     */
-    public boolean knowsReaders() {
-        boolean allReady = directory.roster().terms().journalists().stream()
-                .allMatch(journalist -> directory.prekey(journalist.id(), week).isPresent());
-        return isConclusive() && (allReady || isFromAll() || !hostsCaughtUp().isEmpty());
-    }
-
-    /**
-     * Whether one hostile host cannot have held back a newer roster. A host that has not caught up is no second witness,
-     * since it may have copied all that it knows from the first.
-     */
+    /** Whether two serve, so that neither an old disk nor one hostile host can have held such a record back. */
     public boolean isCrossChecked() {
-        return isFromAll() || hostsCaughtUp().size() > 1;
+        return quorum.assurance().isAtLeast(Assurance.CONFIRMED);
     }
 
-    public int rosterNumber() {
-        return directory.roster().terms().number();
-    }
-
-    /** For a statement that rests on this directory, which one hostile host may have chosen. */
+    /** For a statement that rests on this directory. */
     public String qualify(String statement) {
         return isCrossChecked() ? statement : statement + " " + Text.of("unchecked_statement");
     }
@@ -57,23 +35,5 @@ public record DirectoryView(KeyDirectory directory, int week, Map<Address, Respo
     public Problem problem(String key, Object... values) {
         Problem problem = Text.problem(key, values);
         return new Problem(qualify(problem.what()), problem.hint());
-    }
-
-    /** Those that say they have caught up with every host of the newest roster. */
-    public List<Address> hostsCaughtUp() {
-        return answers.entrySet().stream()
-                .filter(host -> host.getValue().freshness() == Freshness.CAUGHT_UP)
-                .filter(host ->
-                        host.getValue().directory().roster().terms().hosts().containsAll(hosts()))
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    private boolean isFromAll() {
-        return answers.keySet().containsAll(hosts());
-    }
-
-    private List<Address> hosts() {
-        return directory.roster().terms().hosts();
     }
 }

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
@@ -33,8 +36,11 @@ public final class Download {
     public Download(HostGroup hosts) {
         this.hosts = hosts;
         timeouts = hosts.network().timeouts();
-        order = new ArrayDeque<>(hosts.responsiveFirst());
-        patience = order.size() > 1 ? timeouts.straggler() : timeouts.response();
+        Map<Boolean, List<Address>> bySilence =
+                hosts.client().hosts().stream().collect(Collectors.partitioningBy(hosts.client()::isSuspected));
+        order = new ArrayDeque<>(bySilence.getOrDefault(false, List.of()));
+        order.addAll(bySilence.getOrDefault(true, List.of()));
+        patience = timeouts.straggler();
     }
 
     /** Hosts are tried in turn for as long as one of them raises {@code progress}. Says whether an attempt succeeded. */
@@ -56,9 +62,9 @@ public final class Download {
 
     private boolean succeeds(Attempt attempt) {
         long startedAt = Platform.current().nanoTime();
-        try (HostClient host = hosts.connect(order.getFirst())) {
-            host.setResponseTimeout(() -> patience);
-            if (order.size() > 1) host.endWhen(() -> hasHadItsTurn(host.chunksReceived(), Futures.since(startedAt)));
+        try (var host = new HostClient(hosts, order.getFirst())) {
+            host.setResponseTimeout(patience);
+            host.endWhen(() -> hasHadItsTurn(host.chunksReceived(), Futures.since(startedAt)));
             attempt.from(host);
             return true;
         } catch (IOException _) {

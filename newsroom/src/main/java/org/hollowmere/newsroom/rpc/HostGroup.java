@@ -1,94 +1,92 @@
 package org.hollowmere.newsroom.rpc;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.hollowmere.core.crypto.Address;
 import org.hollowmere.newsroom.format.Invitation;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.KeyDirectory;
 import org.hollowmere.newsroom.format.NewsroomId;
 import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.RosterEntry;
 import org.hollowmere.newsroom.format.Tombstone;
-import org.hollowmere.newsroom.protocol.Freshness;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.store.client.Found;
+import org.hollowmere.store.client.GroupClient;
+import org.hollowmere.store.client.Page;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.client.Quorum;
+import org.hollowmere.store.client.Receipts;
+import org.hollowmere.store.group.View;
 import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.protocol.Standing;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.RecordId;
 import org.hollowmere.store.rpc.RpcTransport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A newsroom's hosts, as a source or a journalist sees them: any of them may be down, behind, or hostile.
- *
- * <p>Nothing is concluded from stale hosts alone, unless all of several hosts have answered. That something does not exist, or
- * has been erased, is concluded only from an answer by every host.
+ * A newsroom's hosts, as a source or a journalist sees them: the store's client, in the newsroom's terms, with failures as
+ * problems for people. Nothing is concluded from one host alone. That something does not exist, or has been erased, is
+ * concluded only from an answer by every host.
  */
 public final class HostGroup {
-
-    /** What to do at each host. It is repeated after a failure. */
     @FunctionalInterface
-    public interface Task<T> {
-        T run(HostClient host) throws IOException;
+    interface Call<T> {
+        T make() throws IOException;
     }
 
-    private final RpcTransport network;
-    private final NewsroomId newsroom;
+    private final GroupClient client;
+    private final Records records;
     private final int oldestRoster;
-
-    /** Those that were silent last time are not waited for so long again. */
-    private final Set<Address> suspected = ConcurrentHashMap.newKeySet();
-
-    private volatile List<Address> addresses;
-    private volatile List<Address> doubted = List.of();
-    private volatile @Nullable KeyDirectory newest;
+    private volatile @Nullable Roster known;
 
     public HostGroup(RpcTransport network, Invitation invitation) {
-        this.network = network;
-        newsroom = invitation.newsroom();
+        records = new Records(invitation.newsroom());
         oldestRoster = invitation.roster();
-        addresses = invitation.hosts();
+        client = new GroupClient(
+                network, records, View.empty(invitation.newsroom().group()), invitation.hosts());
+    }
+
+    /** How many copies programs are told of. Two on disks of which one may be old count as one. */
+    public static int copies(Assurance assurance) {
+        return assurance == Assurance.NONE ? 0 : assurance.isAtLeast(Assurance.CONFIRMED) ? 2 : 1;
+    }
+
+    public GroupClient client() {
+        return client;
     }
 
     public RpcTransport network() {
-        return network;
+        return client.network();
     }
 
     public NewsroomId newsroom() {
-        return newsroom;
-    }
-
-    public List<Address> addresses() {
-        return addresses;
-    }
-
-    public List<Address> responsiveFirst() {
-        Set<Address> silent = Set.copyOf(suspected);
-        return addresses.stream().sorted(Comparator.comparing(silent::contains)).toList();
-    }
-
-    public HostClient connect(Address host) {
-        return new HostClient(network, newsroom, host);
+        return records.newsroom();
     }
 
     /** Unix milliseconds, by the network's clock. */
     public long now() throws Problem {
         try {
-            return network.now();
+            return network().now();
         } catch (IOException _) {
             throw Text.problem("no_network");
         }
@@ -96,7 +94,7 @@ public final class HostGroup {
 
     public Today today() throws Problem {
         try {
-            return network.today();
+            return network().today();
         } catch (IOException _) {
             throw Text.problem("no_network");
         }
@@ -109,15 +107,22 @@ public final class HostGroup {
         return today.network();
     }
 
-    /** From now on no roster older than this one is believed. */
-    public synchronized KeyDirectory learn(KeyDirectory directory) {
-        KeyDirectory known = newest;
-        KeyDirectory merged = known == null ? directory : directory.merge(known);
-        Roster.Terms terms = merged.roster().terms();
-        doubted = terms.doubtedHosts();
-        addresses = terms.hosts();
-        newest = new KeyDirectory(merged.roster(), List.of());
+    /** From now on every directory has this roster's entries. */
+    public synchronized Roster learn(Roster roster) {
+        Roster before = known;
+        Roster merged = before == null ? roster : before.merge(roster);
+        known = merged;
         return merged;
+    }
+
+    /** Asks other addresses who holds the seats. Their word is only taken where it is signed. Says whether two answered. */
+    public boolean follow(List<Address> addresses) throws Problem {
+        try (var other =
+                new GroupClient(network(), records, View.empty(newsroom().group()), addresses)) {
+            Quorum quorum = call(() -> other.greet(new Patience(Assurance.TWO_HOSTS, Assurance.ONE_HOST, limit())));
+            client.learn(other.view());
+            return quorum.assurance().isAtLeast(Assurance.TWO_HOSTS);
+        }
     }
 
     /** Like {@link #viewDirectory}, but fails unless the answers are conclusive. */
@@ -125,91 +130,99 @@ public final class HostGroup {
         return viewDirectory(weeks).requireConclusive().directory();
     }
 
-    /** The newest roster that any host has, with the prekeys of {@code weeks} weeks, starting with this one. */
+    /** The roster, with the prekeys of {@code weeks} weeks, starting with this one. Fails unless two hosts match. */
     public DirectoryView viewDirectory(int weeks) throws Problem {
         while (true) {
             int week = Days.week(Days.of(now()));
-            DirectoryView view = viewDirectory(new Request.GetDirectory(week, weeks));
+            DirectoryView view = readDirectory(week, weeks);
             // If the week has changed meanwhile, nobody would seem ready to read.
             if (week == Days.week(Days.of(now()))) return view;
         }
     }
 
-    private DirectoryView viewDirectory(Request.GetDirectory request) throws Problem {
-        Task<Response.Published> task = host -> host.ask(request, Response.Published.class);
-        var answers = new LinkedHashMap<Address, Response.Published>();
-        for (List<Address> asked = addresses; ; asked = addresses) {
-            List<Address> these = asked;
-            answers.putAll(new Broadcast<>(this, suspected, task)
-                    .run(asked, enough(asked), some -> isConclusive(these, some, Response.Published::freshness)));
-            KeyDirectory merged = learn(answers.values().stream()
-                    .map(Response.Published::directory)
-                    .reduce(KeyDirectory::merge)
-                    .orElseThrow());
-            if (!asked.containsAll(addresses)) continue;
-            if (merged.roster().terms().number() < oldestRoster) throw Text.problem("old_roster");
-            // A host that the newest roster has removed vouches for nothing.
-            answers.keySet().retainAll(addresses);
-            if (answers.isEmpty()) throw Text.problem("no_hosts");
-            return new DirectoryView(merged, request.firstWeek(), answers);
+    /** For records that need no proof of work. Says what is known of the least well stored. */
+    public Assurance write(List<? extends NewsroomRecord> all) throws Problem {
+        Assurance least = Assurance.ALL;
+        for (List<Entry> batch : batchesOf(all.stream().map(records::entryOf).toList())) {
+            Receipts receipts = call(() -> client.write(batch, new byte[0], Patience.confirmed(limit())));
+            least = Collections.min(List.of(least, receipts.took(batch).assurance()));
+            if (least == Assurance.NONE) break;
         }
+        return least;
     }
 
-    /** Those of the items for which a host shows a tombstone. */
-    public Set<ItemId> deletedAmong(List<ItemId> items) throws Problem {
-        record Answer(Freshness freshness, Set<ItemId> deleted) {}
-        List<List<ItemId>> pages = items.stream()
-                .gather(Gatherers.windowFixed(Response.Listing.PAGE))
-                .toList();
-        Task<Answer> task = host -> {
-            var responses = new ArrayList<Response.Tombstones>();
-            host.askEach(
-                    pages,
-                    Request.GetTombstones::new,
-                    (_, response) -> responses.add(HostClient.as(Response.Tombstones.class, response)));
-            var deleted = new HashSet<ItemId>();
-            responses.forEach(page -> page.tombstones().forEach(tombstone -> deleted.add(tombstone.item(newsroom))));
-            return new Answer(responses.getFirst().freshness(), deleted);
-        };
-        List<Address> asked = addresses;
-        Predicate<Map<Address, Answer>> conclusive = some -> isConclusive(asked, some, Answer::freshness);
-        Map<Address, Answer> answers = new Broadcast<>(this, suspected, task).run(asked, asked.size(), conclusive);
-        if (!conclusive.test(answers)) throw Text.problem("catching_up");
-        return answers.values().stream()
-                .flatMap(answer -> answer.deleted.stream())
-                .collect(Collectors.toSet());
+    /** What each host says that it has of these items, at one moment. Fails if none answers. */
+    public Receipts check(List<ItemId> items) throws Problem {
+        List<RecordId> ids = items.stream().map(Records::idOf).toList();
+        Receipts receipts = call(() -> client.check(ids, new Patience(Assurance.ALL, Assurance.ONE_HOST, limit())));
+        if (receipts.holdings().isEmpty()) throw whyNot(receipts.answered());
+        return receipts;
+    }
+
+    /** What is known of the hosts that have all of the {@code items} in whole, and nothing under the ids {@code unless}. */
+    public Assurance recount(List<ItemId> items, List<ItemId> unless) {
+        try {
+            Receipts receipts =
+                    check(Stream.concat(items.stream(), unless.stream()).toList());
+            Quorum holders = receipts.answered();
+            for (int i = 0; i < items.size() + unless.size(); i++) {
+                Quorum these = i < items.size() ? receipts.whole(i) : receipts.where(i, Holding::isAbsent);
+                holders = holders.without(
+                        host -> Optional.ofNullable(these.failures().get(host)));
+            }
+            return holders.assurance();
+        } catch (Problem _) {
+            return Assurance.NONE;
+        }
     }
 
     /** Those of the items that a host says it has, in whole or in part. */
     public Set<ItemId> heldAmong(List<ItemId> items) {
-        Set<ItemId> held = ConcurrentHashMap.newKeySet();
-        tryAll(host -> {
-            host.askEach(items, Request.GetProgress::new, (i, response) -> {
-                if (response instanceof Response.Progress) held.add(items.get(i));
-            });
-            return true;
-        });
-        return new HashSet<>(held);
+        var held = new HashSet<ItemId>();
+        try {
+            for (List<ItemId> page : pagesOf(items))
+                held.addAll(where(check(page), holding -> !holding.isAbsent() && !holding.isDeleted()));
+        } catch (Problem _) {
+            // No host says so of the rest.
+        }
+        return held;
     }
 
-    /** Those of the items that no host has in whole. Empty if that needs an answer from a host that gave none. */
+    /** Those of the items that no host has in whole. Empty if that needs the word of a host that is silent or catching up. */
     public Optional<Set<ItemId>> missingAmong(List<ItemId> items) {
-        Set<ItemId> missing = ConcurrentHashMap.newKeySet();
-        Set<Address> answered = ConcurrentHashMap.newKeySet();
-        missing.addAll(items);
-        if (!items.isEmpty()) {
-            tryAll(host -> {
-                host.askEach(items, Request.GetProgress::new, (i, response) -> {
-                    if (response instanceof Response.Refused(var why) && why.meansAbsent()) return;
-                    if (HostClient.as(Response.Progress.class, response).receipt() != null)
-                        missing.remove(items.get(i));
-                });
-                return answered.add(host.address());
+        var missing = new HashSet<>(items);
+        try {
+            for (List<ItemId> page : pagesOf(items)) {
+                Receipts receipts = check(page);
+                missing.removeAll(where(receipts, holding -> holding.whole() && !holding.isDeleted()));
+                if (receipts.answered().assurance() != Assurance.ALL && !Collections.disjoint(missing, page))
+                    return Optional.empty();
+            }
+            return Optional.of(missing);
+        } catch (Problem _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Those of the items for which a host shows a tombstone. Its word is not enough, or it could hide any letter. */
+    public Set<ItemId> deletedAmong(List<ItemId> items) throws Problem {
+        var deleted = new HashSet<ItemId>();
+        for (List<ItemId> page : pagesOf(items)) {
+            Receipts receipts = check(page);
+            requireConclusive(receipts.answered());
+            receipts.holdings().forEach((host, holdings) -> {
+                List<RecordId> claimed = holdings.stream()
+                        .filter(holding -> holding.isDeleted() && !deleted.contains(Records.itemOf(holding.id())))
+                        .map(Holding::id)
+                        .toList();
+                try (var channel = new HostClient(this, host)) {
+                    channel.getTombstones(claimed, deleted::add);
+                } catch (IOException _) {
+                    // Every other host has what was confirmed as erased.
+                }
             });
         }
-        return answered.containsAll(addresses) || missing.isEmpty()
-                ? Optional.of(Set.copyOf(missing))
-                : Optional.empty();
+        return deleted;
     }
 
     /** Says whether every host has the tombstone. */
@@ -219,61 +232,109 @@ public final class HostGroup {
 
     /** Returns the tombstones that every host has. */
     public List<Tombstone> delete(List<Tombstone> tombstones) {
-        if (tombstones.isEmpty()) return tombstones;
-        List<Address> asked = addresses;
-        try (var deleter = new Deleter(newsroom, tombstones)) {
-            tryAll(deleter::deleteAt);
-            return deleter.confirmedBy(asked);
-        }
+        return new Deleter(this).delete(tombstones);
     }
 
-    public int copiesWanted() {
-        return Math.min(2, addresses.size());
+    Records records() {
+        return records;
     }
 
-    public boolean areEnough(Collection<Address> holders) {
-        return holders.stream().filter(this::counts).count() >= copiesWanted();
+    /** For one request. */
+    Duration limit() {
+        return network().timeouts().response();
     }
 
-    /** A host that may have been removed is not one of the two copies. */
-    boolean counts(Address host) {
-        return !doubted.contains(host);
+    static boolean anyServes(Quorum quorum) {
+        return quorum.standings().values().stream().anyMatch(host -> host.state() == Standing.State.SERVING);
     }
 
-    /** The results of the hosts that answer in time. Fails if none does. */
-    public <T> Map<Address, T> askAll(Task<T> task) throws Problem {
-        return ask(addresses, task);
+    /** Fails unless two hosts match, of which one serves. */
+    void requireConclusive(Quorum quorum) throws Problem {
+        if (!quorum.assurance().isAtLeast(Assurance.TWO_HOSTS) || !anyServes(quorum)) throw whyNot(quorum);
     }
 
-    public <T> Map<Address, T> ask(List<Address> hosts, Task<T> task) throws Problem {
-        return new Broadcast<>(this, suspected, task).run(hosts, hosts.size(), _ -> true);
-    }
-
-    /** The host is in the middle of a longer answer, and is worth waiting for. */
-    void onAnswering(Address host) {
-        suspected.remove(host);
-    }
-
-    /** For a task whose failure does not matter, or that records its own results as it goes. */
-    public <T> void tryAll(Task<T> task) {
+    /** The client reports the hosts' failures in its results, and throws only when it is interrupted. */
+    static <T> T call(Call<T> call) throws Problem {
         try {
-            askAll(task);
-        } catch (Problem _) {
-            // The task has recorded nothing more.
+            return call.make();
+        } catch (IOException _) {
+            throw Text.problem("stopped");
         }
+    }
+
+    static <T> List<List<T>> pagesOf(List<T> all) {
+        return all.stream().gather(Gatherers.windowFixed(Entry.MAX_BATCH)).toList();
     }
 
     /**
-     * Every host has what was confirmed as deleted or published, and a host that is not stale has not forgotten it. All of
-     * several cannot have forgotten it through one old disk, but an only host can.
+     * A record that only one host shows is first written to the others. A hostile host could otherwise have letters sealed to a
+     * journalist whose hiring was never published, or to a stolen key, and show that to nobody but sources.
      */
-    static <T> boolean isConclusive(List<Address> hosts, Map<Address, T> answers, Function<T, Freshness> freshness) {
-        return (hosts.size() > 1 && answers.keySet().containsAll(hosts))
-                || answers.values().stream().map(freshness).anyMatch(each -> each != Freshness.STALE);
+    private DirectoryView readDirectory(int week, int weeks) throws Problem {
+        var found = new LinkedHashMap<RecordId, Found>();
+        Page last = call(() -> client.readToEnd(
+                Records.directory(week, weeks),
+                new byte[0],
+                Cursor.START,
+                _ -> true,
+                Patience.all(limit()),
+                page -> page.found().forEach(each -> found.put(each.entry().id(), each))));
+        if (!last.complete().assurance().isAtLeast(Assurance.TWO_HOSTS)) throw whyNot(last.complete());
+
+        var shared = new ArrayList<NewsroomRecord>();
+        var lone = new ArrayList<NewsroomRecord>();
+        found.values().forEach(each -> (each.holders() > 1 ? shared : lone).add(records.open(each.entry())));
+        Roster before = known;
+        List<NewsroomRecord.OfRoster> remembered = before == null
+                ? List.of()
+                : before.withoutSpentRenewals(today().earliest()).entries().stream()
+                        .map(NewsroomRecord.OfRoster::new)
+                        .toList();
+        // The hosts may have lost those.
+        remembered.stream()
+                .filter(entry -> !found.containsKey(records.entryOf(entry).id()))
+                .forEach(lone::add);
+        if (!write(lone).isAtLeast(Assurance.TWO_HOSTS)) {
+            lone.removeIf(record -> record instanceof NewsroomRecord.OfRoster(var entry)
+                    && entry.statement() instanceof RosterEntry.Hiring);
+        }
+        shared.addAll(lone);
+        if (before != null) before.entries().forEach(entry -> shared.add(new NewsroomRecord.OfRoster(entry)));
+        KeyDirectory directory = NewsroomRecord.directoryOf(newsroom(), shared)
+                .orElseThrow(() -> Text.problem(anyServes(last.complete()) ? "no_roster" : "catching_up"));
+        if (learn(directory.roster()).terms().number() < oldestRoster) throw Text.problem("old_roster");
+        return new DirectoryView(directory, week, last.complete());
     }
 
-    /** All but one: what two hosts have, one of those has; and of two answers, one is honest. */
-    private static int enough(List<Address> hosts) {
-        return Math.max(2, hosts.size() - 1);
+    private Problem whyNot(Quorum quorum) {
+        boolean anyAnswered = !quorum.standings().isEmpty();
+        return Text.problem(
+                switch (quorum.whyNot().reason()) {
+                    case NOT_ALLOWED -> "not_admitted";
+                    case CATCHING_UP, OUSTED -> "catching_up";
+                    case OTHER_VERSION -> "hosts_version";
+                    case FORGED -> "forged";
+                    case UNREACHABLE ->
+                        network().isOffline()
+                                ? "no_network"
+                                : network().lacksSafeRoute() ? "no_safe_route" : anyAnswered ? "one_host" : "no_hosts";
+                    default -> "hosts_failing";
+                });
+    }
+
+    private static Set<ItemId> where(Receipts receipts, Predicate<Holding> test) {
+        return receipts.holdings().values().stream()
+                .flatMap(List::stream)
+                .filter(test)
+                .map(holding -> Records.itemOf(holding.id()))
+                .collect(Collectors.toSet());
+    }
+
+    private static List<List<Entry>> batchesOf(List<Entry> entries) {
+        int longest =
+                entries.stream().mapToInt(entry -> entry.bytes().length).max().orElse(1);
+        return entries.stream()
+                .gather(Gatherers.windowFixed(Math.min(Entry.MAX_BATCH, Entry.MAX_BYTES / longest)))
+                .toList();
     }
 }

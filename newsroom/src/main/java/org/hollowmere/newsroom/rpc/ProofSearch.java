@@ -1,14 +1,19 @@
 package org.hollowmere.newsroom.rpc;
 
-import java.util.Optional;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.ProofOfWork;
+import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
+import org.hollowmere.store.record.Refusal;
 
 /** Looks for an item's proof of work on threads of its own, until it has the effort that was last asked for. */
 final class ProofSearch implements AutoCloseable {
-    record Proof(long nonce, long effort) {}
+    private static final Duration POLL = Duration.ofMillis(5);
+
+    private record Proof(long nonce, long effort) {}
 
     private final int threads = Math.clamp(Platform.current().cores() / 2, 1, 4);
     private final ItemId item;
@@ -23,14 +28,28 @@ final class ProofSearch implements AutoCloseable {
         this.baseEffort = baseEffort;
     }
 
-    /** The best proof so far, if it pays that price. Otherwise the search goes on until it does. */
-    synchronized Optional<Proof> paying(int price) {
-        if (best.effort >= price * baseEffort) return Optional.of(best);
+    /** What a host asks for, in multiples of the base effort. */
+    static int priceIn(Refusal refusal) {
+        return refusal.reason() == Refusal.Reason.PRICE ? Math.clamp(refusal.detail(), 1, ProofOfWork.MAX_PRICE) : 1;
+    }
+
+    /** The nonce of the best proof, once that pays the price. After {@code limit}, the base effort will do. */
+    long await(int price, Duration limit) throws InterruptedIOException {
+        long startedAt = Platform.current().nanoTime();
+        while (!pays(price) && !(Futures.hasPassed(limit, startedAt) && pays(1))) Futures.sleep(POLL);
+        synchronized (this) {
+            return best.nonce;
+        }
+    }
+
+    /** If it does not yet, the search goes on until it does. */
+    synchronized boolean pays(int price) {
+        if (best.effort >= price * baseEffort) return true;
         if (target >= 0) target = Math.max(target, price * baseEffort);
         for (; searching < threads; searching++) {
             Platform.current().startComputing(this::search);
         }
-        return Optional.empty();
+        return false;
     }
 
     @Override

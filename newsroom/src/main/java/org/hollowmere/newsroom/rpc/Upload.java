@@ -1,10 +1,11 @@
 package org.hollowmere.newsroom.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,24 +13,31 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.hollowmere.core.crypto.Address;
-import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.Bytes;
 import org.hollowmere.newsroom.format.Item;
-import org.hollowmere.newsroom.format.ItemId;
 import org.hollowmere.newsroom.format.Manifest;
 import org.hollowmere.newsroom.format.ProofOfWork;
-import org.hollowmere.newsroom.format.Receipt;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.protocol.Response;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Patience;
+import org.hollowmere.store.client.Receipts;
 import org.hollowmere.store.platform.Futures;
 import org.hollowmere.store.platform.Platform;
 import org.hollowmere.store.platform.Task;
+import org.hollowmere.store.protocol.Request;
+import org.hollowmere.store.protocol.Response;
+import org.hollowmere.store.record.Entry;
+import org.hollowmere.store.record.Holding;
+import org.hollowmere.store.record.RecordId;
+import org.hollowmere.store.record.Refusal.Reason;
 import org.hollowmere.store.rpc.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores one item until two hosts have signed for it. Every host is sent the item, but only one at a time its chunks;
+ * Stores one item until it is confirmed, or no host that answers has more to do. Every host is sent the item, but only one at a time its chunks;
  * the others copy those from it. A host that stops getting them that way is sent the rest directly.
  */
 public final class Upload {
@@ -69,58 +77,83 @@ public final class Upload {
         void on(Stage stage, long bytes, long total);
     }
 
-    /** What is known of one host. Guarded by the upload. */
+    /** What one host has last said of the item. */
     private static final class Replica {
-        boolean holds;
-        boolean proving;
-        boolean confirmed;
-        long run;
-        int chunks;
+        Holding holding;
+        int price = 1;
         int failures;
-        Response.@Nullable Refusal refusal;
 
         /** Its most chunks, so that a host that keeps losing them is not taken to be moving. */
         int furthest = -1;
 
         long movedAt = Platform.current().nanoTime();
+
+        Replica(Holding holding) {
+            this.holding = holding;
+        }
+
+        boolean isWhole() {
+            return holding.whole() && !holding.isDeleted();
+        }
+
+        boolean isRefusedAs(Reason... reasons) {
+            return holding.refusal()
+                    .filter(why -> List.of(reasons).contains(why.reason()))
+                    .isPresent();
+        }
+
+        boolean isFull() {
+            return isRefusedAs(Reason.QUOTA, Reason.DISK_FULL);
+        }
+
+        boolean hasRefused() {
+            return !isWhole() && (isFull() || isRefusedAs(Reason.WRONG_DATE));
+        }
+
+        boolean isSettled() {
+            return isWhole() || holding.isDeleted() || hasRefused();
+        }
     }
 
     private final HostGroup hosts;
     private final Timeouts timeouts;
     private final Item item;
-    private final ItemId id;
+    private final RecordId id;
     private final Chunks chunks;
+    private final ProofSearch proofs;
     private final StallTimeout stall;
-    private final Map<Address, Replica> replicas = new LinkedHashMap<>();
-    /** The one host that is being sent chunks now. */
-    private @Nullable Replica receiving;
 
+    // One thread talks to the hosts, while the caller's reports and keeps the time. They share these under the lock.
+    private final Map<Address, Replica> replicas = new LinkedHashMap<>();
+    private Assurance assurance = Assurance.NONE;
+    private boolean proving = true;
+    private boolean sendingChunks;
+    private boolean finished;
     private @Nullable Problem unreadable;
     private long movedAt = Platform.current().nanoTime();
-    private long confirmedAt;
-    private volatile boolean over;
+    private long firstCopyAt;
 
-    private Upload(HostGroup hosts, Item item, Chunks chunks) {
+    private Upload(HostGroup hosts, Item item, Chunks chunks, ProofSearch proofs) {
         this.hosts = hosts;
         this.item = item;
         this.chunks = chunks;
+        this.proofs = proofs;
         timeouts = hosts.network().timeouts();
-        id = item.id();
+        id = Records.idOf(item.id());
         stall = new StallTimeout(timeouts);
-        for (Address address : hosts.addresses()) replicas.put(address, new Replica());
     }
 
     /** For an item that has no chunks. */
-    public static int store(HostGroup hosts, Item item, ProgressListener listener) throws Problem {
+    public static Assurance store(HostGroup hosts, Item item, ProgressListener listener) throws Problem {
         return store(hosts, item, _ -> new byte[0], listener);
     }
 
-    /** Returns how many hosts gave a receipt: at least one. Calling it again goes on where it stopped. */
-    public static int store(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener) throws Problem {
+    /** At least one host has the item when it returns. Calling it again goes on where it stopped. */
+    public static Assurance store(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener) throws Problem {
         try {
-            int receipts = offer(hosts, item, chunks, listener);
-            if (receipts == 0) throw interruption(hosts);
-            return receipts;
+            Assurance assurance = run(hosts, item, chunks, listener);
+            if (assurance == Assurance.NONE) throw interruption(hosts);
+            return assurance;
         } catch (InterruptedIOException _) {
             throw Text.problem("stopped");
         }
@@ -132,107 +165,169 @@ public final class Upload {
         return Text.problem(hosts.network().isOffline() ? "interrupted_here" : "interrupted");
     }
 
-    /** Like {@link #store}, but returns 0 if the item may have arrived without a receipt, as it may after an interrupt. */
-    public static int offer(HostGroup hosts, Item item, ProgressListener listener) throws Problem {
+    /** Like {@link #store}, but also returns if the item may have arrived without a receipt, as it may after an interrupt. */
+    public static Assurance offer(HostGroup hosts, Item item, ProgressListener listener) throws Problem {
         try {
-            return offer(hosts, item, _ -> new byte[0], listener);
+            return run(hosts, item, _ -> new byte[0], listener);
         } catch (InterruptedIOException _) {
-            return 0;
+            return Assurance.NONE;
         }
     }
 
-    private static int offer(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener)
+    private static Assurance run(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener)
             throws Problem, InterruptedIOException {
-        var receipts = new Receipts(hosts, List.of(item.id()));
-        Upload first = run(hosts, item, chunks, listener);
-        Map<Address, Long> signed = first.signers();
-        if (signed.isEmpty()) first.checkNotRefused();
-        int copies = receipts.confirm(signed);
-        if (copies >= Math.min(signed.size(), hosts.copiesWanted())) return copies;
-        // A host has gone, or has lost the item, since it signed.
-        Map<Address, Long> again = run(hosts, item, chunks, listener).signers();
-        copies = Math.max(copies, receipts.confirm(again));
-        // An upload ends with its first two signers, and a hostile host may be one of them every time.
-        boolean othersMayCount =
-                copies < again.size() && again.size() < hosts.addresses().size();
-        return othersMayCount ? Math.max(copies, receipts.count()) : copies;
-    }
-
-    private static Upload run(HostGroup hosts, Item item, Chunks chunks, ProgressListener listener)
-            throws Problem, InterruptedIOException {
-        var upload = new Upload(hosts, item, chunks);
-        var tasks = new ArrayList<Task>();
-        try (var proof = new ProofSearch(item.id(), ProofOfWork.baseEffort(item))) {
-            upload.replicas.forEach((address, replica) ->
-                    tasks.add(Platform.current().start(() -> upload.storeAt(address, replica, proof))));
-            while (!upload.isOver(listener)) Futures.sleep(POLL);
-            return upload;
-        } finally {
-            upload.over = true;
-            tasks.forEach(Task::interrupt);
+        try (var proofs = new ProofSearch(item.id(), ProofOfWork.baseEffort(item))) {
+            var upload = new Upload(hosts, item, chunks, proofs);
+            Task task = Platform.current().start(upload::talkToHosts);
+            try {
+                while (!upload.isOver(listener)) Futures.sleep(POLL);
+                return upload.outcome();
+            } finally {
+                task.interrupt();
+            }
         }
     }
 
-    /**
-     * The loop for one host, on a thread of its own. It sends the item once the proof of work meets the host's price,
-     * then polls until the host has signed or refused. In between it sends chunks, if {@link #claim} chooses this host.
-     */
-    private void storeAt(Address address, Replica replica, ProofSearch search) {
-        try (HostClient host = hosts.connect(address)) {
-            int price = 1;
-            int pricePaid = 0;
-            while (!over && !isSettled(replica)) {
-                try {
-                    Optional<ProofSearch.Proof> proof = search.paying(price);
-                    if (proof.isEmpty() && price == 1) {
-                        setProving(replica, true);
-                        Futures.sleep(POLL);
-                        continue;
-                    }
-                    setProving(replica, proof.isEmpty());
-                    // While its price is being paid, a host may get the item from another.
-                    boolean put = proof.isPresent() && (!holds(replica) || pricePaid < price);
-                    Request request = put ? new Request.Put(proof.get().nonce(), item) : new Request.GetProgress(id);
-                    Response response = host.ask(request, Response.class);
-                    if (put) pricePaid = price;
-                    if (response instanceof Response.Price(int times)) price = Math.max(price, times);
-                    else record(address, replica, response);
-                    setProving(replica, pricePaid < price);
-                    if (claim(replica)) sendChunks(host, replica);
-                } catch (IOException e) {
-                    onFailure(replica, e);
-                }
-                if (!isSettled(replica)) Futures.sleep(timeouts.retry());
+    /** Offers the item for as long as a host lacks it, and otherwise asks how far they have come. */
+    private void talkToHosts() {
+        try {
+            long offered = 0;
+            for (boolean first = true; ; first = false) {
+                long proof = proofs.await(1, Duration.ZERO);
+                boolean offers = shouldOffer(first || proof != offered);
+                offered = proof;
+                if (isFinishedBy(
+                        offers ? offer(proof) : hosts.client().check(List.of(id), patience(Assurance.ALL)), offers))
+                    return;
+                Optional<Address> next = chooseReceiver();
+                if (next.isEmpty() || !sendChunks(next.get(), proof)) Futures.sleep(timeouts.retry());
             }
         } catch (InterruptedIOException _) {
             // The upload is over.
         }
     }
 
-    private void sendChunks(HostClient host, Replica replica) throws IOException {
-        try {
-            int total = item.manifest().chunks();
-            host.setStallTimeout(() -> hasAlternative(replica) ? stall.current() : timeouts.response());
-            host.pipeline(chunksAt(replica), total, this::putChunk, (index, response) -> {
-                record(host.address(), replica, response);
-                if (chunksAt(replica) <= index) throw new HostClient.BadResponse("a chunk was not kept");
-                stall.onChunk();
-            });
-            if (!isSettled(replica)) throw new HostClient.BadResponse("there is no receipt");
-        } catch (IOException e) {
-            stall.onFailure();
+    private Receipts offer(long proof) throws InterruptedIOException {
+        Entry entry = hosts.records().entryOf(new NewsroomRecord.Mail(proof, item));
+        return hosts.client().write(List.of(entry), new byte[0], patience(Assurance.CONFIRMED));
+    }
+
+    private Patience patience(Assurance wanted) {
+        return new Patience(wanted, Assurance.ONE_HOST, timeouts.response());
+    }
+
+    /** While its price is being paid, a host may get the item from another. */
+    private synchronized boolean shouldOffer(boolean hasNewProof) {
+        if (replicas.isEmpty()) proving = false;
+        return replicas.isEmpty()
+                || replicas.values().stream()
+                        .anyMatch(each -> each.holding.isAbsent()
+                                && !each.isSettled()
+                                && (each.price == 1 || hasNewProof || proofs.pays(each.price)));
+    }
+
+    private synchronized boolean isFinishedBy(Receipts receipts, boolean offered) {
+        receipts.holdings().forEach((host, holdings) -> {
+            // A check does not repeat a refusal.
+            Replica known = replicas.get(host);
+            if (offered
+                    || known == null
+                    || !known.hasRefused()
+                    || holdings.getFirst().whole()) record(host, holdings.getFirst());
+        });
+        Assurance now = receipts.whole(0).assurance();
+        if (assurance == Assurance.NONE) firstCopyAt = Platform.current().nanoTime();
+        assurance = Collections.max(List.of(assurance, now));
+        List<Replica> answering =
+                receipts.holdings().keySet().stream().map(this::replicaOf).toList();
+        proving = answering.stream().anyMatch(each -> !each.isSettled() && !proofs.pays(each.price))
+                && answering.stream().noneMatch(each -> each.isWhole() || mayTakeChunks(each));
+        boolean allSettled = answering.stream().allMatch(Replica::isSettled);
+        // The client has already waited for the silent ones. Only files that have just arrived have yet to be copied.
+        boolean gaveOthersTime =
+                offered || now.isAtLeast(Assurance.TWO_HOSTS) || Futures.hasPassed(timeouts.straggler(), firstCopyAt);
+        finished = now.isAtLeast(Assurance.CONFIRMED)
+                || (allSettled
+                        && (receipts.answered().failures().isEmpty() || (now != Assurance.NONE && gaveOthersTime)));
+        return finished;
+    }
+
+    private synchronized void record(Address host, Holding holding) {
+        Replica replica = replicas.computeIfAbsent(host, _ -> new Replica(holding));
+        replica.holding = holding;
+        replica.price = Math.max(
+                replica.price, holding.refusal().map(ProofSearch::priceIn).orElse(1));
+        int chunksHeld = holding.isAbsent()
+                ? -1
+                : Math.min(holding.chunks(), item.manifest().chunks());
+        if (chunksHeld > replica.furthest) {
+            replica.furthest = chunksHeld;
+            replica.movedAt = movedAt = Platform.current().nanoTime();
+        }
+    }
+
+    /** The chunks go to the host that has failed least, and of those to the one that needs fewest. */
+    private synchronized Optional<Address> chooseReceiver() {
+        return replicas.entrySet().stream()
+                .filter(each -> mayTakeChunks(each.getValue()) && !mayStillCopy(each.getValue()))
+                .min(Map.Entry.comparingByValue(Comparator.<Replica>comparingInt(each -> each.failures)
+                        .thenComparingInt(each -> -each.holding.chunks())))
+                .map(Map.Entry::getKey);
+    }
+
+    private boolean mayTakeChunks(Replica replica) {
+        return !replica.holding.isAbsent()
+                && !replica.isSettled()
+                && replica.holding.chunks() < item.manifest().chunks()
+                && proofs.pays(replica.price);
+    }
+
+    /** The wait counts from the first copy too, since until then the last chunk was not there to be copied. */
+    private boolean mayStillCopy(Replica replica) {
+        return assurance != Assurance.NONE
+                && !(Futures.hasPassed(timeouts.straggler(), replica.movedAt)
+                        && Futures.hasPassed(timeouts.straggler(), firstCopyAt));
+    }
+
+    /** Says whether the host has taken them all. Its price may have risen, so each comes with the best proof. */
+    private boolean sendChunks(Address address, long proof) throws InterruptedIOException {
+        Replica replica = replicaOf(address);
+        int from;
+        synchronized (this) {
+            sendingChunks = true;
+            from = replica.holding.chunks();
+        }
+        try (var host = new HostClient(hosts, address)) {
+            host.setStallTimeout(() -> hasAlternativeTo(address) ? stall.current() : timeouts.response());
+            host.pipeline(
+                    from,
+                    item.manifest().chunks(),
+                    index -> new Request.PutChunk(Bytes.of(proof), id, index, chunk(index)),
+                    (index, answer) -> {
+                        List<Holding> holdings =
+                                answer.as(Response.Holdings.class).each();
+                        if (holdings.size() != 1) throw new IOException("the answer is for other records");
+                        record(address, holdings.getFirst());
+                        if (holdings.getFirst().chunks() <= index) throw new IOException("a chunk was not kept");
+                        stall.onChunk();
+                    });
+            return true;
+        } catch (InterruptedIOException e) {
             throw e;
+        } catch (IOException _) {
+            stall.onFailure();
+            return false;
         } finally {
-            host.setStallTimeout(null);
             synchronized (this) {
-                receiving = null;
+                sendingChunks = false;
+                if (!replica.isWhole()) replica.failures++;
             }
         }
     }
 
-    private Request putChunk(int index) throws IOException {
+    private byte[] chunk(int index) throws IOException {
         try {
-            return new Request.PutChunk(id, index, chunks.get(index));
+            return chunks.get(index);
         } catch (Problem e) {
             synchronized (this) {
                 unreadable = e;
@@ -241,122 +336,47 @@ public final class Upload {
         }
     }
 
-    private synchronized void record(Address address, Replica replica, Response response) throws IOException {
-        Response.Progress progress = HostClient.as(Response.Progress.class, response);
-        replica.holds = true;
-        replica.chunks = Math.min(progress.chunks(), item.manifest().chunks());
-        if (replica.chunks > replica.furthest) {
-            replica.furthest = replica.chunks;
-            replica.movedAt = movedAt = Platform.current().nanoTime();
-        }
-        Receipt receipt = progress.receipt();
-        if (receipt == null) return;
-        try {
-            receipt.verify(address, id);
-        } catch (Malformed _) {
-            throw new HostClient.BadResponse("the receipt is forged");
-        }
-        if (copies() == 0) confirmedAt = Platform.current().nanoTime();
-        replica.confirmed = true;
-        replica.run = progress.run();
-    }
-
-    private synchronized void onFailure(Replica replica, IOException failure) {
-        replica.holds = false;
-        replica.failures++;
-        if (failure instanceof HostClient.Refusal refusal) {
-            switch (refusal.why) {
-                case FULL, DELETED, WRONG_DATE -> replica.refusal = refusal.why;
-                default -> {}
-            }
-        }
-    }
-
-    /** The chunks go to the host that has failed least, and of those to the one that needs fewest. */
-    private synchronized boolean claim(Replica replica) {
-        if (receiving != null) return false;
-        if (copies() > 0 && mayStillCopy(replica)) return false;
-        Optional<Replica> best = replicas.values().stream()
-                .filter(each -> each.holds && !each.proving && !each.confirmed)
-                .min(Comparator.<Replica>comparingInt(each -> each.failures).thenComparingInt(each -> -each.chunks));
-        if (best.orElse(null) == replica) receiving = replica;
-        return receiving == replica;
-    }
-
-    /** The wait counts from the first receipt too, since until then the last chunk was not there to be copied. */
-    private boolean mayStillCopy(Replica replica) {
-        return !Futures.hasPassed(timeouts.straggler(), replica.movedAt)
-                || !Futures.hasPassed(timeouts.straggler(), confirmedAt);
-    }
-
-    /** A host that has yet to answer counts, since the first chunks are sent as soon as any host has. */
-    private synchronized boolean hasAlternative(Replica to) {
-        return replicas.values().stream()
-                .anyMatch(each -> each != to && !each.confirmed && (each.holds || each.failures == 0));
+    /** A host that has yet to answer counts, unless it is known to be silent. */
+    private synchronized boolean hasAlternativeTo(Address receiver) {
+        return hosts.client().hosts().stream()
+                .anyMatch(host -> !host.equals(receiver)
+                        && !hosts.client().isSuspected(host)
+                        && !(replicas.containsKey(host) && replicaOf(host).isSettled()));
     }
 
     private synchronized boolean isOver(ProgressListener listener) throws Problem {
         if (unreadable != null) throw unreadable;
-        if (signers().keySet().stream().filter(hosts::counts).count() >= hosts.copiesWanted()
-                || replicas.values().stream().allMatch(this::isSettled)) return true;
-        Collection<Replica> all = replicas.values();
-        int sent = all.stream().mapToInt(each -> each.furthest).max().orElse(0);
-        boolean proving = all.stream().noneMatch(each -> each.holds && !each.proving)
-                && all.stream().anyMatch(each -> each.proving);
+        if (finished) return true;
         if (proving) movedAt = Platform.current().nanoTime();
+        int sent =
+                replicas.values().stream().mapToInt(each -> each.furthest).max().orElse(0);
+        boolean stored = assurance != Assurance.NONE;
         boolean stalled = Futures.hasPassed(timeouts.straggler(), movedAt);
-        Stage stage = proving ? Stage.PROVING : copies() > 0 ? Stage.COPYING : stalled ? Stage.WAITING : Stage.SENDING;
+        Stage stage = proving ? Stage.PROVING : stored ? Stage.COPYING : stalled ? Stage.WAITING : Stage.SENDING;
         if (stage == Stage.WAITING && hosts.network().isOffline()) stage = Stage.OFFLINE;
         long total = item.manifest().length();
         listener.on(stage, Math.clamp((long) sent * Manifest.CHUNK, 0, total), total);
 
-        if (copies() == 0) {
-            boolean awaitsLine = sent > 0 && !(stalled && hosts.network().refusesToCall());
-            return Futures.hasPassed(awaitsLine ? timeouts.outage() : timeouts.response(), movedAt);
-        }
-        return Futures.hasPassed(receiving != null ? timeouts.response() : secondCopyTimeout(), movedAt);
-    }
-
-    /** Chunks are sent directly only after one {@link Timeouts#straggler}, so files need two. */
-    private Duration secondCopyTimeout() {
-        return timeouts.straggler().multipliedBy(item.manifest().chunks() > 0 ? 2 : 1);
+        // Chunks are sent to a second host only after one straggler's time, and its answer may take another.
+        if (stored)
+            return Futures.hasPassed(
+                    sendingChunks ? timeouts.response() : timeouts.straggler().multipliedBy(3), movedAt);
+        boolean awaitsLine = sent > 0 && !(stalled && hosts.network().refusesToCall());
+        return Futures.hasPassed(awaitsLine ? timeouts.outage() : timeouts.response(), movedAt);
     }
 
     /** "Not sent" needs a refusal from every host. Files are different: without them no letter is sent. */
-    private synchronized void checkNotRefused() throws Problem {
-        boolean full = replicas.values().stream().anyMatch(each -> each.refusal == Response.Refusal.FULL);
+    private synchronized Assurance outcome() throws Problem {
+        if (assurance != Assurance.NONE) return assurance;
+        boolean full = replicas.values().stream().anyMatch(Replica::isFull);
         if (full && item.header().kind() == Item.Kind.FILES) throw Text.problem("full_of_files");
-        boolean refusedByAll = replicas.values().stream()
-                .allMatch(each -> each.refusal != null && each.refusal != Response.Refusal.DELETED);
-        if (refusedByAll) throw Text.problem(full ? "full" : "refused");
+        if (hosts.client().hosts().stream()
+                .allMatch(host -> replicas.containsKey(host) && replicaOf(host).hasRefused()))
+            throw Text.problem(full ? "full" : "refused");
+        return assurance;
     }
 
-    /** The hosts that have given a receipt, with their runs. */
-    private synchronized Map<Address, Long> signers() {
-        var runs = new LinkedHashMap<Address, Long>();
-        replicas.forEach((address, replica) -> {
-            if (replica.confirmed) runs.put(address, replica.run);
-        });
-        return runs;
-    }
-
-    private int copies() {
-        return (int) replicas.values().stream().filter(each -> each.confirmed).count();
-    }
-
-    private synchronized boolean isSettled(Replica replica) {
-        return replica.confirmed || replica.refusal != null;
-    }
-
-    private synchronized boolean holds(Replica replica) {
-        return replica.holds;
-    }
-
-    private synchronized int chunksAt(Replica replica) {
-        return replica.chunks;
-    }
-
-    private synchronized void setProving(Replica replica, boolean proving) {
-        replica.proving = proving;
+    private synchronized Replica replicaOf(Address host) {
+        return requireNonNull(replicas.get(host));
     }
 }

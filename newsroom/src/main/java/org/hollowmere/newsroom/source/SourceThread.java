@@ -1,5 +1,7 @@
 package org.hollowmere.newsroom.source;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -10,11 +12,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import org.hollowmere.core.crypto.Address;
+import java.util.stream.Stream;
 import org.hollowmere.core.wire.Malformed;
-import org.hollowmere.core.wire.WireReader;
 import org.hollowmere.newsroom.format.ConcurrentReplies;
 import org.hollowmere.newsroom.format.Item;
 import org.hollowmere.newsroom.format.ItemId;
@@ -29,14 +29,16 @@ import org.hollowmere.newsroom.format.SealedLetter;
 import org.hollowmere.newsroom.format.SourceKeys;
 import org.hollowmere.newsroom.format.ThreadKeys;
 import org.hollowmere.newsroom.format.Tombstone;
-import org.hollowmere.newsroom.protocol.Cursor;
-import org.hollowmere.newsroom.protocol.Request;
-import org.hollowmere.newsroom.rpc.Checkpoint;
+import org.hollowmere.newsroom.protocol.Records;
 import org.hollowmere.newsroom.rpc.DirectoryView;
 import org.hollowmere.newsroom.rpc.HostGroup;
-import org.hollowmere.newsroom.rpc.LogFetcher;
+import org.hollowmere.newsroom.rpc.MailReader;
 import org.hollowmere.newsroom.text.Text;
 import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.client.Cursor;
+import org.hollowmere.store.client.Page;
+import org.hollowmere.store.platform.Days;
 import org.hollowmere.store.platform.Today;
 
 /**
@@ -49,8 +51,8 @@ import org.hollowmere.store.platform.Today;
  * @param resumable the stored tips whose files still have a note, because their sending was not seen to end
  * @param lastTips the stored tips that have the highest number, unless a tip or a reply is known to follow them
  * @param finishedWithFiles the day of each stored tip with files that is not resumable
- * @param highestTips the stored tips that have the highest number, whatever follows them
- * @param oldestCheckpoint that of the first tip which is still stored
+ * @param highestTips the stored and the deleted tips that have the highest number, whatever follows them
+ * @param answers how many replies there have been, as far as anything still shows
  * @param complete false if a host did not answer or had not caught up, so that there may be more
  * @param warnings what the source must be shown beside the replies
  */
@@ -64,11 +66,13 @@ public record SourceThread(
         List<Memo> lastTips,
         Map<ItemId, Integer> finishedWithFiles,
         Map<ItemId, Memo> highestTips,
-        Optional<Checkpoint> oldestCheckpoint,
+        int answers,
         boolean complete,
         List<String> warnings) {
+    private static final Duration MINUTE = Duration.ofMinutes(1);
+
     static final SourceThread NONE = new SourceThread(
-            List.of(), 0, 0, 0, List.of(), Map.of(), List.of(), Map.of(), Map.of(), Optional.empty(), true, List.of());
+            List.of(), 0, 0, 0, List.of(), Map.of(), List.of(), Map.of(), Map.of(), 0, true, List.of());
 
     /** With {@code afterGap}, the reply before this one has expired, been deleted or been withheld. */
     public record Reply(ItemId id, String from, Letter letter, Tombstone tombstone, boolean afterGap) {
@@ -78,7 +82,7 @@ public record SourceThread(
         }
     }
 
-    /** While only stale hosts answer. */
+    /** While no host that answers has caught up. */
     static SourceThread unread() {
         return new SourceThread(
                 List.of(),
@@ -90,7 +94,7 @@ public record SourceThread(
                 List.of(),
                 Map.of(),
                 Map.of(),
-                Optional.empty(),
+                0,
                 false,
                 List.of(Text.of("source_incomplete")));
     }
@@ -104,9 +108,13 @@ public record SourceThread(
             boxes.add(keys.box(day));
             boxes.add(thread.replyBox(day));
         }
-        var reader = new Reader(roster, keys, boxes, today);
-        LogFetcher.Outcome fetched = LogFetcher.fetch(hosts, reader);
-        return reader.history(view, fetched, hosts.missingAmong(reader.filesOfTips()));
+        var reader = new Reader(roster, keys, today);
+        try {
+            Page last = reader.read(hosts, Records.inBoxes(boxes), new byte[0], Cursor.START);
+            return reader.history(view, last, hosts.missingAmong(reader.filesOfTips()));
+        } catch (IOException e) {
+            throw new AssertionError("it keeps nothing on a disk", e);
+        }
     }
 
     /** It says that there are none only if every host has said so. */
@@ -152,78 +160,64 @@ public record SourceThread(
         return tips == 0 && notes.isEmpty() && replies.isEmpty();
     }
 
-    /** How many replies there have been, as far as anything still shows. */
-    int answers() {
-        return replies.stream()
-                .mapToInt(reply -> Letter.after(reply.letter.number()))
-                .max()
-                .orElse(0);
-    }
+    /** A reply that is shown, or has been deleted. */
+    private record Numbered(int day, int number, boolean shown) {}
 
-    private record TipCheckpoint(int day, int number, Checkpoint checkpoint) {
-        static final Comparator<TipCheckpoint> IN_ORDER =
-                Comparator.comparingInt(TipCheckpoint::day).thenComparingInt(TipCheckpoint::number);
-    }
-
-    private static final class Reader implements LogFetcher.Reader {
+    private static final class Reader implements MailReader {
         private final Roster roster;
         private final SourceKeys keys;
         private final ThreadKeys thread;
-        private final List<MailboxTag> boxes;
+
         private final Today today;
-        private final Set<ItemId> fetched = ConcurrentHashMap.newKeySet();
+
+        private final List<Numbered> deletedReplies = new ArrayList<>();
         private final List<Reply> replies = new ArrayList<>();
         private final List<ResumeNote> notes = new ArrayList<>();
         private final List<Memo> tips = new ArrayList<>();
         private final Map<Memo, Item> withFiles = new LinkedHashMap<>();
         private final Map<ItemId, Integer> daysWithFiles = new LinkedHashMap<>();
         private final NavigableMap<Integer, Map<ItemId, Memo>> byNumber = new TreeMap<>();
-        private final List<TipCheckpoint> checkpoints = new ArrayList<>();
+
         private int nextNumber;
         private boolean unverified;
 
-        Reader(Roster roster, SourceKeys keys, List<MailboxTag> boxes, Today today) {
+        Reader(Roster roster, SourceKeys keys, Today today) {
             this.roster = roster;
             this.keys = keys;
-            this.boxes = boxes;
             this.today = today;
             thread = keys.thread();
         }
 
         @Override
-        public Request list(Address host, Cursor after) {
-            return new Request.ListBoxes(after, boxes);
-        }
-
-        @Override
-        public boolean wants(ItemId item) {
-            return !fetched.contains(item);
-        }
-
-        @Override
-        public boolean accept(Item item) {
-            if (fetched.add(item.id())
-                    && !today.hasExpired(item.header().expires())
-                    && !today.isInFuture(item.header().day())) read(item);
+        public boolean wants(ItemId item, boolean isTombstone) {
             return true;
         }
 
-        private void read(Item item) {
+        @Override
+        public void accept(Item item) {
             Item.Header header = item.header();
+            if (today.isInFuture(header.day())) return;
             try {
                 if (header.kind() == Item.Kind.NOTE) {
-                    notes.add(ResumeNote.open(item, keys));
+                    if (!today.hasExpired(header.expires())) notes.add(ResumeNote.open(item, keys));
                 } else if (header.box().equals(keys.box(header.day()))) {
-                    Memo tip = SealedLetter.memo(item, keys);
-                    readTip(item, tip);
-                    Checkpoint checkpoint = Checkpoint.read(new WireReader(SealedLetter.postscript(item, keys)));
-                    checkpoints.add(new TipCheckpoint(header.day(), tip.number(), checkpoint));
+                    readTip(item, SealedLetter.memo(item, keys));
                 } else {
                     readReply(item.id(), SealedLetter.open(item, keys.replyKey()));
                 }
             } catch (Malformed _) {
-                // A host can list anything. What does not open is not ours, or is from before tips had checkpoints.
+                // Whoever has a box's key can store anything in it.
             }
+        }
+
+        /** Letters are numbered past the deleted ones, so that a desk which still has those knows their order. */
+        @Override
+        public void accept(Tombstone tombstone) {
+            keys.numberOfTip(tombstone)
+                    .ifPresent(number -> count(tombstone.item(keys.newsroom()), new Memo(number, 0, null)));
+            thread.numberOfReply(tombstone)
+                    .ifPresent(number ->
+                            deletedReplies.add(new Numbered(tombstone.header().day(), number, false)));
         }
 
         private void readTip(Item item, Memo tip) {
@@ -232,7 +226,11 @@ public record SourceThread(
                 daysWithFiles.put(item.id(), item.header().day());
             }
             tips.add(tip);
-            byNumber.computeIfAbsent(tip.number(), _ -> new LinkedHashMap<>()).put(item.id(), tip);
+            count(item.id(), tip);
+        }
+
+        private void count(ItemId id, Memo tip) {
+            byNumber.computeIfAbsent(tip.number(), _ -> new LinkedHashMap<>()).put(id, tip);
             nextNumber = Math.max(nextNumber, Letter.after(tip.number()));
         }
 
@@ -258,15 +256,15 @@ public record SourceThread(
             return tips.stream().map(Memo::files).filter(Objects::nonNull).toList();
         }
 
-        SourceThread history(DirectoryView view, LogFetcher.Outcome fetched, Optional<Set<ItemId>> missingFiles) {
-            boolean complete = fetched.isComplete() && missingFiles.isPresent();
+        SourceThread history(DirectoryView view, Page last, Optional<Set<ItemId>> missingFiles) {
+            boolean complete = last.complete().assurance() == Assurance.ALL && missingFiles.isPresent();
             int withoutFiles = (int) filesOfTips().stream()
                     .filter(missingFiles.orElse(Set.of())::contains)
                     .count();
             // A source who could not see their last tip, because its hosts were down, gave the next one the same
             // number.
-            int repeatedNumbers = tips.size()
-                    - (int) tips.stream().map(Memo::number).distinct().count();
+            int repeatedNumbers =
+                    byNumber.values().stream().mapToInt(same -> same.size() - 1).sum();
             Set<Integer> numbers =
                     replies.stream().map(reply -> reply.letter.number()).collect(Collectors.toSet());
             List<Reply> ordered = replies.stream()
@@ -284,13 +282,22 @@ public record SourceThread(
                 warnings.add(view.qualify(Text.of(key, Text.day(expires))));
             }
             if (unverified) warnings.add(view.qualify(Text.of("source_unverified")));
-            ConcurrentReplies.among(ordered.stream().map(Reply::letter).toList(), Letter::day, Letter::number).stream()
-                    .map(letter -> Text.of("source_order_unknown", Text.day(letter.day())))
+            List<Numbered> all = Stream.concat(
+                            ordered.stream().map(it -> new Numbered(it.letter.day(), it.letter.number(), true)),
+                            deletedReplies.stream())
+                    .toList();
+            ConcurrentReplies.among(all, Numbered::day, Numbered::number).stream()
+                    .filter(Numbered::shown)
+                    .map(reply -> Text.of("source_order_unknown", Text.day(reply.day)))
                     .distinct()
                     .forEach(warnings::add);
             if (!complete) warnings.add(Text.of("source_incomplete"));
-            if (checkpoints.stream().anyMatch(tip -> tip.checkpoint.mayHaveLost(roster, fetched.lineages())))
-                warnings.add(Text.of("source_may_have_lost"));
+            // Whatever would show when the source first wrote may be what was lost, so they are given the time.
+            last.answered().lastBreak().stream()
+                    .filter(time -> Days.of(time) >= roster.oldestStoredDay(today.earliest()))
+                    .forEach(time -> warnings.add(Text.of(
+                            "source_may_have_lost",
+                            Text.time(Math.ceilDiv(time, MINUTE.toMillis()) * MINUTE.toSeconds()))));
             // If the network's clock is the wrong one, so were the boxes.
             if (!today.clocksAgree()) warnings.add(Text.of("source_clock"));
             Set<ItemId> noted = notes.stream()
@@ -308,7 +315,10 @@ public record SourceThread(
                     tips.stream().filter(tip -> isLast(tip.number())).toList(),
                     daysWithFiles,
                     byNumber.isEmpty() ? Map.of() : byNumber.lastEntry().getValue(),
-                    checkpoints.stream().min(TipCheckpoint.IN_ORDER).map(TipCheckpoint::checkpoint),
+                    all.stream()
+                            .mapToInt(reply -> Letter.after(reply.number))
+                            .max()
+                            .orElse(0),
                     complete && today.clocksAgree(),
                     warnings);
         }

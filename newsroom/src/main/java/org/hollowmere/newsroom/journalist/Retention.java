@@ -1,0 +1,105 @@
+package org.hollowmere.newsroom.journalist;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.hollowmere.core.wire.Malformed;
+import org.hollowmere.core.wire.WireReader;
+import org.hollowmere.core.wire.WireWriter;
+import org.hollowmere.newsroom.format.FetchMark;
+import org.hollowmere.newsroom.format.ItemId;
+import org.hollowmere.newsroom.format.Roster;
+import org.hollowmere.newsroom.format.RosterEntry;
+import org.hollowmere.newsroom.format.WeeklyPrekey;
+import org.hollowmere.newsroom.journalist.SeenItems.Seen;
+import org.hollowmere.newsroom.journalist.SeenItems.State;
+import org.hollowmere.newsroom.protocol.NewsroomRecord;
+import org.hollowmere.newsroom.rpc.HostGroup;
+import org.hollowmere.node.problem.Problem;
+import org.hollowmere.store.client.Assurance;
+import org.hollowmere.store.platform.Days;
+import org.hollowmere.store.platform.Today;
+import org.hollowmere.store.wire.Encoding;
+
+/**
+ * Hosts keep a letter past its date until a desk has released it with a {@link FetchMark}. So a desk releases what it has, and
+ * erases a key only once it knows that no letter for that key is waiting.
+ */
+record Retention(JournalistStore desk, HostGroup hosts) {
+    /** Hosts that cannot be read must not keep a key alive for ever, so it is erased this long after its date in any case. */
+    static final int MAX_OVERDUE_DAYS = 365;
+
+    /** This desk's prekeys have been on the hosts for every day from the first to the last. */
+    private record Published(int firstDay, int lastDay, int generation) {
+        static Published read(WireReader in) throws Malformed {
+            return new Published(Encoding.number(in), Encoding.number(in), Encoding.number(in));
+        }
+
+        void write(WireWriter out) {
+            out.u32(firstDay).u32(lastDay).u32(generation);
+        }
+    }
+
+    /** @param fetched what is known of a fetch that began {@code today}, or of one that failed */
+    void eraseAfter(Assurance fetched, Today today) throws IOException {
+        int delay = switch (fetched) {
+            case ALL -> 0;
+            // The third host may be the only honest one that has a letter.
+            case CONFIRMED -> Roster.MAX_RETENTION_DAYS;
+            default -> MAX_OVERDUE_DAYS;
+        };
+        desk.keyring().eraseExpired(today.earliest() - delay);
+        desk.inbox().seen().forgetExpired(today.earliest() - delay, today.earliest() - MAX_OVERDUE_DAYS);
+    }
+
+    /** Call this once the hosts have confirmed all of the prekeys. */
+    void onPublished(List<WeeklyPrekey> prekeys, Today today) throws IOException {
+        WeeklyPrekey last = prekeys.getLast();
+        Optional<Published> before = published();
+        int firstDay = before.filter(it -> it.lastDay >= today.latest() && it.generation == last.generation())
+                .map(Published::firstDay)
+                // A writer's clock may be a day ahead.
+                .orElse(today.latest() + 2);
+        var now = new Published(firstDay, (last.week() + 1) * Days.PER_WEEK - 1, last.generation());
+        if (!before.equals(Optional.of(now))) desk.vault().put(Vault.Kind.PUBLISHED, null, now::write);
+    }
+
+    /**
+     * Releases the letters that the desk has with their files, which also ends the hosts' daily notice. One that it cannot open
+     * may be a colleague's. It is released once it has expired, and only if every true letter of its day was sealed to this desk.
+     */
+    void release(Roster roster) throws Problem, IOException {
+        Inbox inbox = desk.inbox();
+        Today today = hosts.today();
+        int readerSince = published().map(Published::firstDay).orElse(Integer.MAX_VALUE);
+        Set<ItemId> lackingFiles = inbox.lackingFiles(today.earliest()).stream()
+                .map(ThreadIndex.Entry::id)
+                .collect(Collectors.toSet());
+        var released = new HashMap<ItemId, Seen>();
+        inbox.seen().all().forEach((id, seen) -> {
+            boolean isDue = switch (seen.state()) {
+                case OPENED, NOT_RECORDED -> !lackingFiles.contains(id) && !inbox.mayBeUnopened(id);
+                case UNOPENED ->
+                    today.hasExpired(seen.expires()) && roster.oldestStoredDay(seen.expires() - 1) >= readerSince;
+                case RELEASED, DELETED -> false;
+            };
+            if (isDue) released.put(id, seen.as(State.RELEASED));
+        });
+        RosterEntry hiring = roster.hiringOf(desk.profile().journalist().id()).orElseThrow();
+        var marks = new ArrayList<NewsroomRecord>();
+        released.forEach((id, seen) -> marks.add(new NewsroomRecord.Fetched(
+                hiring, FetchMark.sign(hosts.newsroom(), desk.profile().key(), id, seen.expires(), today.network()))));
+        if (hosts.write(marks).isAtLeast(Assurance.CONFIRMED)) {
+            released.keySet().removeIf(id -> inbox.seen().isIn(State.DELETED, id));
+            inbox.seen().put(released);
+        }
+    }
+
+    private Optional<Published> published() throws IOException {
+        return desk.vault().get(Vault.Kind.PUBLISHED, null, Published::read);
+    }
+}
